@@ -1,5 +1,6 @@
 """What the HiCache back end learns from the other objects of an SGLang server's process."""
 
+import logging
 import threading
 import time
 from array import array
@@ -11,7 +12,9 @@ from unittest.mock import patch
 import pytest
 import torch
 from answers import delete_salt
-from harness import Cluster
+from harness import Cluster, start_pool, wait_until
+from kvfleet._lazy_client import LazyClient
+from kvfleet._sglang_epochs import EpochQueue
 from test_sglang import PAGE_TOKENS, create_backend, get_token_indices
 
 # isort: split
@@ -214,3 +217,25 @@ def test_keys_cover_the_loaded_model(
 def test_ranks_with_equal_pages_identify_the_order_of_elements(tmp_path: Path) -> None:
     expected = hash_sharded_model(tmp_path, [1.0, 2.0], 2)
     assert hash_sharded_model(tmp_path, [2.0, 1.0], 2) != expected
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Known issue: an SGLang server's keys depend on the first cluster id that it saw",
+)
+def test_servers_derive_equal_salts_after_a_pool_replacement(
+    pool: Cluster, tmp_path: Path
+) -> None:
+    def derive_salt(queue: EpochQueue, cluster: Cluster) -> str | None:
+        options = {"schedulers": cluster.get_schedulers(), "timeout": 60}
+        queue.pools = [LazyClient(options, logging.getLogger(__name__))]
+        request = SimpleNamespace(rid="request", cache_salt=None)
+        queue.add_message(request, (request,))
+        wait_until("the request has a scope", lambda: queue.take_messages(True))
+        return request.cache_salt
+
+    old_queue = EpochQueue()
+    with start_pool(tmp_path, "1GiB") as replaced_pool:
+        derive_salt(old_queue, replaced_pool)
+    assert derive_salt(old_queue, pool) == derive_salt(EpochQueue(), pool)
