@@ -34,6 +34,10 @@ def parse_log_start(scope: str) -> tuple[int | None, dict[str, int]]:
     return position["cluster"], position["bounds"]["start"] if has_salt else {}
 
 
+def hash_salt_factors(salt: str | None, factors: Sequence[object]) -> str:
+    return hashlib.sha256(json.dumps([salt or None, *factors]).encode()).hexdigest()
+
+
 class EpochSelector:
     """Selects the keys of an engine's own cache, which no deletion erases and which has no expiry."""
 
@@ -60,7 +64,7 @@ class EpochSelector:
         factors = [self.select_epoch(scope), dropped_counts, new_cluster]
         if not any(factors):
             return None
-        return hashlib.sha256(json.dumps([salt or None, *factors]).encode()).hexdigest()
+        return hash_salt_factors(salt, factors)
 
 
 class RecentValues(Generic[_Value]):

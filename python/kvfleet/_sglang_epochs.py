@@ -15,7 +15,7 @@ from typing import Any
 
 from kvfleet import PoolError
 from kvfleet._lazy_client import LazyClient
-from kvfleet._scopes import EpochSelector
+from kvfleet._scopes import EpochSelector, hash_salt_factors
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +42,7 @@ class EpochQueue:
     def __init__(self) -> None:
         # Those of the attached back ends. A decode server can have two.
         self.pools: list[LazyClient] = []
+        self.detachment_count = 0
         self._messages: deque[_QueuedMessage] = deque()
         self._executor = futures.ThreadPoolExecutor(_CONCURRENT_CALLS, "kvfleet-scope")
         self._epoch_selector = EpochSelector()
@@ -51,7 +52,12 @@ class EpochQueue:
             return pool.get_client().open_scope(salt, start_time=arrival_time)
 
         arrival_time = time.monotonic()
-        requests = requests if self.pools else ()
+        if not self.pools:
+            # A request's own salt is the key of the pages from before its first deletion.
+            for request in requests:
+                factors = [self.detachment_count]
+                _set_salt(request, hash_salt_factors(_get_salt(request), factors))
+            requests = ()
         scopes = {
             salt: self._executor.submit(open_scope, self.pools[-1], salt)
             for salt in set(map(_get_salt, requests))
@@ -80,13 +86,17 @@ class EpochQueue:
             call.cancel()
             logger.warning("Request %s runs without the pool: %r", request.rid, error)
         if salt := self._epoch_selector.derive_salt(_get_salt(request), scope):
-            if hasattr(request, "cache_salt"):
-                request.cache_salt = salt
-            else:
-                parameters = request.sampling_params
-                parameters.custom_params = (parameters.custom_params or {}) | {
-                    _SALT_PARAMETER: salt
-                }
+            _set_salt(request, salt)
+
+
+def _set_salt(request: Any, salt: str) -> None:
+    if hasattr(request, "cache_salt"):
+        request.cache_salt = salt
+    else:
+        parameters = request.sampling_params
+        parameters.custom_params = (parameters.custom_params or {}) | {
+            _SALT_PARAMETER: salt
+        }
 
 
 def _get_salt(request: Any) -> str | None:

@@ -201,6 +201,7 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
     def close(self) -> None:
         if self._pool in EPOCH_QUEUE.pools:
             EPOCH_QUEUE.pools.remove(self._pool)
+            EPOCH_QUEUE.detachment_count += 1
         self._read_executor.shutdown()
         self._write_executor.shutdown()
 

@@ -3,9 +3,10 @@
 import json
 import sys
 import time
+import urllib.error
 import urllib.request
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -33,6 +34,7 @@ SERVER_FLAGS = [
     *("--hicache-io-backend", "direct", "--hicache-mem-layout", "layer_first"),
     *("--hicache-storage-prefetch-policy", "wait_complete"),
     *("--hicache-storage-backend", "dynamic"),
+    *("--admin-api-key", "test"),
 ]
 
 
@@ -111,6 +113,30 @@ def test_a_deletion_covers_the_radix_cache(pool: Cluster, servers) -> None:
     assert generate_answer(url, "deleted") == (0, expected)
     for salt in ["deleted", "retained"]:
         assert generate_answer(url, salt) == (CACHED_TOKENS, expected)
+
+
+def test_a_deletion_covers_the_radix_cache_after_a_detachment(
+    pool: Cluster, servers
+) -> None:
+    """It needs epoch 0, so it precedes any tenant deletion. `servers[1]` stays detached."""
+
+    def detach_backend() -> bool:
+        # SGLang refuses while a store is in progress.
+        with suppress(urllib.error.HTTPError), urllib.request.urlopen(detachment):
+            return True
+        return False
+
+    url = servers[1]
+    detachment = urllib.request.Request(
+        f"{url}/hicache/storage-backend",
+        headers={"authorization": "Bearer test"},
+        method="DELETE",
+    )
+    _, expected = generate_answer(url, "detached")
+    delete_salt(pool, "detached")
+    wait_until("the back end is detached", detach_backend)
+    assert generate_answer(url, "detached") == (0, expected)
+    assert generate_answer(url, "detached") == (CACHED_TOKENS, expected)
 
 
 def test_a_tenant_deletion_covers_the_radix_cache_of_embeddings(
