@@ -177,7 +177,11 @@ fn count_bytes_after_deletion(encryption: Option<&str>) -> usize {
             &value_bytes.to_string(),
             &vec![&value[..]; value_count],
         );
-        _ = client.get(&[value_bytes.to_string()], 0, &mut [value]);
+        let (keys, mut buffers) = ([value_bytes.to_string()], [vec![0; value_bytes]]);
+        wait_until("a get returns the value", || {
+            _ = client.get(&keys, 0, &mut buffers);
+            (buffers[0] == value).then_some(())
+        });
         if encryption != Some("per-block") || value_bytes == 2048 {
             total_bytes += value_bytes * value_count;
         }

@@ -273,6 +273,7 @@ fn an_invalid_value_is_quoted_unless_it_may_hold_a_secret() {
             "argument 2",
         ),
         ("up|--port|security.admin_token=7654321", "--port"),
+        ("up|--port|admin_token=7654321", "may hold a secret"),
         (
             "up|--log-format=security.admin_token=7654321",
             "--log-format",
