@@ -23,6 +23,7 @@ fn a_drain_that_hangs_fails_the_run() {
         up: command.stderr(Stdio::piped()).spawn().unwrap(),
         state_directory,
         manifest: Value::Null,
+        reserved_sockets: Vec::new(),
     };
     cluster.manifest = wait_until("cluster.json exists", || cluster.read_manifest());
     // A stopped process leaves SIGTERM pending.

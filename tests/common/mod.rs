@@ -1,12 +1,14 @@
 //! A `kvfleet up` cluster for integration tests.
 #![allow(dead_code, reason = "each test binary uses a part of this module")]
 
+use std::net::SocketAddr;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
+use socket2::{Domain, Socket, Type};
 use tempfile::TempDir;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_kvfleet");
@@ -16,6 +18,7 @@ pub struct TestCluster {
     pub state_directory: TempDir,
     /// The contents of `cluster.json`.
     pub manifest: Value,
+    pub reserved_sockets: Vec<Socket>,
 }
 
 fn spawn_up(state_directory: &TempDir, flags: &[&str]) -> Child {
@@ -39,6 +42,7 @@ impl TestCluster {
             up,
             state_directory,
             manifest: Value::Null,
+            reserved_sockets: Vec::new(),
         };
         cluster.wait_for_manifest();
         cluster
@@ -84,7 +88,28 @@ impl TestCluster {
         if self.up.try_wait().unwrap().is_none() {
             kill(Pid::from_raw(self.up.id() as i32), Signal::SIGTERM).unwrap();
         }
-        self.up.wait().unwrap()
+        let status = self.up.wait().unwrap();
+        self.reserve_addresses();
+        status
+    }
+
+    /// The reservations of `up` end with it. A parallel test could then get a node's port as an
+    /// ephemeral one, and the node could not restart.
+    fn reserve_addresses(&mut self) {
+        let list_entries = |key| self.manifest[key].as_array().into_iter().flatten();
+        let urls = list_entries("processes")
+            .flat_map(|process| [&process["address"], &process["admin_url"]])
+            .chain(list_entries("gateway_urls"));
+        for url in urls {
+            let text = url.as_str().unwrap().rsplit('/').next().unwrap();
+            let address: SocketAddr = text.parse().unwrap();
+            let socket = Socket::new(Domain::for_address(address), Type::STREAM, None).unwrap();
+            socket.set_reuse_address(true).unwrap();
+            // This fails for a node that the test has restarted, which holds its address itself.
+            if socket.bind(&address.into()).is_ok() {
+                self.reserved_sockets.push(socket);
+            }
+        }
     }
 }
 
