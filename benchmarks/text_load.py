@@ -23,6 +23,7 @@ UPLOAD_SHARE = 0.3
 MEAN_DOCUMENT_TOKENS = 60_000
 DOCUMENT_SIGMA = 0.8
 MAX_DOCUMENT_TOKENS = 200_000
+HOT_PREFIX_TOKENS = 80_000
 QUESTION_TOKENS = 500
 OUTPUT_TOKENS = 400
 FIRST_TOKEN_TARGET_SECONDS = 2
@@ -76,6 +77,11 @@ async def run_load(args: argparse.Namespace) -> Counter[str]:
     generator = random.Random(args.seed)
     warm_up_count = int(args.rate * args.warm_up_seconds)
     prompts = generate_prompts(generator, warm_up_count + int(args.rate * args.seconds))
+    if args.hot_prefix:
+        prefix = generate_text(generator, HOT_PREFIX_TOKENS)
+        # The first request caches the prefix.
+        for index in [0, *range(warm_up_count, len(prompts), 4)]:
+            prompts[index] = prefix + generate_text(generator, QUESTION_TOKENS)
     arrival_time = time.monotonic()
     requests = []
     for prompt in prompts:
@@ -92,6 +98,11 @@ def main() -> None:
     parser.add_argument("--rate", type=float, default=60, help="in requests/s")
     parser.add_argument("--warm-up-seconds", type=float, default=15)
     parser.add_argument("--seconds", type=float, default=30, help="after the warm-up")
+    parser.add_argument(
+        "--hot-prefix",
+        action="store_true",
+        help="after the warm-up, every fourth request has the same long prefix",
+    )
     parser.add_argument("--seed", type=int, default=1)
     print(json.dumps(asyncio.run(run_load(parser.parse_args())), sort_keys=True))
 

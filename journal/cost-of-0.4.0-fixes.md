@@ -38,4 +38,20 @@ No admitted request failed in any run. In the third run of 2591220, the machine'
 in the other five. `bench` exited with 1 at loads 1.5 and 3 in that run; its output was not kept, so the failed check is unknown.
 In the two other pairs, small puts are 11% slower and small gets 6%. `hot-prefix` was not run with text.
 
+## With the zeroed cipher stack
+
+ad1a28e against bf89039: `bench-pool --seconds 1 --one-worker` on 16 idle cores. Each cell is the median of three alternating runs in GB/s,
+unencrypted and with `--tls`.
+
+| Operation | 0.3.0 | bf89039 |
+| --- | --- | --- |
+| Get 1 MiB, 4 clients | 24.4, 23.5 | 27.9, 26.5 |
+| Get 16 MiB, 4 clients | 25.5, 25.2 | 28.1, 27.5 |
+| Get 64 KiB, 4 clients | 18.7, 16.9 | 19.6, 17.0 |
+| Get 1 MiB, 1 client | 19.5, 18.5 | 21.5, 18.8 |
+| Put 1 MiB, 4 clients | 18.4, 13.0 | 21.8, 13.4 |
+| Put 64 KiB, 4 clients | 16.5, 9.2 | 14.9, 8.5 |
+
+Puts of 64 KiB are 8 to 10% slower. No get is slower, so the README's 24 GB/s stands. Mooncake Store was not run again.
+
 No GPU was available for the connector's copy code, so it has still not run (K8).
