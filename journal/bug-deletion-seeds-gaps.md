@@ -7,7 +7,7 @@ at the moment of a 200, and no fault tore a write, filled a volume or restored t
 
 **Fix.** The disk check is always on, and repeats every 200 ms for all earlier 200s. About 40 requests run in a seed. The checker
 follows the blocks that only one request has, under any epoch, and checks every `cached_tokens`. After a lost or restored log, the
-simulated operator follows the documented recovery. A restore excuses the deletions that the backup lacks, and no deletion is sent
+simulated operator follows the documented recovery. A restore excuses the deletions that no disk records, and no deletion is sent
 until the workers have rejoined. Schedulers' volumes do not fill, and their log writes are whole or lost.
 
 Each check was shown to fail:

@@ -219,6 +219,19 @@ impl DeletionLog {
         limited
     }
 
+    /// Yields the issuer, the index and the scope of each retained record.
+    pub fn iter_records(&self) -> impl Iterator<Item = (u64, u64, CacheScope)> {
+        self.records_by_issuer
+            .iter()
+            .flat_map(|(&issuer, records)| {
+                (records
+                    .scopes
+                    .iter()
+                    .zip(self.bounds.start.get_index(issuer)..))
+                .map(move |(&scope, index)| (issuer, index, scope))
+            })
+    }
+
     pub fn count_retained_records(&self) -> u64 {
         self.bounds.end.count_records() - self.bounds.start.count_records()
     }

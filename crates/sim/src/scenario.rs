@@ -58,6 +58,10 @@ pub enum PlantedBug {
     ConfirmRosterEarly,
     /// Breaks deletion: a request's blocks get an owner that no deletion names.
     MisattributeRequests,
+    /// Breaks deletion: every 202 says that the roster is unconfirmed.
+    ReportUnconfirmedRoster,
+    /// Breaks deletion: after a restore, workers get back the documents that were deleted since the backup.
+    RevertDeletions,
 }
 
 impl Scenario {

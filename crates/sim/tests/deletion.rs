@@ -27,6 +27,14 @@ fn the_checker_detects_bugs_in_torn_writes_lost_logs_and_requests() {
         (PlantedBug::SkipScrub, "got a 200, but a disk"),
         (PlantedBug::ConfirmRosterEarly, "got a 200, but a disk"),
         (
+            PlantedBug::ReportUnconfirmedRoster,
+            "the log reports a loss",
+        ),
+        (
+            PlantedBug::RevertDeletions,
+            "whose deletion its disk records",
+        ),
+        (
             PlantedBug::MisattributeRequests,
             "has a block of the covered request",
         ),

@@ -1,6 +1,6 @@
 //! Compares the workers' stores and disks with the answers that deletions got.
 //!
-//! It knows nothing of epochs or logs: a deletion covers the documents of its scope that were
+//! It knows nothing of epochs: a deletion covers the documents of its scope that were
 //! stored, and the requests that were admitted, before it was sent.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,10 +9,11 @@ use std::time::Duration;
 use anyhow::ensure;
 use kvfleet_gateway::requests::DeletionOutcome;
 use kvfleet_protocol::{BlockKey, CacheScope, LogVersion, PlaceholderBlock, Role, Timestamp};
-use kvfleet_store::MemoryDisk;
+use kvfleet_store::{MemoryDisk, SavedLog};
 
 use super::Cluster;
 use super::requests::Requests;
+use super::restores::RevertedDeletions;
 use crate::NodeIndex;
 use crate::worker::SimulatedWorker;
 
@@ -31,10 +32,16 @@ pub struct DeletionCounts {
     pub completed_request_count: u64,
 }
 
-struct OpenDeletion {
+#[derive(Clone)]
+pub(super) struct OpenDeletion {
     sent_at: Timestamp,
-    keys: Vec<BlockKey>,
-    request_indices: Vec<usize>,
+    pub keys: BTreeSet<BlockKey>,
+    pub request_indices: BTreeSet<usize>,
+    scope: CacheScope,
+    /// The issuer and index of each record of `scope` that was first saved while this was open.
+    pub records: Vec<(u64, u64)>,
+    /// [`Checker::is_creation_confirmed`] at `sent_at`.
+    is_creation_confirmed: bool,
     /// The schedulers that have saved no record since `sent_at`, with the versions on their disks.
     unchanged_logs: BTreeMap<NodeIndex, LogVersion>,
 }
@@ -58,8 +65,15 @@ pub(super) struct Checker {
     pub detached_disks: Vec<(NodeIndex, Timestamp, MemoryDisk<PlaceholderBlock>)>,
     /// At some time, all schedulers have lost their disks or were restored from a backup.
     pub is_log_lost: bool,
-    /// A node has had records that the schedulers lacked, although a majority kept its disks.
+    /// A log or an answer has reported a loss, although a majority kept its disks.
     pub has_lost_record: bool,
+    pub reverted_deletions: RevertedDeletions,
+    /// A majority of the listed schedulers has saved the confirmation of the new log's roster.
+    is_creation_confirmed: bool,
+    /// The records that any scheduler has saved.
+    saved_version: LogVersion,
+    /// The deletions that got a 200 or a 202, with its time.
+    accepted_deletions: Vec<(Timestamp, OpenDeletion)>,
     documents: BTreeMap<BlockKey, CacheScope>,
     open_deletions: BTreeMap<usize, OpenDeletion>,
     /// The documents that a 200 or a 202 covers, with the time of that answer, in that order.
@@ -75,7 +89,7 @@ pub(super) struct Checker {
 }
 
 /// Returns the same value for a block under any epoch, which changes both halves of its key alike.
-fn get_content_id(key: BlockKey) -> u64 {
+pub(super) fn get_content_id(key: BlockKey) -> u64 {
     let bits = u128::from_le_bytes(key.0);
     (bits ^ bits >> 64) as u64
 }
@@ -91,7 +105,11 @@ fn has_recorded_loss(cluster: &Cluster, scheduler: NodeIndex) -> bool {
     state.losses.len() > state.origins.len()
 }
 
-fn is_served(worker: &SimulatedWorker<PlaceholderBlock>, key: BlockKey) -> bool {
+pub(super) fn list_content_ids(disk: &MemoryDisk<PlaceholderBlock>) -> BTreeSet<u64> {
+    disk.list_keys().copied().map(get_content_id).collect()
+}
+
+pub(super) fn is_served(worker: &SimulatedWorker<PlaceholderBlock>, key: BlockKey) -> bool {
     !worker.get_store().locate(&[key], 0..1).is_empty()
 }
 
@@ -120,6 +138,12 @@ impl Checker {
         self.documents.insert(key, scope);
     }
 
+    /// Returns the document unless an answer that no restore has reverted covers it.
+    pub fn find_undeleted_document(&self, key: BlockKey) -> Option<(BlockKey, CacheScope)> {
+        (self.deleted_keys.iter().all(|&(_, other)| other != key))
+            .then(|| (key, self.documents[&key]))
+    }
+
     pub fn list_served_documents(
         &self,
         worker: &SimulatedWorker<PlaceholderBlock>,
@@ -135,25 +159,35 @@ impl Checker {
             .filter_map(|(&key, &scope)| is_scope_covered(deleted, scope).then_some(key))
             .collect();
         let schedulers = self.permanent_schedulers.iter();
-        let deletion = OpenDeletion {
+        let mut deletion = OpenDeletion {
             sent_at: cluster.now,
+            scope: deleted,
+            records: Vec::new(),
+            is_creation_confirmed: self.is_creation_confirmed,
             keys,
             request_indices: self.requests.list_covered_requests(cluster, deleted),
             unchanged_logs: schedulers
                 .map(|&node| (node, get_saved_version(cluster, node).clone()))
                 .collect(),
         };
+        for recovered in self.reverted_deletions.iter_recovered_deletions() {
+            deletion.keys.extend(&recovered.keys);
+            deletion.request_indices.extend(&recovered.request_indices);
+        }
         self.open_deletions.insert(id, deletion);
     }
 
-    /// A backup from `copied_at` lacks the later deletions, which the operator must send again.
+    /// A backup from `copied_at` may lack the later deletions, which [`RevertedDeletions`] checks instead.
     pub fn record_restored_log(&mut self, copied_at: Timestamp) {
-        self.open_deletions.clear();
+        let accepted = (self.accepted_deletions)
+            .extract_if(.., |(answered_at, _)| *answered_at > copied_at)
+            .map(|(_, deletion)| deletion);
+        let open = std::mem::take(&mut self.open_deletions).into_values();
+        (self.reverted_deletions).record_restore(copied_at, accepted.chain(open));
         self.deleted_keys
             .retain(|&(answered_at, _)| answered_at <= copied_at);
         self.complete_deletions
             .retain(|&(answered_at, _)| answered_at <= copied_at);
-        self.requests.forget_deletions_after(copied_at);
         for history in self.workers.values_mut() {
             for count in [
                 &mut history.hidden_count,
@@ -178,6 +212,8 @@ impl Checker {
     }
 
     pub fn check_promises(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
+        self.read_scheduler_disks(cluster);
+        (self.reverted_deletions).check_workers(cluster, &mut self.requests)?;
         self.counts.completed_request_count += self.requests.check_responses(cluster)?;
         self.check_stores(cluster)?;
         let mut schedulers = cluster.setup.scenario.topology.get_nodes(Role::Scheduler);
@@ -196,6 +232,11 @@ impl Checker {
             let Some(DeletionOutcome::Accepted(confirmations)) = &cluster.deletions[id].1 else {
                 continue;
             };
+            self.has_lost_record |= confirmations.is_roster_unconfirmed
+                && deletion.is_creation_confirmed
+                && !self.is_log_lost;
+            self.accepted_deletions
+                .push((cluster.now, deletion.clone()));
             if confirmations.is_complete() {
                 self.counts.complete_count += 1;
                 self.last_complete_sent_at = self.last_complete_sent_at.max(Some(deletion.sent_at));
@@ -209,7 +250,7 @@ impl Checker {
                 self.counts.pending_count += 1;
             }
             for &key in &deletion.keys {
-                if self.deleted_keys.iter().all(|&(_, other)| other != key) {
+                if self.find_undeleted_document(key).is_some() {
                     self.deleted_keys.push((cluster.now, key));
                     self.counts.document_count += 1;
                 }
@@ -224,6 +265,29 @@ impl Checker {
             self.check_disks(cluster)?;
         }
         Ok(())
+    }
+
+    fn read_scheduler_disks(&mut self, cluster: &Cluster) {
+        let schedulers = cluster.setup.scenario.topology.get_nodes(Role::Scheduler);
+        let listed_count = schedulers.len() - cluster.unlisted_schedulers.len();
+        let mut confirmed_count = 0;
+        for node in schedulers {
+            let SavedLog { log, metadata } = &cluster.get_node(node).saved_log;
+            confirmed_count += usize::from(
+                !cluster.unlisted_schedulers.contains(&node)
+                    && metadata.has_cluster()
+                    && metadata.get_state().list_unconfirmed_creations().is_empty(),
+            );
+            for (issuer, index, scope) in log.iter_records() {
+                if index >= self.saved_version.get_index(issuer) {
+                    (self.open_deletions.values_mut())
+                        .filter(|deletion| deletion.scope == scope)
+                        .for_each(|deletion| deletion.records.push((issuer, index)));
+                }
+            }
+            self.saved_version.merge(log.get_version());
+        }
+        self.is_creation_confirmed |= 2 * confirmed_count > listed_count;
     }
 
     /// After a 200 or a 202, a worker that has restarted or rejoined serves no covered block.
@@ -270,7 +334,7 @@ impl Checker {
         let detached = (self.detached_disks.iter())
             .map(|(node, current_since, disk)| (*node, *current_since, disk));
         for (node, current_since, disk) in attached.chain(detached) {
-            let stored_ids = BTreeSet::from_iter(disk.list_keys().copied().map(get_content_id));
+            let stored_ids = list_content_ids(disk);
             let is_stored = |key| stored_ids.contains(&get_content_id(key));
             let deletions = self.complete_deletions.iter().map(|(_, deletion)| deletion);
             for deletion in deletions.filter(|deletion| current_since <= deletion.sent_at) {

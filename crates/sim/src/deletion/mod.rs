@@ -8,6 +8,7 @@ mod caching;
 mod checker;
 mod faults;
 mod requests;
+mod restores;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +19,7 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use kvfleet_bench::WorkloadOptions;
 use kvfleet_config::Config;
+use kvfleet_gateway::requests::DeletionOutcome;
 use kvfleet_protocol::{BlockKey, CacheScope, Chain, PlaceholderBlock, Role, Timestamp};
 use kvfleet_worker::engine::simulated::PlaceholderBlocks;
 use rand::{Rng, SeedableRng};
@@ -146,12 +148,13 @@ impl DeletionRun {
         while self.faults.is_any_active() {
             self.run_step()?;
         }
-        ensure!(
-            !self.checker.has_lost_record,
-            "the log has lost a deletion that a worker knew"
-        );
         let (healed_at, mut next_attempt_at) = (self.cluster.now, self.cluster.now);
-        while !self.checker.has_completed_since(healed_at) {
+        while !(self
+            .checker
+            .reverted_deletions
+            .find_recovery_time(&self.cluster))
+        .is_some_and(|time| self.checker.has_completed_since(time.max(healed_at)))
+        {
             ensure!(
                 self.cluster.now < healed_at + RECOVERY_TIMEOUT,
                 "the healed cluster completes no deletion"
@@ -180,7 +183,19 @@ impl DeletionRun {
         let end = self.cluster.now + step;
         self.cluster.run_events(end);
         self.cluster.now = end;
-        self.checker.check_promises(&mut self.cluster)
+        if self.cluster.setup.scenario.planted_bug == Some(PlantedBug::ReportUnconfirmedRoster) {
+            for (_, outcome) in &mut self.cluster.deletions {
+                if let Some(DeletionOutcome::Accepted(confirmations)) = outcome {
+                    confirmations.is_roster_unconfirmed = !confirmations.is_complete();
+                }
+            }
+        }
+        self.checker.check_promises(&mut self.cluster)?;
+        ensure!(
+            !self.checker.has_lost_record,
+            "the log reports a loss, although a majority has kept its disks"
+        );
+        Ok(())
     }
 
     /// Most scopes are salts of two tenants. Salt 0 is the whole tenant.
@@ -194,6 +209,8 @@ impl DeletionRun {
     /// Stores a new document on a worker, and uses those that it has, so that they do not expire.
     fn store_document(&mut self) {
         let (now, scope) = (self.cluster.now, self.draw_scope());
+        let is_reverting =
+            self.cluster.setup.scenario.planted_bug == Some(PlantedBug::RevertDeletions);
         let node = (self.random).random_range(self.cluster.setup.scenario.topology.get_workers());
         let Some(Process::Worker(process)) = &mut self.cluster.get_node_mut(node).process else {
             return;
@@ -204,6 +221,14 @@ impl DeletionRun {
         );
         let mut documents = self.checker.list_served_documents(worker);
         documents.push((key, scope));
+        if is_reverting {
+            let deletions = self.checker.reverted_deletions.iter_deletions();
+            documents.extend(
+                deletions
+                    .flat_map(|deletion| &deletion.keys)
+                    .filter_map(|&key| self.checker.find_undeleted_document(key)),
+            );
+        }
         self.checker.record_document(key, scope);
         for (key, scope) in documents {
             if let Ok(put) = worker.begin_put(now, scope, 0) {

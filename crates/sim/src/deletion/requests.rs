@@ -3,6 +3,7 @@
 //! A prompt is a document, which later requests may share, and a block of its own. Its answer
 //! completes one more block at a random time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -143,7 +144,7 @@ impl Requests {
     }
 
     /// Returns the requests that a deletion of `scope` covers if it is sent now.
-    pub fn list_covered_requests(&self, cluster: &Cluster, scope: CacheScope) -> Vec<usize> {
+    pub fn list_covered_requests(&self, cluster: &Cluster, scope: CacheScope) -> BTreeSet<usize> {
         let is_covered = |&index: &usize| {
             cluster.responses[index].is_admitted && is_scope_covered(scope, self.0[index].scope)
         };
@@ -163,12 +164,12 @@ impl Requests {
         self.0[index].deleted_at = self.0[index].deleted_at.min(now);
     }
 
-    pub fn forget_deletions_after(&mut self, time: Timestamp) {
-        let requests = self
-            .0
-            .iter_mut()
-            .filter(|request| request.deleted_at > time);
-        requests.for_each(|request| request.deleted_at = Timestamp::MAX);
+    pub fn forget_deletions_after(&mut self, time: Timestamp, indices: &BTreeSet<usize>) {
+        for &index in indices {
+            if self.0[index].deleted_at > time {
+                self.0[index].deleted_at = Timestamp::MAX;
+            }
+        }
     }
 
     /// Checks that a request hits only the blocks of requests that no earlier 200 covers. Returns

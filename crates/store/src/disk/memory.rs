@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use kvfleet_protocol::{BlockKey, BlockOwner, DataDirectory, Payload, WorkerId};
+use kvfleet_protocol::{BlockKey, BlockOwner, DataDirectory, DeletionLog, Payload, WorkerId};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashSet;
@@ -191,6 +191,10 @@ impl<P: Payload> MemoryDisk<P> {
         if let Some(write) = &job.log_write {
             self.saved.apply_write(write);
         }
+    }
+
+    pub fn get_deletion_log(&self) -> &DeletionLog {
+        &self.saved.log
     }
 
     /// Returns the owners of all bytes on the disk, those of evicted blocks included.

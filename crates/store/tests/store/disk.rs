@@ -321,6 +321,12 @@ fn files_are_sparse_and_stay_within_the_capacity() {
     assert_eq!(get_metadata(DATA_FILE_NAME).len(), 25 * BLOCK_BYTES);
     drop(tiers);
 
+    // The capacity may be a mistake until the store is verified, and 25 blocks need 25 slots.
+    drop(Tiers::open(directory.path(), create_options(10, 10)));
+    let tiers = Tiers::open(directory.path(), create_options(10, 25));
+    assert_eq!(tiers.store.get_digest().ssd.block_count, 25);
+    drop(tiers);
+
     let mut tiers = Tiers::open(directory.path(), create_options(10, 10));
     tiers.run_erasure();
     let bytes = fs::read(directory.path().join(DATA_FILE_NAME)).unwrap();
