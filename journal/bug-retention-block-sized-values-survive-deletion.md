@@ -12,8 +12,8 @@ Nothing in a record distinguishes a value of exactly the block size.
 get `AMBIGUOUS_SALT`, which a deletion of any of the tenant's salts covers. A request that uses such an extent proves that it
 holds request blocks, and gives it salt 0 for good. Without that, overlapping requests could keep a covered extent pinned.
 
-Only records of upgraded schedulers cover that salt (see bug-retention-mixed-release-values-survive-deletion.md). So a
-directory with earlier or pending deletions of 0.3.0 still opens whole.
+Records of 0.3.0's schedulers cover that salt only if the worker receives them after its upgrade
+(see bug-released-schedulers-deletion-misses-values.md). So a directory with earlier deletions of 0.3.0 still opens whole.
 
 **Test.** `a_salts_deletion_covers_model_sized_blocks_until_a_request_uses_them` in `crates/store/tests/store/released_values.rs`.
 

@@ -16,8 +16,7 @@ decommissioned, and lookups omit its values of the tenant.
 **Rejected.** A flag in the record is lost when a node of 0.3.0 saves it. Applying every retained record at the upgrade would
 erase values that were stored after a deletion of 0.3.0. A 503 would refuse deletions for the whole upgrade.
 
-**Not covered.** A deletion that a scheduler of 0.3.0 accepts can still miss these values. The documented upgrade begins with the schedulers.
-`a_released_schedulers_deletion_covers_old_values_of_the_models_size` is the expected failure.
+For the deletions that a scheduler of 0.3.0 accepts, see `bug-released-schedulers-deletion-misses-values.md`.
 
 **Tests.** `an_upgrade_applies_the_new_schedulers_records_that_the_old_worker_has_saved` (store),
 `a_salts_deletion_covers_the_unsalted_blocks_that_release_0_3_0_hands_over` (worker) and

@@ -2,7 +2,8 @@
 //!
 //! They store pool values with salt 0, whatever their salt, and apply a salt's record without
 //! erasing them. So a record that a later release has issued covers all of its tenant's blocks with
-//! salt 0 from such a worker, whether they were stored before or after it.
+//! salt 0 from such a worker, whether they were stored before or after it. A record of 0.3.0 covers
+//! them on each worker that receives it after its upgrade.
 
 use crate::{BlockOwner, CacheScope, DeletionLog, TenantId};
 
@@ -34,6 +35,13 @@ impl DeletionLog {
         let owner = self.get_owner(CacheScope { tenant, salt: 0 });
         self.is_covered(Some(owner.with_salt(CacheScope::AMBIGUOUS_SALT)))
             || self.has_truncated_tagged_record()
+    }
+
+    /// Returns whether the log retains a record of release 0.3.0 or earlier for a salt of `tenant`.
+    /// The epoch of [`CacheScope::AMBIGUOUS_SALT`] omits exactly those.
+    pub fn has_released_salt_record(&self, tenant: TenantId) -> bool {
+        let get_epoch = |salt| self.get_epoch(CacheScope { tenant, salt });
+        get_epoch(CacheScope::UNKNOWN_SALT) != get_epoch(CacheScope::AMBIGUOUS_SALT)
     }
 
     /// Returns the owner for blocks that a worker of release 0.3.0 stored with `owner`.

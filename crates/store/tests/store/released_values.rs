@@ -127,13 +127,55 @@ fn a_released_schedulers_deletion_covers_new_values_and_old_ones_of_other_sizes(
     assert_eq!(delete_through_released_scheduler()[1..], [false; 2]);
 }
 
-/// Known issue: a salt's record from a scheduler of release 0.3.0 does not cover that release's
-/// values of the model's size.
 #[test]
-#[should_panic(expected = "a model-sized value has survived")]
 fn a_released_schedulers_deletion_covers_old_values_of_the_models_size() {
     assert!(
         !delete_through_released_scheduler()[0],
         "a model-sized value has survived"
+    );
+}
+
+#[test]
+fn a_released_schedulers_deletion_survives_a_crash_and_spares_requested_blocks_and_other_tenants() {
+    for is_requested in [false, true] {
+        let (directory, mut log) = (tempdir().unwrap(), DeletionLog::default());
+        let chains = create_released_directory(directory.path(), &log);
+        let mut tiers = open_tiers(directory.path());
+        if is_requested {
+            tiers.store.resolve_fetched_owner(&chains[0]);
+            tiers.purge();
+        }
+        tiers.store.merge_log_batch(&kvfleet_protocol::LogBatch {
+            cluster: Some(ClusterId(1)),
+            segments: vec![log.append(1, CacheScope::new("a", Some("x")))],
+            ..Default::default()
+        });
+        assert_eq!(
+            tiers.store.locate(&chains[0], 0..5).is_empty(),
+            !is_requested
+        );
+        drop(tiers);
+        send_log(&mut open_tiers(directory.path()), &log, 1);
+        assert_eq!(
+            chains.map(|chain| is_on_disk(directory.path(), &chain)),
+            [is_requested, false, true]
+        );
+    }
+}
+
+#[test]
+fn a_released_schedulers_deletion_covers_the_handover_of_a_worker_that_lacks_it() {
+    let ([source, target], mut log) =
+        ([(); 2].map(|()| tempdir().unwrap()), DeletionLog::default());
+    let [.., other_blocks] = create_released_directory(source.path(), &log);
+    let mut runs = open_tiers(source.path()).store.list_home_runs(5);
+    assert_eq!(runs.len(), 3);
+    let mut receiver = open_tiers(target.path());
+    log.append(1, CacheScope::new("a", Some("x")));
+    send_log(&mut receiver, &log, 1);
+    runs.retain(|(run, _)| !receiver.store.is_run_obsolete(run));
+    assert_eq!(
+        Vec::from_iter(runs.into_iter().map(|(run, _)| run.keys)),
+        [other_blocks]
     );
 }
