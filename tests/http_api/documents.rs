@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::process::{Child, Command, Output, Stdio};
+use std::process::{Child, Command, Output};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
+use tempfile::NamedTempFile;
 
 use crate::client::*;
 use crate::common::{BINARY, TestCluster, wait_until};
@@ -97,18 +98,30 @@ pub fn wait_for_disk_blocks(cluster: &TestCluster, block_count: u64) {
     });
 }
 
-pub struct RestartedNode(Child);
+/// A failing test prints the state and the standard error of the process.
+pub struct RestartedNode {
+    process: Child,
+    name: String,
+    stderr_file: NamedTempFile,
+}
 
 impl RestartedNode {
     pub fn send_signal(&self, signal: Signal) {
-        kill(Pid::from_raw(self.0.id() as i32), signal).unwrap();
+        kill(Pid::from_raw(self.process.id() as i32), signal).unwrap();
     }
 }
 
 impl Drop for RestartedNode {
     fn drop(&mut self) {
-        self.0.kill().unwrap();
-        self.0.wait().unwrap();
+        let exit_status = self.process.try_wait().unwrap();
+        self.process.kill().unwrap();
+        self.process.wait().unwrap();
+        let stderr = std::fs::read(&self.stderr_file).unwrap();
+        eprintln!(
+            "{} (earlier exit: {exit_status:?}):\n{}",
+            self.name,
+            String::from_utf8_lossy(&stderr)
+        );
     }
 }
 
@@ -124,14 +137,17 @@ pub fn restart_node_with(
     let mut argv: Vec<String> =
         serde_json::from_value(cluster.get_process(name)["argv"].clone()).unwrap();
     edit_argv(&mut argv);
-    let mut command = Command::new(&argv[0]);
-    RestartedNode(
-        command
-            .args(&argv[1..])
-            .stderr(Stdio::null())
-            .spawn()
-            .unwrap(),
-    )
+    let stderr_file = NamedTempFile::new().unwrap();
+    let process = Command::new(&argv[0])
+        .args(&argv[1..])
+        .stderr(stderr_file.reopen().unwrap())
+        .spawn()
+        .unwrap();
+    RestartedNode {
+        process,
+        name: name.to_owned(),
+        stderr_file,
+    }
 }
 
 pub fn kill_node(cluster: &TestCluster, name: &str) {
