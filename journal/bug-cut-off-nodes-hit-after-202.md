@@ -16,6 +16,11 @@ at a hit ratio of 70% it would more than triple the prefill work. Workers also p
 can fetch a covered block that a running request still pins elsewhere.
 The majority cannot close it either: it could only refuse a deletion while a node is unreachable, which is the case that a 202 is for.
 
+A lease was considered again, and not built. To close the gap it must end before the 202, so within 10 s, which the reboot of an only
+scheduler's machine exceeds. A longer one, such as an hour, leaves every shorter partition as it is, and ends all hits in an outage that waits
+for an operator, such as one dead scheduler and a crash of another. Renewing it while connections are refused is wrong, because a
+firewall refuses them too, and a dead machine does not.
+
 **Tests.** `a_worker_pulls_from_a_gateway_the_record_that_its_scheduler_lacks` in the worker and `workers_learn_of_new_records_and_can_pull_them`
 in the gateway. `nodes_that_are_cut_off_together_hit_no_deleted_block` in `crates/sim/src/deletion/tests.rs` shows the open part, and is expected to fail.
 

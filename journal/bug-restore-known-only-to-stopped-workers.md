@@ -31,8 +31,9 @@ starts after T, a worker joins and stops, and every other machine that ran retur
 process then reads the same bytes, the same inodes and the same clock in both, and gets the same messages. So it gives the
 same answer, and the first history must get a 200 without an operator. Telling them apart needs state that the rollback
 does not reach, and only the stopped worker has any.
-`a_snapshot_is_noticed_although_only_stopped_workers_knew_the_later_roster` is the expected failure. In the same way, a
-backup of release 0.3.0 in an emptied directory equals an upgrade. `bug-restore-in-place-restore-unnoticed.md` and
+`a_snapshot_is_noticed_although_only_stopped_workers_knew_the_later_roster` is the expected failure. When that worker returns, it
+erases the blocks and the roster becomes unconfirmed (`workers_that_a_snapshot_lacks_erase_and_report_the_loss_when_they_return`).
+For backups of release 0.3.0, see `bug-restore-of-released-backup-unnoticed.md`. `bug-restore-in-place-restore-unnoticed.md` and
 `bug-restore-original-files-restore-unnoticed.md` extend the marker.
 
 **Cost.** After the only scheduler's directory, or a majority's, is copied to another volume, deletions get a 202 until

@@ -11,10 +11,18 @@ place, and start the earlier workers. A deletion got a 200 without the two.
 **Fix, for hard links.** The marker's name also has its directory's birth time. The script exits 0 with `--hard-links` and
 with `--control`. Test: `a_restore_of_hard_links_counts_as_a_lost_disk`.
 
-**Still open.** Without a flag, the script exits 1. A return to the original directory is the rollback to a snapshot of
-`bug-restore-known-only-to-stopped-workers.md`: an old volume that is mounted again has no trace of the copy. For
-hard links in the original directory, see `bug-marker-hard-link-files-restore-unnoticed.md`. The script's `mv` does set the directory's change time, but so do `chmod` and
-`chown`, which would then need `confirm-roster`; that was not built.
-`a_return_from_a_copy_to_the_original_directory_counts_as_a_lost_disk` is the expected failure.
+For hard links in the original directory, see `bug-marker-hard-link-files-restore-unnoticed.md`.
 
-**Cost.** Files that are moved into another directory count as a copy.
+**Fix, for renames.** Since the scheduler last used it, the log was read, which any copy needs, and the directory was renamed. A rename
+sets the directory's change time and its parent's modification time, but not the log's change time. That tells it from `chmod` and from
+the `chown -R` of a Kubernetes mount. Neither sign would do alone: a backup reads the log, and a move renames the directory.
+Opening the log resets these times, so the scheduler first adds an invalid marker. The script exits 0 without a flag too.
+Tests: `a_return_from_a_copy_to_the_original_directory_counts_as_a_lost_disk` and
+`a_move_or_a_backup_of_a_stopped_scheduler_does_not_count_as_a_lost_disk`.
+
+**Still open.** An original that is mounted again, or named by `--data-dir` again, equals one of which a backup was taken. On a `noatime`
+volume, a renamed one equals one that was only moved, and `chown -R` hides the rename. These are the rollback to a snapshot of
+`bug-restore-known-only-to-stopped-workers.md`.
+
+**Cost.** Files that are moved into another directory count as a copy. So does a directory that is backed up and then moved with no
+write of the log between, or that is backed up and gets a non-recursive `chmod` or `chown` before an entry of its parent changes.

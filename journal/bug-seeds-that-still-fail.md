@@ -9,7 +9,4 @@ was tried.
 | Fault 6105789: `mooncake`, `tight-deadlines` at load 2 | 53 of 68 complete. Not traced; it has the policy and the short deadlines of 5101154. | 0.3.0 and 7997283 pass | That of 5101154 |
 | Deletion 2107189 | The log records a loss, although no majority lost its disks. | Seeds give other runs there | `a_crash_during_the_creation_of_the_log_is_no_sign_of_a_loss` |
 
-In 2107189, the only listed scheduler creates the log, is killed 0.17 s later, and creates a second log at its restart. When an unlisted
-scheduler that ran during the first creation returns, a gateway counts as a follower of another log. We infer that this scheduler had
-received the first log before its creator saved it. The alarm comes before the seed's first accepted deletion, so none was lost by then.
-The likely fix is to send a new log to peers only once it is saved.
+2107189 is fixed: see `bug-unsaved-log-reaches-peer.md`.

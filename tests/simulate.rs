@@ -325,9 +325,7 @@ fn a_fleet_on_a_network_with_high_jitter_serves_again_after_faults() {
     check_deletion_seed("912273");
 }
 
-/// Known issue: a scheduler that crashes before it has saved a new log creates a second one.
 #[test]
-#[should_panic(expected = "the log has lost a deletion")]
 fn a_crash_during_the_creation_of_the_log_is_no_sign_of_a_loss() {
     check_deletion_seed("2107189");
 }

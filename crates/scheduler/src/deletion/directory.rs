@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use kvfleet_protocol::{LogBounds, LogVersion, SchedulerNames};
 use kvfleet_store::{DiskError, LogFile, LogWrite, SavedLog, lock_directory};
 
+use super::file_times::{is_read_and_renamed, is_unmodified_copy};
 use super::marker::Marker;
 use super::storage::{SchedulerMetadata, compute_loss_key};
 
@@ -38,6 +39,7 @@ impl LogDirectory {
     pub fn open(directory: &Path) -> Result<(Self, SavedLog<SchedulerMetadata>), DiskError> {
         let _lock = lock_directory(directory)?;
         let open_files = || {
+            check_file_times(directory)?;
             let (file, mut saved) = LogFile::<SchedulerMetadata>::open(directory.join(FILE_NAME))?;
             let changes = SavedChanges {
                 bounds: saved.log.get_bounds().clone(),
@@ -69,6 +71,22 @@ impl LogDirectory {
         }
         Ok(())
     }
+}
+
+/// Invalidates the marker if the log's times reveal a restore, because opening the log resets them.
+fn check_file_times(directory: &Path) -> io::Result<()> {
+    let path = directory.join(FILE_NAME);
+    if !path.try_exists()? {
+        return Ok(());
+    }
+    let log = path.symlink_metadata()?;
+    // Release 0.3.0 wrote no marker.
+    if Marker::list_markers(directory)?.is_empty() && is_unmodified_copy(&log)?
+        || is_read_and_renamed(directory, &log)?
+    {
+        Marker::invalidate_directory(directory)?;
+    }
+    Ok(())
 }
 
 /// Returns a valid marker. If the directory was copied or restored, records that in `saved` instead,

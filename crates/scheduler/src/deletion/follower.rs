@@ -270,6 +270,18 @@ impl Follower {
         }
     }
 
+    /// Returns the worker's id if it has joined this log under release 0.3.0, which kept no roster
+    /// version, and the completed read lacks that join. A connection alone gives generation 0.
+    fn find_lost_released_join(&self, state: &ClusterState) -> Option<WorkerId> {
+        let (own_cluster, _, own_roster_version) = &self.position_before_read;
+        let (id, worker) = (self.get_worker_id()?, self.get_worker_state()?);
+        let is_lost = (*own_cluster)? == state.get_cluster_id()?
+            && own_roster_version.count_records() == 0
+            && worker.directory == DataDirectory::Open(id)
+            && state.roster.get(&id)?.generation == 0;
+        is_lost.then_some(id)
+    }
+
     /// Returns the stage that follows a completed read.
     pub fn continue_verification(&self, replica: &mut Replica) -> Verification {
         let storage = &mut replica.storage;
@@ -287,6 +299,10 @@ impl Follower {
                 roster_version: own_roster_version.clone(),
                 ..ClusterState::default()
             });
+        }
+        if let Some(id) = self.find_lost_released_join(storage.get_state()) {
+            tracing::warn!(node = ?self.name, "the deletion log has lost this worker's roster entry");
+            storage.record_loss(compute_loss_key(id.0), false);
         }
         if let Some(ClusterId(loss)) = own_cluster.filter(|&id| Some(id) != cluster) {
             tracing::warn!(node = ?self.name, "a node has followed another deletion log");

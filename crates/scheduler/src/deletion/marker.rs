@@ -49,6 +49,12 @@ impl Marker {
         Ok(Self { path, change_count })
     }
 
+    /// Durably adds a marker that is never valid.
+    pub fn invalidate_directory(directory: &Path) -> io::Result<()> {
+        open_regular_file(&directory.join(format!("{FILE_PREFIX}restored.0")))?;
+        File::open(directory)?.sync_all()
+    }
+
     /// Returns whether the file is no copy, and a log with `change_count` changes is not behind it.
     pub fn is_valid(&self, change_count: u64) -> io::Result<bool> {
         Ok(self.change_count <= change_count

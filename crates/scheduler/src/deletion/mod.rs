@@ -4,6 +4,7 @@
 
 mod directory;
 mod fence;
+mod file_times;
 mod follower;
 mod followers;
 mod history;

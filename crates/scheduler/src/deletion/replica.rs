@@ -68,6 +68,8 @@ pub(super) struct Replica {
     stable_round_count: u32,
     /// A revision of the state, and a round that writes it.
     state_round: (u64, u64),
+    /// The round that saves the log which this process has created, or 0.
+    creation_round: u64,
 }
 
 impl Replica {
@@ -93,6 +95,7 @@ impl Replica {
             replicated_version: LogVersion::default(),
             stable_round_count: 0,
             state_round: (0, 0),
+            creation_round: 0,
         }
     }
 
@@ -248,6 +251,7 @@ impl Replica {
                 memberships: [self.storage.get_state().create_membership(names)].into(),
                 ..ClusterState::default()
             });
+            self.creation_round = self.rounds.requested;
         }
     }
 
@@ -549,6 +553,10 @@ impl Replica {
 
     /// Sends each peer what is new.
     pub fn send_syncs(&mut self, outputs: &mut VecDeque<NetworkCommand>) {
+        // A peer would keep an unsaved log beyond a crash, and the next process would create another.
+        if self.rounds.saved < self.creation_round {
+            return;
+        }
         let (listed_names, storage) = (self.find_listed_names(), &self.storage);
         let log = storage.get_log();
         for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| !peer.is_throttled) {

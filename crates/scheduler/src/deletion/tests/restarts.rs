@@ -5,6 +5,9 @@ use std::process::Command;
 
 use super::*;
 
+/// Until it calls `exec`, another test's child process shares a directory's lock.
+static PROCESS_MUTEX: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+
 impl Schedulers {
     /// Returns the disk of a scheduler after SIGTERM.
     fn stop_scheduler(&mut self, node: usize) -> SavedLog<SchedulerMetadata> {
@@ -68,6 +71,25 @@ fn an_empty_disk_counts_as_lost_after_a_second_restart() {
     assert!(schedulers.request_deletion().is_roster_unconfirmed);
 }
 
+#[test]
+fn a_new_log_reaches_a_peer_only_after_its_creator_has_saved_it() {
+    let mut schedulers = Schedulers::start(2);
+    (0..2).for_each(|node| schedulers.restart_scheduler(node, SavedLog::default()));
+    schedulers.connect_ranked_peer(0, 1, Role::Scheduler, None);
+    schedulers.connect_peer(1, 0, Role::Scheduler);
+    schedulers.deliver_messages(|_, _| true);
+    let creator = &mut schedulers.services[0];
+    creator.set_scheduler_count(1);
+    creator.handle_tick(Timestamp::ZERO);
+    assert!(creator.poll_write().unwrap().get_metadata().has_cluster());
+    schedulers.run_ticks();
+    assert!(!schedulers.disks[1].metadata.has_cluster());
+
+    schedulers.services[0].finish_write(Timestamp::ZERO);
+    schedulers.run_ticks();
+    assert!(schedulers.disks[1].metadata.has_cluster());
+}
+
 /// Saves `change` in `directory`, and returns whether its log counted as lost.
 fn save_change(directory: &Path, change: fn(&mut LogStorage)) -> bool {
     let get_log_length = || directory.join("kvfleet-v3.log").metadata().unwrap().len();
@@ -85,9 +107,7 @@ fn save_change(directory: &Path, change: fn(&mut LogStorage)) -> bool {
 
 /// Runs `backup_command`, saves a join or a deletion in `data`, and runs `command`.
 fn check_file_operations(backup_command: &str, command: &str, is_lost: bool) {
-    // Until it calls `exec`, another test's child process shares the directory's lock.
-    static MUTEX: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
-    let _guard = MUTEX.lock();
+    let _guard = PROCESS_MUTEX.lock();
     let changes: [fn(&mut LogStorage); 2] = [LogStorage::raise_roster_version, |storage| {
         storage.append_record(CacheScope::default())
     }];
@@ -159,10 +179,38 @@ fn hard_links_in_the_original_directory_count_as_a_lost_disk_if_their_log_is_beh
     check_file_operations(backup_command, restore_command, true);
 }
 
-/// Known issue: the original directory has the same files and birth times as after a stop.
 #[test]
-#[should_panic(expected = "mv original data\n  left: [false, false]")]
 fn a_return_from_a_copy_to_the_original_directory_counts_as_a_lost_disk() {
     let backup_command = "mv data original && cp -a original data";
     check_file_operations(backup_command, "rm -r data && mv original data", true);
+}
+
+#[test]
+fn a_move_or_a_backup_of_a_stopped_scheduler_does_not_count_as_a_lost_disk() {
+    for command in [
+        "mv data moved && mv moved data",
+        "cp -a data backup",
+        "cp -a data backup && sleep 0.05 && chmod 700 data",
+        "cp -a data backup && chown -R $(id -u) data && touch pid",
+        "chmod 700 data && touch pid",
+    ] {
+        check_file_operations("true", &format!("sleep 0.05 && {command}"), false);
+    }
+}
+
+#[test]
+fn a_copied_log_of_release_0_3_0_counts_as_a_lost_disk_until_a_write_saves_that() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let path = directory.path().join("kvfleet-v3.log");
+    std::fs::write(&path, include_bytes!("kvfleet-v3.log.fixture")).unwrap();
+    // Like `cp -a`.
+    let file = std::fs::File::open(path).unwrap();
+    let modified_at = file.metadata().unwrap().modified().unwrap();
+    file.set_modified(modified_at - Duration::from_secs(1))
+        .unwrap();
+    let _guard = PROCESS_MUTEX.lock();
+    for _ in 0..2 {
+        let (_, saved) = LogDirectory::open(directory.path()).unwrap();
+        assert_eq!(saved.metadata.has_lost_disk, Some(true));
+    }
 }

@@ -354,3 +354,31 @@ fn a_worker_of_release_0_3_0_confirms_no_deletion_of_a_salt() {
         }
     }
 }
+
+#[test]
+fn a_returning_worker_reveals_a_restore_that_lacks_its_join_under_release_0_3_0() {
+    for is_restored in [false, true] {
+        let mut schedulers = Schedulers::start_confirmed(3);
+        let backups = schedulers.disks.clone();
+        let mut state = schedulers.join_worker(&[1, 2], DIRECTORY);
+        state.roster_version = LogVersion::default();
+        state.worker.as_mut().unwrap().verified_generation = None;
+        let disks = if is_restored {
+            backups
+        } else {
+            schedulers.disks.clone()
+        };
+        schedulers.messages.clear();
+        for (node, disk) in disks.into_iter().enumerate() {
+            schedulers.restart_scheduler(node, disk);
+            schedulers.connect_peer(node, WORKER, Role::Decode);
+            schedulers.send_message(WORKER, node, DeletionMessage::State(state.clone()));
+            (0..node).for_each(|peer| schedulers.connect_pair(node, peer));
+        }
+        schedulers.run_ticks();
+        assert_eq!(
+            schedulers.services[0].get_status().is_roster_unconfirmed,
+            is_restored
+        );
+    }
+}
