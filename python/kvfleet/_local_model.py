@@ -16,13 +16,11 @@ logger = logging.getLogger(__name__)
 
 # After this, calls fail at once until the files are hashed, so that they delay no request.
 _HASH_WAIT_SECONDS = 4.0
-_SHORT_COMMIT_LENGTH = 7
 
 
 class LocalModel:
-    def __init__(self, name: str, namespace: str) -> None:
-        """A `name` that is neither a path nor in the hub's cache counts as a model without files."""
-        self._name, self._namespace = name, namespace
+    def __init__(self, name: str) -> None:
+        self._name = name
         self._versions = read_versions(name)
         self._commits = self._list_commits()[:1]
         self._change_id = ""
@@ -30,6 +28,19 @@ class LocalModel:
         executor = ThreadPoolExecutor(1, "kvfleet-hash")
         self._file_hashes = executor.submit(hash_files, expand_path(name))
         executor.shutdown(wait=False)
+        self.register_engine()
+        if self._change_id:
+            logger.warning(
+                "%s is neither a readable path nor in the hub's cache, so this server cannot "
+                "identify its weights and shares none of its blocks. Give the server access to "
+                "the engine's model files, or start vLLM with KvfleetLMCacheConnector",
+                name,
+            )
+
+    def register_engine(self) -> None:
+        """Each new engine of a model without files or a unique commit may have other weights."""
+        if not self._versions and len(self._commits) != 1:
+            self._change_id = uuid.uuid4().hex
 
     def compute_digest(self) -> str:
         """After a change, engines may run either version, so the result is unique to this process."""
@@ -51,7 +62,8 @@ class LocalModel:
             self._commits = commits
             logger.warning(
                 "The hub's cache has the commits %s of %s, and its engines may run any that it has "
-                "had. This server shares none of its blocks unless namespace contains their commit",
+                "had. This server shares none of its blocks. Remove the unused revisions and "
+                "restart it, or start vLLM with KvfleetLMCacheConnector",
                 commits,
                 self._name,
             )
@@ -59,11 +71,7 @@ class LocalModel:
         return hashlib.sha256(content.encode()).hexdigest()
 
     def _list_commits(self) -> list[str]:
-        """Return those in this machine's hub cache, unless `namespace` already identifies one."""
+        """Return those in this machine's hub cache."""
         repository = "--".join(["models", *self._name.split("/")])
         directory = Path(hub_constants.HF_HUB_CACHE, repository, "snapshots")
-        commits = sorted(glob.glob("*", root_dir=directory))
-        is_identified = any(
-            commit[:_SHORT_COMMIT_LENGTH] in self._namespace for commit in commits
-        )
-        return [] if is_identified else commits
+        return sorted(glob.glob("*", root_dir=directory))

@@ -127,7 +127,7 @@ class KvfleetL2Adapter:
         self._start_time = time.monotonic()
         # For each salt, the scope of a request that started with this adapter.
         self._initial_scopes = RecentValues[str]()
-        self._get_model = functools.cache(lambda name: LocalModel(name, namespace))
+        self._get_model = functools.cache(LocalModel)
         # Only a server has imported this, and only a server has engines.
         if module := sys.modules.get("lmcache.v1.multiprocess.engine_context"):
             ScopeService(self._pool).register_handler()
@@ -200,7 +200,7 @@ class KvfleetL2Adapter:
 
         def register_model(registry: Any, name: str, *args: Any, **kwargs: Any) -> Any:
             if not name.startswith(MODEL_NAME_PREFIX):
-                self._get_model(name)
+                self._get_model(name).register_engine()
             return register_layout(registry, name, *args, **kwargs)
 
         registry_class.register = register_model

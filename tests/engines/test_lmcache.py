@@ -49,7 +49,10 @@ def test_lmcache_verifies_a_round_trip(pool: Cluster) -> None:
 
 
 def wait_for_completion(adapter: KvfleetL2Adapter, operation_id: int) -> Completion:
-    assert select.select([adapter.event_fd()], [], [], 60)[0]
+    # Unlike `select.select`, this accepts descriptors above 1,023.
+    poller = select.poll()
+    poller.register(adapter.event_fd(), select.POLLIN)
+    assert poller.poll(60_000)
     (completion,) = adapter.drain_completions()
     assert completion[0] == operation_id
     return completion

@@ -7,7 +7,6 @@ from unittest.mock import Mock
 import pytest
 import torch
 from harness import Cluster, wait_until
-from kvfleet._local_model import LocalModel
 from kvfleet.lmcache import KvfleetL2Adapter
 from lmcache.integration.vllm.lmcache_mp_connector import get_dcp_decorated_model_name
 from lmcache.v1.multiprocess.engine_context import LayoutDescRegistry
@@ -98,7 +97,7 @@ def test_lmcache_identifies_a_model_when_its_engine_registers(pool: Cluster) -> 
 
 
 def test_lmcache_keys_cover_the_revision(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    pool: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def compute_digest(commit_digits: str, namespace: str = "name") -> str:
         hub_cache = tmp_path / f"hub-{commit_digits}"
@@ -106,26 +105,41 @@ def test_lmcache_keys_cover_the_revision(
             snapshot = hub_cache / "models--owner--model/snapshots" / (digit * 40)
             snapshot.mkdir(parents=True, exist_ok=True)
         monkeypatch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(hub_cache))
-        return LocalModel("owner/model", namespace).compute_digest()
+        with closing(
+            KvfleetL2Adapter(namespace, True, schedulers=pool.get_schedulers())
+        ) as adapter:
+            return adapter._get_model("owner/model").compute_digest()
 
     assert compute_digest("a") == compute_digest("a")
     assert len(set(map(compute_digest, ["a", "b", "ab", "ab"]))) == 4
-    assert len({compute_digest(digits, "m@aaaaaaa") for digits in ["", "a", "ab"]}) == 1
+    # An engine without a pinned revision downloads the next commit, whatever `namespace` names.
+    assert len({compute_digest(digits, "m@aaaaaaa") for digits in ["", "a", "ab"]}) == 3
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: LMCache's own connector does not pass on a hub model's revision",
-)
+@pytest.mark.parametrize("name", ["owner/model", "/absent/model"])
 def test_lmcache_keys_cover_the_revision_without_a_hub_cache(
+    pool: Cluster,
     config: VllmConfig,  # noqa: F811
+    caplog: pytest.LogCaptureFixture,
+    name: str,
 ) -> None:
-    names = set()
-    for revision in ["a" * 40, "b" * 40]:
-        config.model_config.model, config.model_config.revision = (
-            "owner/model",
-            revision,
+    def register_engine(adapter: KvfleetL2Adapter, revision: str) -> list[str]:
+        config.model_config.model, config.model_config.revision = name, revision
+        model_name = get_dcp_decorated_model_name(config, build_cache_config())
+        LayoutDescRegistry().register(model_name, 1, Mock())
+        # A client finds its own puts before the schedulers' index has them.
+        adapter._pool = writer._pool
+        return build_keys("a", model_name)
+
+    writer, reader = (
+        KvfleetL2Adapter(
+            "unreadable", True, schedulers=pool.get_schedulers(), timeout=60
         )
-        names.add(get_dcp_decorated_model_name(config, build_cache_config()))
-    assert len(names) == 2
+        for _ in range(2)
+    )
+    keys = register_engine(writer, "a" * 40)
+    assert store_values(writer, keys) == [True]
+    assert read_values(writer, keys) == [b"four"]
+    for adapter in [reader, writer]:
+        assert read_values(adapter, register_engine(adapter, "b" * 40)) == [None]
+    assert "KvfleetLMCacheConnector" in caplog.text
