@@ -256,7 +256,12 @@ def test_a_client_can_continue_a_formatted_stream_after_any_chunk(
         ("`type` must be", {"structured_outputs": {"json": {"type": "text"}}}),
         ("`response_format.type`", {"response_format": {"type": "yaml"}}),
         ("`logprobs` is 99", {"logprobs": 99}),
-        ("engine_rejected", {"structured_outputs": {"regex": "(a"}}),
+        ("regex` has an unclosed", {"structured_outputs": {"regex": "(a"}}),
+        (
+            "grammar` has an unclosed",
+            {"structured_outputs": {"grammar": 'root ::= ("a"'}},
+        ),
+        ("engine_rejected", {"structured_outputs": {"regex": "[z-a]"}}),
     ],
 )
 def test_an_invalid_format_costs_no_prefill(
@@ -276,9 +281,11 @@ def test_an_invalid_format_costs_no_prefill(
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="Known issue: only an engine validates a regular expression or a grammar",
+    reason="Known issue: only an engine compiles a regular expression or a grammar",
 )
-@pytest.mark.parametrize("constraint", [{"regex": "(a"}, {"grammar": 'root ::= ("a"'}])
+@pytest.mark.parametrize(
+    "constraint", [{"regex": "[z-a]"}, {"grammar": "root ::= undefined"}]
+)
 def test_an_invalid_grammar_is_rejected_before_admission(
     cluster: Cluster, constraint
 ) -> None:

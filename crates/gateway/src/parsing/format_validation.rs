@@ -1,13 +1,14 @@
 //! Finds the usual mistakes in the fields that engines interpret, before a request is admitted.
 //!
-//! Everything that is rejected here is also rejected by vLLM. What only vLLM can judge, such as a regular
-//! expression, is validated by the prefill engine before it computes.
+//! Everything that is rejected here is also rejected by vLLM. What only vLLM can judge, such as the features
+//! of a regular expression, is validated by the prefill engine before it computes.
 
 use kvfleet_config::ApiConfig;
 use rustc_hash::FxHashSet;
 use serde_json::Value;
 
 use super::Api;
+use super::delimiters::{find_unclosed_grammar_delimiter, find_unclosed_regex_delimiter};
 use super::fields::Fields;
 use crate::error::ApiError;
 
@@ -61,7 +62,26 @@ pub(super) fn validate_format(
             "`tool_choice` must be \"none\" or \"auto\" or, with `tools`, \"required\" or one of their functions",
         ));
     }
+    // A tool parser may replace the constraint without compiling it.
+    if tools.is_empty() {
+        validate_delimiters(get_field("structured_outputs"))?;
+    }
     Ok(())
+}
+
+fn validate_delimiters(constraint: &Value) -> Result<(), ApiError> {
+    let validate_field = |field: &str, find_delimiter: fn(&str) -> Option<char>| match constraint
+        [field]
+        .as_str()
+        .and_then(find_delimiter)
+    {
+        Some(delimiter) => Err(ApiError::reject_value(format!(
+            "`structured_outputs.{field}` has an unclosed `{delimiter}`"
+        ))),
+        None => Ok(()),
+    };
+    validate_field("regex", find_unclosed_regex_delimiter)?;
+    validate_field("grammar", find_unclosed_grammar_delimiter)
 }
 
 fn is_valid_tool_choice(choice: &Value, tools: &[Value]) -> bool {

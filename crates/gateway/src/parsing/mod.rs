@@ -2,6 +2,7 @@
 
 mod answer_format;
 mod bulk;
+mod delimiters;
 mod fields;
 mod format_validation;
 mod masks;
