@@ -7,12 +7,11 @@ A known issue, from K4. It has no script.
 **Cause.** vLLM's prefix cache is keyed by the salt, and the deletion reached only the pool.
 
 **Fix.** Once `KvfleetPoolConnector` has a request's scope, it mixes a nonzero epoch into the request's salt and has vLLM search its
-cache again. The pool's keys keep the original salt. Requests without a scope share a random epoch, which ends when the pool answers.
-A deletion during such an outage therefore reaches the blocks of that outage only at its end. The memory is not erased.
+cache again. The pool's keys keep the original salt. A request without a scope has [its own epoch](bug-engine-cache-hits-during-pool-outage.md).
+The memory is not erased.
 `KvfleetLMCacheConnector` does the same, and puts the epoch into the keys of L1 too.
 
-**Rejected.** The last known epoch during an outage would serve blocks that were deleted long before it. A private epoch for each
-request would turn the prefix cache off while the pool is down.
+**Rejected.** The last known epoch during an outage would serve blocks that were deleted long before it.
 
 **SGLang.** Its ranks each keep a radix tree that must stay equal to the others'. The first design was a plugin in the tokenizer's
 process, which the Rust front end and a back end that is attached later would both miss. Instead the back end wraps
@@ -26,5 +25,5 @@ of `sgl_kernel`. The tests are in `tests/engines/test_sglang_end_to_end.py`. Eac
 **Test.** `test_a_deletion_changes_the_keys_of_the_prefix_cache` in `tests/engines/test_vllm_requests.py`, and with a real engine the
 end of `test_engines_share_blocks_by_their_loaded_weights` in `tests/engines/test_vllm_weights.py`.
 
-**Cost.** A request with a nonzero epoch is hashed twice, and waits for one more step of the engine. The prefix cache is cold at
-the start of an outage. A router that computes vLLM's block hashes itself no longer matches the KV events of such requests.
+**Cost.** A request with a nonzero epoch is hashed twice, and waits for one more step of the engine.
+A router that computes vLLM's block hashes itself no longer matches the KV events of such requests.

@@ -41,15 +41,14 @@ parameter's byte values, summed over its distinct shards. Real servers with a sm
 They served no request, because SGLang's `torch_native` attention fails on that model.
 
 Those counts miss experts and the order of elements. A plugin therefore records the files' inodes and change times before the load, and after a
-change keys cover all shards exactly. That leaves a directory that is swapped and swapped back within one start, for a checkpoint that differs only so.
+change keys cover all shards exactly. That left [a directory that is swapped and swapped back](bug-sglang-directory-swapped-during-load.md).
 
 **LMCache with `assume_fixed_weights`.** The adapter runs in another process, and its keys have only the model's name
 (`get_dcp_decorated_model_name` in LMCache 0.5.7). If that is a local path, keys now cover its files, and become private once
-they change. For a hub name, keys cover the commit in the server's hub cache, and become private if that has several and `namespace`
-names none. If the server has neither the files nor that cache, nothing that reaches the adapter differs between two revisions, so no
-fix is possible there. `KvfleetLMCacheConnector` has no such gap.
+they change. For a hub name, keys cover the commit in the server's hub cache, and become private if that has several, or if the server
+[has neither the files nor that cache](bug-lmcache-unreadable-model-shares-blocks.md).
 
-**Test.** `tests/engines/test_trusted_namespace.py`, whose `test_lmcache_keys_cover_the_revision_without_a_hub_cache` is expected to fail.
+**Test.** `tests/engines/test_trusted_namespace.py`.
 `test_keys_cover_the_loaded_model` and `test_ranks_with_equal_pages_identify_the_whole_model` in `tests/engines/test_sglang_server.py`
 have mock runners.
 

@@ -1,10 +1,15 @@
-# Emptying LMCache's L1 tier skips locked objects
+# Emptying LMCache's L1 tier skipped locked objects
 
-An open lead, confirmed by reading only. It has no script and no test.
+A lead from reading the code, reproduced with LMCache's `DramL1Manager` and a real pool. It has no script.
 
-When the log drops a deletion's record, the salt's epoch returns to its earlier value, so `ScopeService` calls LMCache's `clear` once. That call keeps
-read-locked objects and writes in progress. If a request from before the deletion still holds such a lock when the record is dropped, a later
-request can hit the deleted object.
+**Symptom.** A transfer has an object locked for reading or writing when the log drops the record of its salt's deletion. A later lookup finds the object.
 
-`clear(force=True)` is no fix, because it frees memory that transfers are using. `clear` does not return what it kept, and each retry would
-empty the whole tier again. A fix must record the remaining keys and delete each when its lock ends.
+**Cause.** The salt's epoch returns to its earlier value, so `ScopeService` called LMCache's `clear` once. That call keeps locked objects.
+
+**Fix.** The keys that remain after `clear` are recorded. A lookup of one deletes the object or, while it is locked, misses it. The transfer still reads it.
+
+**Rejected.** `clear(force=True)` frees memory that transfers are using. Each retry of `clear` would empty the whole tier again.
+
+**Test.** `test_deleted_blocks_stay_unreachable_in_local_caches` in `tests/engines/test_dropped_records.py`.
+
+**Cost.** After the first truncation, each L1 lookup takes one more lock and copies its list of keys. That was not measured.

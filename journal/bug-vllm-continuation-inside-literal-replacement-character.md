@@ -10,6 +10,8 @@ A lead of an independent tester (a model). It has no script.
 
 **Test.** `test_no_text_of_the_prompt_is_repeated_wherever_its_ids_end` in `tests/engines/test_vllm_format.py`.
 
+**Cost.** A formatter that decodes its prompt also looks up the pieces of the last two tokens, once. No format or protocol changed.
+
 ## Two other leads, ruled out
 
 **With speculation and a reasoning parser, 2 of 622 answers differed from vLLM's by a marker's text.** vLLM's streaming parsers depend on how

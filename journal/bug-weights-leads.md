@@ -6,10 +6,9 @@ Leads of an independent tester (a model) of the engines' adapters. They have no 
 | --- | --- | --- |
 | With a hub model and a `VLLM_PLUGINS` without `kvfleet`, an engine started, and deletions missed later beam steps. Only a local model checked for the plugin. | Every connector refuses to start without it. | `test_a_hub_model_needs_the_plugin` |
 | `continued_tokens` that violated the grammar got 502, because vLLM reports a rejected token as an internal error. After an end-of-sequence token, the grammar allowed any text. | The scheduler marks both with a `stop_reason`, which becomes a 400. | `test_a_continuation_must_match_its_grammar` |
-| Two outages without a request between them shared an epoch, so the second hit local blocks that were deleted between them. | The epoch also ends after 30 s without a request. The local cache is then cold. | `test_outages_without_a_request_between_them_have_different_epochs` |
-
-**Open.** An engine that has reached no scheduler since a deletion hits what it has cached during that outage. It cannot know of the deletion, and
-the only alternative is no local cache while the pool is down. `test_a_deletion_reaches_an_engine_without_the_pool` is expected to fail.
+| Two outages without a request between them shared an epoch, so the second hit local blocks that were deleted between them. | Each request of an outage now has [its own epoch](bug-engine-cache-hits-during-pool-outage.md). | `test_requests_without_a_scope_have_different_salts` |
 
 **Ruled out.** The loaders `tensorizer`, `ipc_cache` and `modelexpress` give a constant digest. The pool's and the worker's connectors refuse them at start
 (`_LOAD_FORMATS` in `support.py`). With LMCache they are weights from elsewhere, which the documented `namespace` must identify.
+
+**Cost.** An engine whose `VLLM_PLUGINS` lacks `kvfleet` does not start.

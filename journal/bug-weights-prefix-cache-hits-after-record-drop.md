@@ -11,4 +11,4 @@ cluster's id. An LMCache server empties its L1 tier when either changes. New key
 
 **Test.** `tests/engines/test_dropped_records.py`.
 
-**Cost.** After each truncation, requests with a salt miss the local cache once, and with SGLang the pool too. All requests miss L1 once.
+**Cost.** After each truncation, requests with a salt miss the local cache once. All requests miss L1 once.

@@ -12,6 +12,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 from kvfleet._lazy_client import LazyClient
+from kvfleet._lmcache_l1 import clear_l1_tiers
 from kvfleet._scopes import parse_log_start
 
 # A request whose scope takes longer runs without the pool.
@@ -74,7 +75,7 @@ class ScopeService:
                 dropped_counts or self._log_start[1],
             )
             if log_start != self._log_start and self._log_start[0] is not None:
-                module.clear()
+                clear_l1_tiers(module._ctx.storage_manager)
             self._log_start = log_start
 
     def _open_scope(self, salt: int, start_time: float, deadline: float) -> str:

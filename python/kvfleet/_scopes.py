@@ -4,7 +4,6 @@ import hashlib
 import json
 import secrets
 import threading
-import time
 from collections import OrderedDict
 from collections.abc import Iterable, Sequence
 from typing import Generic, TypeVar
@@ -12,8 +11,6 @@ from typing import Generic, TypeVar
 from kvfleet import hash_salt
 
 _MAX_RECORDED_KEYS = 1 << 17
-# After this long without a request, the pool may have returned, deleted a salt and failed again.
-_OUTAGE_IDLE_TIMEOUT_SECONDS = 30.0
 
 _Value = TypeVar("_Value")
 
@@ -43,18 +40,10 @@ class EpochSelector:
 
     def __init__(self) -> None:
         self._first_cluster: int | None = None
-        # Consecutive requests without a scope share this, so that the cache works without the pool.
-        self._outage_epoch = 0
-        self._outage_deadline = 0.0
 
     def select_epoch(self, scope: str | None) -> int:
-        if scope:
-            self._outage_deadline = 0.0
-            return parse_epoch(scope)
-        if time.monotonic() >= self._outage_deadline:
-            self._outage_epoch = secrets.randbits(64)
-        self._outage_deadline = time.monotonic() + _OUTAGE_IDLE_TIMEOUT_SECONDS
-        return self._outage_epoch
+        """Without a scope, a deletion may have followed any earlier request, so the epoch is unique."""
+        return parse_epoch(scope) if scope else secrets.randbits(64)
 
     def derive_salt(self, salt: str | None, scope: str | None) -> str | None:
         """Return a salt that no request from before a deletion has, or None if `salt` is one."""

@@ -13,6 +13,7 @@ import torch
 from sglang.srt.runtime_context import get_parallel, is_control_broadcast_local
 
 from kvfleet._files import INSTALLATION_KEYS, hash_files, read_versions
+from kvfleet._sglang_plugin import LOADED_TENSOR_HASHES
 from kvfleet._tensors import count_byte_values, hash_tensor
 
 
@@ -22,7 +23,7 @@ def hash_model(config: Any) -> str:
     if runner := _find_model_runner():
         factors = [
             # The config's `model_name` is the served name with the cache's format, not a path.
-            hash_files(Path(runner.model_config.model_path)),
+            _describe_checkpoint(runner.model_config.model_path),
             *_describe_settings(runner),
             _describe_parameters(runner, config),
         ]
@@ -36,6 +37,11 @@ def _find_model_runner() -> Any:
         if worker := getattr(frame.f_locals.get("self"), "tp_worker", None):
             return worker.model_runner
     return None
+
+
+def _describe_checkpoint(path: str) -> object:
+    """`path` may have referred to other files during the load than before and after it."""
+    return hash_files(Path(path)), sorted(LOADED_TENSOR_HASHES.get(path, ()))
 
 
 def _describe_settings(runner: Any) -> list[object]:
@@ -54,15 +60,18 @@ def _describe_settings(runner: Any) -> list[object]:
         # A host pool has the type uint8 for every 8-bit format.
         runner.kv_cache_dtype,
         {
-            adapter.lora_name: hash_files(Path(adapter.lora_path))
+            adapter.lora_name: _describe_checkpoint(adapter.lora_path)
             for adapter in (lora_manager.lora_refs.values() if lora_manager else ())
         },
     ]
 
 
 def _describe_parameters(runner: Any, config: Any) -> object:
-    versions = read_versions(runner.model_config.model_path)
+    path = runner.model_config.model_path
+    versions = read_versions(path)
     have_files_changed = versions != getattr(runner, "kvfleet_file_versions", versions)
+    # If the plugin did not observe the loader, a change that was reverted has left no trace.
+    have_files_changed |= bool(versions) and path not in LOADED_TENSOR_HASHES
     tensors = {
         name: tensor
         for name, tensor in runner.model.named_parameters()

@@ -3,11 +3,23 @@
 Every SGLang process of the environment loads this plugin, because a server may attach the back end later.
 """
 
+import os
+from collections import defaultdict
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+import torch
 from sglang.srt.plugins.hook_registry import HookRegistry, HookType
+from sglang.srt.runtime_context import get_memory
 
 from kvfleet._files import read_versions
+from kvfleet._tensors import hash_tensor
+
+_NamedTensors = Iterator[tuple[str, torch.Tensor]]
+
+# The names and hashes of the unsharded tensors that this process has read from each local path.
+LOADED_TENSOR_HASHES: dict[str, set[tuple[str, str]]] = defaultdict(set)
 
 
 def register_hooks() -> None:
@@ -16,7 +28,26 @@ def register_hooks() -> None:
         _record_file_versions,
         HookType.BEFORE,
     )
+    HookRegistry.register(
+        "sglang.srt.model_loader.loader.DefaultModelLoader._get_weights_iterator",
+        _record_tensor_hashes,
+        HookType.AFTER,
+    )
 
 
 def _record_file_versions(runner: Any) -> None:
     runner.kvfleet_file_versions = read_versions(runner.model_config.model_path)
+
+
+def _record_tensor_hashes(
+    tensors: _NamedTensors, _loader: Any, source: Any, **_options: Any
+) -> _NamedTensors:
+    memory, path = get_memory(), source.model_or_path
+    can_attach = memory.enable_hierarchical_cache or memory.hicache_storage_backend
+    if not (can_attach and os.path.exists(path)):
+        yield from tensors
+        return
+    with ThreadPoolExecutor() as executor:
+        for name, tensor in tensors:
+            LOADED_TENSOR_HASHES[path].add((name, hash_tensor(tensor, executor)))
+            yield name, tensor

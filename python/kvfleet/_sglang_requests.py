@@ -5,7 +5,7 @@ import sys
 import time
 from typing import Any
 
-from sglang.srt.mem_cache.utils import get_storage_hash_str
+from sglang.srt.mem_cache import utils as hashing
 
 from kvfleet._scopes import RecentValues
 
@@ -42,7 +42,7 @@ def _observe_insertions(module: Any) -> None:
             # A request is inserted after each chunk of its prompt.
             hashed_length, last_key = getattr(req, "kvfleet_hash_state", (0, None))
             if len(key) > hashed_length:
-                keys = get_storage_hash_str(
+                keys = hashing.get_storage_hash_str(
                     key[hashed_length:], last_key, page_size=cache.page_size
                 )
                 req.kvfleet_hash_state = (len(key), keys[-1])
@@ -57,6 +57,8 @@ def _observe_offloads(manager_class: Any) -> None:
     compute_keys = manager_class._compute_prefix_hash
 
     def record_offload(manager: Any, req: Any, *args: Any, **kwargs: Any) -> Any:
+        # The manager's own reference to this function bypasses `observe_hashes`.
+        hashing.storage_namespace_seed(req.extra_key, req.cache_salt)
         keys = compute_keys(manager, req, *args, **kwargs)
         _record_pages(req, keys)
         return keys

@@ -21,6 +21,7 @@ from kvfleet import UNKNOWN_SALT, PoolClient, PoolError
 from kvfleet._lazy_client import LazyClient
 from kvfleet._scopes import RecentValues
 from kvfleet._sglang_epochs import EPOCH_QUEUE, observe_messages
+from kvfleet._sglang_keys import get_pool_key, observe_hashes
 from kvfleet._sglang_model import hash_model
 from kvfleet._sglang_requests import REQUEST_START_TIMES, observe_requests
 from kvfleet._threads import TransferExecutor, count_leading_successes
@@ -89,6 +90,7 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         self._pool = LazyClient(options, logger)
         self._scopes = RecentValues[str]()
         self._start_time = time.monotonic()
+        observe_hashes()
         observe_requests()
         observe_messages()
         EPOCH_QUEUE.pools.append(self._pool)
@@ -215,7 +217,7 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
     def _build_chain(
         self, keys: list[str], extra_info: HiCacheStorageExtraInfo | None = None
     ) -> list[str]:
-        chain = _prepend_prefix_keys(keys, extra_info)
+        chain = list(map(get_pool_key, _prepend_prefix_keys(keys, extra_info)))
         prefix = _clear_ids.get(self._namespace, "") + self._key_prefix
         return [prefix + key for key in chain[:1]] + chain[1:]
 
@@ -225,10 +227,17 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
 
     def _select_store_scope(self, keys: list[str]) -> str:
         """A request with the last of `keys` has all of them. One with an earlier key may not."""
-        if start_time := REQUEST_START_TIMES.find_value(keys[-1:]):
-            return self._open_scope(start_time)
+        start_time = REQUEST_START_TIMES.find_value(keys[-1:])
+        if not start_time and (scope := self._scopes.find_value(keys[-1:])):
+            return scope
         # Pages of an unknown request may be as old as this back end.
-        return self._scopes.find_value(keys[-1:]) or self._open_scope(self._start_time)
+        start_time = start_time or self._start_time
+        scope = self._open_scope(start_time)
+        if EPOCH_QUEUE.has_cluster_changed(start_time, scope):
+            raise ValueError(
+                "their request precedes the pool's cluster id, so a lost deletion may cover them"
+            )
+        return scope
 
     def _get_scoped_client(
         self, keys: list[str], extra_info: HiCacheStorageExtraInfo | None

@@ -4,10 +4,15 @@ from collections.abc import Iterator
 from unittest.mock import Mock
 
 import pytest
+import torch
 from answers import delete_salt
 from harness import Cluster, start_pool, wait_until
 from kvfleet import PoolClient
 from kvfleet._scopes import parse_epoch
+from lmcache.v1.distributed.api import MemoryLayoutDesc, ObjectKey
+from lmcache.v1.distributed.config import L1ManagerConfig, L1MemoryManagerConfig
+from lmcache.v1.distributed.error import L1Error
+from lmcache.v1.distributed.l1_manager.dram import DramL1Manager
 from lmcache.v1.multiprocess.modules.management import ManagementModule
 from test_vllm_configuration import base_config, config  # noqa: F401
 from test_vllm_requests import build_request, pool_config  # noqa: F401
@@ -21,9 +26,32 @@ def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
         yield cluster
 
 
+@pytest.fixture
+def l1_manager(monkeypatch: pytest.MonkeyPatch) -> Iterator[DramL1Manager]:
+    memory_config = L1MemoryManagerConfig(1 << 20, use_lazy=False, shm_name="")
+    manager = DramL1Manager(L1ManagerConfig(memory_config))
+    context = Mock(storage_manager=Mock(_l1_managers=[manager]))
+    monkeypatch.setattr(ManagementModule, "_ctx", context, raising=False)
+    yield manager
+    manager.close()
+
+
+def reserve_writes(manager: DramL1Manager, keys: list[ObjectKey]) -> None:
+    layout = MemoryLayoutDesc([torch.Size([4])], [torch.uint8])
+    manager.reserve_write(keys, [False] * len(keys), layout)
+
+
+def find_objects(manager: DramL1Manager, keys: list[ObjectKey]) -> list[ObjectKey]:
+    results = manager.reserve_read(keys)
+    found_keys = [key for key in keys if results[key][0] == L1Error.SUCCESS]
+    manager.finish_read(found_keys)
+    return found_keys
+
+
 def test_deleted_blocks_stay_unreachable_in_local_caches(
     pool: Cluster,
     lmcache_scheduler,  # noqa: F811
+    l1_manager: DramL1Manager,
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     def get_first_hash(salt: str | None) -> bytes:
@@ -32,7 +60,15 @@ def test_deleted_blocks_stay_unreachable_in_local_caches(
         assert wait_for_tracker(lmcache_scheduler, request).cache_salt == (salt or "")
         return request.block_hashes[0]
 
-    monkeypatch.setattr(ManagementModule, "clear", clear_l1 := Mock())
+    keys = [
+        ObjectKey(bytes([index]), "model", 0, cache_salt="dropped")
+        for index in range(3)
+    ]
+    unlocked_key, read_key, write_key = keys
+    reserve_writes(l1_manager, keys)
+    l1_manager.finish_write([unlocked_key, read_key])
+    l1_manager.reserve_read([read_key])
+    monkeypatch.setattr(l1_manager, "clear", clear_l1 := Mock(wraps=l1_manager.clear))
     deleted_hash, unsalted_hash = get_first_hash("dropped"), get_first_hash(None)
     clear_l1.assert_not_called()
     delete_salt(pool, "dropped")
@@ -44,3 +80,12 @@ def test_deleted_blocks_stay_unreachable_in_local_caches(
     assert get_first_hash(None) == unsalted_hash
     get_first_hash("dropped")
     clear_l1.assert_called_once()
+
+    l1_manager.finish_write([write_key])
+    assert find_objects(l1_manager, keys) == []
+    assert l1_manager.unsafe_read([read_key])[read_key][0] == L1Error.SUCCESS
+    l1_manager.finish_read([read_key])
+    assert find_objects(l1_manager, keys) == []
+    reserve_writes(l1_manager, keys)
+    l1_manager.finish_write(keys)
+    assert find_objects(l1_manager, keys) == keys

@@ -151,7 +151,12 @@ def test_a_tenant_deletion_covers_the_radix_cache_of_embeddings(
             post_json(f"{servers[2]}/encode", {"input_ids": PROMPT})
 
 
-def test_the_radix_cache_works_without_the_pool(pool: Cluster, servers) -> None:
+def test_the_radix_cache_misses_only_during_an_outage(pool: Cluster, servers) -> None:
+    _, expected = generate_answer(servers[0], "outage")
     with pause_processes([node["pid"] for node in pool.get_nodes("scheduler")]):
-        _, expected = generate_answer(servers[0], "outage")
-        assert generate_answer(servers[0], "outage") == (CACHED_TOKENS, expected)
+        for _ in range(2):
+            assert generate_answer(servers[0], "outage") == (0, expected)
+    wait_until(
+        "the prompt hits",
+        lambda: generate_answer(servers[0], "outage") == (CACHED_TOKENS, expected),
+    )

@@ -14,13 +14,20 @@ import torch
 from answers import delete_salt
 from harness import Cluster, start_pool, wait_until
 from kvfleet._lazy_client import LazyClient
-from kvfleet._sglang_epochs import EpochQueue
+from kvfleet._scopes import parse_epoch
 from test_sglang import PAGE_TOKENS, create_backend, get_token_indices
 
 # isort: split
 # These need the mocks of `test_sglang`.
+from kvfleet._sglang_epochs import EpochQueue
 from kvfleet._sglang_model import hash_model
-from kvfleet._sglang_plugin import _record_file_versions
+from kvfleet._sglang_plugin import (
+    LOADED_TENSOR_HASHES,
+    _record_file_versions,
+    register_hooks,
+)
+from safetensors.torch import save_file
+from sglang.srt.configs.load_config import LoadConfig
 from sglang.srt.disaggregation.decode_kvcache_offload_manager import (
     DecodeKVCacheOffloadManager,
 )
@@ -35,6 +42,8 @@ from sglang.srt.mem_cache.unified_cache.component_type import (
 )
 from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
 from sglang.srt.mem_cache.utils import get_hash_str, get_storage_hash_str
+from sglang.srt.model_loader.loader import DefaultModelLoader
+from sglang.srt.plugins.hook_registry import HookRegistry
 from sglang.srt.runtime_context import get_context
 from sglang.srt.sampling.sampling_params import SamplingParams
 from sglang.test.tree_slots import tree_slots_of
@@ -153,17 +162,19 @@ def hash_sharded_model(directory: Path, weights: list[float], rank_count: int) -
     """Return the digest on which `rank_count` ranks with latent attention agree."""
 
     def gather_values(value) -> list:
-        values.append(value)
+        values[thread_state.rank] = value
         barrier.wait(60)
         return values
 
-    def hash_shard(shard: torch.Tensor) -> str:
+    def hash_shard(rank: int, shard: torch.Tensor) -> str:
+        thread_state.rank = rank
         scheduler = MockScheduler(directory)
         model = scheduler.tp_worker.model_runner.model
         model.weight.data, model.norm = shard, torch.nn.RMSNorm(2)
         return scheduler.hash_model()
 
-    values, barrier = [], threading.Barrier(rank_count)
+    values, barrier = [None] * rank_count, threading.Barrier(rank_count)
+    thread_state = threading.local()
     group = SimpleNamespace(all_gather_object=gather_values)
     with (
         patch("torch.distributed.is_initialized", lambda: True),
@@ -175,7 +186,9 @@ def hash_sharded_model(directory: Path, weights: list[float], rank_count: int) -
         ThreadPoolExecutor(rank_count) as executor,
     ):
         (digest,) = set(
-            executor.map(hash_shard, torch.tensor(weights).chunk(rank_count))
+            executor.map(
+                hash_shard, range(rank_count), torch.tensor(weights).chunk(rank_count)
+            )
         )
     return digest
 
@@ -201,6 +214,7 @@ def test_keys_cover_the_loaded_model(
         lambda: setattr(runner, "kv_cache_dtype", torch.float8_e4m3fn),
         (tmp_path / "adapter").touch,
         (tmp_path / "model").touch,
+        lambda: (tmp_path / "model").write_text("other contents"),
         # The files have changed since the load, so they no longer identify the experts.
         lambda: runner.model.mlp.experts[0].fill_(1),
     ]:
@@ -209,33 +223,112 @@ def test_keys_cover_the_loaded_model(
     assert len(set(keys)) == len(keys)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: with unchanged files, ranks that share pages miss the order of elements",
-)
+def write_checkpoint(directory: Path, weights: list[float]) -> None:
+    directory.mkdir()
+    save_file({"mlp.experts.0": torch.tensor(weights)}, directory / "model.safetensors")
+
+
 def test_ranks_with_equal_pages_identify_the_order_of_elements(tmp_path: Path) -> None:
+    """The plugin has not observed the loader of this local model."""
+    write_checkpoint(tmp_path / "model", [1.0, 2.0])
     expected = hash_sharded_model(tmp_path, [1.0, 2.0], 2)
+    assert hash_sharded_model(tmp_path, [1.0, 2.0], 2) == expected
     assert hash_sharded_model(tmp_path, [2.0, 1.0], 2) != expected
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: an SGLang server's keys depend on the first cluster id that it saw",
-)
-def test_servers_derive_equal_salts_after_a_pool_replacement(
-    pool: Cluster, tmp_path: Path
+@pytest.mark.parametrize("name", ["model", "adapter"])
+def test_keys_cover_a_directory_that_was_swapped_only_during_the_load(
+    tmp_path: Path, name: str
 ) -> None:
-    def derive_salt(queue: EpochQueue, cluster: Cluster) -> str | None:
-        options = {"schedulers": cluster.get_schedulers(), "timeout": 60}
-        queue.pools = [LazyClient(options, logging.getLogger(__name__))]
-        request = SimpleNamespace(rid="request", cache_salt=None)
-        queue.add_message(request, (request,))
-        wait_until("the request has a scope", lambda: queue.take_messages(True))
-        return request.cache_salt
+    def load_checkpoint() -> None:
+        LOADED_TENSOR_HASHES.clear()
+        source = DefaultModelLoader.Source(str(path), revision=None)
+        with get_context().override_server_args(enable_hierarchical_cache=True):
+            assert list(DefaultModelLoader(LoadConfig())._get_weights_iterator(source))
 
-    old_queue = EpochQueue()
+    def swap_directories() -> None:
+        temporary_path = path.rename(tmp_path / "temporary")
+        other_path.rename(path)
+        temporary_path.rename(other_path)
+
+    register_hooks()
+    HookRegistry.apply_hooks()
+    path, other_path = tmp_path / name, tmp_path / "other"
+    write_checkpoint(path, [1.0, 2.0])
+    write_checkpoint(other_path, [2.0, 1.0])
+    load_checkpoint()
+    expected = hash_sharded_model(tmp_path, [1.0, 2.0], 1)
+    load_checkpoint()
+    assert hash_sharded_model(tmp_path, [1.0, 2.0], 2) == expected
+    swap_directories()
+    load_checkpoint()
+    swap_directories()
+    assert hash_sharded_model(tmp_path, [1.0, 2.0], 2) != expected
+
+
+def connect_pool(pool: Cluster) -> LazyClient:
+    options = {"schedulers": pool.get_schedulers(), "timeout": 60}
+    return LazyClient(options, logging.getLogger(__name__))
+
+
+def receive_request(queue: EpochQueue, pool: Cluster, salt: str | None) -> Req:
+    queue.pools = [connect_pool(pool)]
+    message = SimpleNamespace(rid="request", cache_salt=salt)
+    queue.add_message(message, (message,))
+    wait_until("the request has a scope", lambda: queue.take_messages(True))
+    return create_request(message.cache_salt)
+
+
+@pytest.mark.parametrize("compute_pages", [insert_pages, offload_pages])
+@pytest.mark.parametrize("salt", [None, "a:b"])
+def test_servers_have_equal_pool_keys_after_a_pool_replacement(
+    pool: Cluster, tmp_path: Path, radix_cache, compute_pages, salt: str | None
+) -> None:
+    backend, _ = create_backend(pool)
+    queue = EpochQueue()
     with start_pool(tmp_path, "1GiB") as replaced_pool:
-        derive_salt(old_queue, replaced_pool)
-    assert derive_salt(old_queue, pool) == derive_salt(EpochQueue(), pool)
+        earlier_request = receive_request(queue, replaced_pool, salt)
+    request = receive_request(queue, pool, salt)
+    assert request.cache_salt != earlier_request.cache_salt
+    chain = backend._build_chain(compute_pages(radix_cache, request))
+    for other_salt in [salt, "other", request.cache_salt]:
+        keys = offload_pages(None, receive_request(EpochQueue(), pool, other_salt))
+        assert (backend._build_chain(keys) == chain) == (other_salt == salt)
+
+
+def test_a_new_pool_gets_no_pages_of_earlier_requests(
+    pool: Cluster, tmp_path: Path, radix_cache, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def store_pages(request: Req) -> list[bool]:
+        return backend.batch_set_v1(
+            offload_pages(None, request), get_token_indices(0, 1)
+        )
+
+    monkeypatch.setattr("kvfleet.sglang.EPOCH_QUEUE", queue := EpochQueue())
+    backend, _ = create_backend(pool, namespace="replacement", timeout=60)
+    with start_pool(tmp_path, "1GiB") as replaced_pool:
+        earlier_request = receive_request(queue, replaced_pool, "replaced")
+        delete_salt(replaced_pool, "replaced")
+    assert store_pages(earlier_request) == [False] * 2
+    assert store_pages(receive_request(queue, pool, "replaced")) == [True] * 2
+    assert store_pages(earlier_request) == [False] * 2
+
+
+def test_a_truncation_changes_no_pool_keys(tmp_path: Path, radix_cache) -> None:
+    with start_pool(tmp_path, "1GiB", "--set=pool.max_idle_age=10s") as pool:
+        backend, _ = create_backend(pool, timeout=60)
+        queue, client = EpochQueue(), connect_pool(pool).get_client()
+        earlier_keys = offload_pages(None, receive_request(queue, pool, "dropped"))
+        delete_salt(pool, "dropped")
+        wait_until(
+            "the record is dropped",
+            lambda: parse_epoch(client.open_scope("dropped")) == 0,
+        )
+        keys = offload_pages(None, receive_request(queue, pool, "dropped"))
+        assert keys != earlier_keys
+        assert backend._build_chain(keys) == backend._build_chain(earlier_keys)
+        indices = get_token_indices(0, 1)
+        wait_until(
+            "the pages are stored", lambda: all(backend.batch_set_v1(keys, indices))
+        )
+        assert backend.batch_set_v1(earlier_keys, indices) == [False] * 2

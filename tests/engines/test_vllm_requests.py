@@ -152,17 +152,13 @@ def test_a_deletion_changes_the_keys_of_the_prefix_cache(
         history.append(get_first_hashes())
         assert get_first_hashes() == history[-1]
     assert [len(set(hashes)) for hashes in zip(*history, strict=True)] == [3, 1]
+    client = engine.scheduler._pool
     engine.scheduler._pool = Mock(get_client=Mock(side_effect=UnavailableError))
-    outage_hashes = get_first_hashes()
-    assert get_first_hashes() == outage_hashes
-    assert outage_hashes[0] not in [hashes[0] for hashes in history]
+    assert get_first_hashes()[0] not in [hashes[0] for hashes in history]
+    engine.scheduler._pool = client
+    assert get_first_hashes() == history[-1]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: an engine that cannot reach the pool does not see deletions",
-)
 def test_a_deletion_reaches_an_engine_without_the_pool(
     pool: Cluster, pool_config: VllmConfig
 ) -> None:
@@ -175,15 +171,10 @@ def test_a_deletion_reaches_an_engine_without_the_pool(
     assert earlier.block_hashes[0] != later.block_hashes[0]
 
 
-def test_outages_without_a_request_between_them_have_different_epochs(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    selector, epochs = EpochSelector(), []
-    monkeypatch.setattr("kvfleet._scopes.time", clock := Mock())
-    for seconds in [100, 120, 140, 200]:
-        clock.monotonic.return_value = seconds
-        epochs.append(selector.select_epoch(None))
-    assert epochs[0] == epochs[1] == epochs[2] != epochs[3]
+@pytest.mark.parametrize("salt", [None, "outage"])
+def test_requests_without_a_scope_have_different_salts(salt: str | None) -> None:
+    selector = EpochSelector()
+    assert selector.derive_salt(salt, None) != selector.derive_salt(salt, None)
 
 
 def test_a_deletion_covers_a_request_whose_scope_is_still_queued(

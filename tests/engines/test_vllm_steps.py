@@ -273,6 +273,18 @@ def test_a_deletion_changes_the_local_keys_with_lmcache(
     assert earlier.block_hashes[0] != later.block_hashes[0]
 
 
+def test_requests_without_a_scope_share_no_lmcache_objects(lmcache_scheduler) -> None:
+    lmcache_scheduler.scheduler_adapter.is_healthy = False
+    requests = [build_request(cache_salt="outage") for _ in range(2)]
+    for request in requests:
+        lmcache_scheduler.on_new_request(request)
+    earlier, later = (
+        wait_for_tracker(lmcache_scheduler, request) for request in requests
+    )
+    assert earlier.cache_salt != later.cache_salt
+    assert earlier.max_offload_tokens == 0
+
+
 def test_a_request_that_reads_no_cache_waits_for_its_lmcache_keys(
     lmcache_scheduler, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -48,6 +48,7 @@ class _ScopedRequest:
     scope: futures.Future[str | None]
     deadline: float
     epoch: int | None = None
+    has_scope: bool = False
 
     def is_pending(self) -> bool:
         return not self.scope.done() and time.monotonic() < self.deadline
@@ -118,6 +119,7 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
     def _bind_epoch(self, request: Request, state: _ScopedRequest) -> bool:
         scope = state.scope.result() if state.scope.done() else None
         state.epoch = self._epoch_binder.select_epoch(scope)
+        state.has_scope = scope is not None
         return self._epoch_binder.bind_request(request, scope)
 
     def _start_prefetches(self) -> None:
@@ -174,6 +176,9 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         epoch = 0
         if state := self._scoped_requests.get(request.request_id):
             tracker.cache_salt, epoch = state.cache_salt, state.epoch or 0
+            if not state.has_scope:
+                # No other request has this epoch, so its objects would only evict useful ones.
+                tracker.max_offload_tokens = 0
         # LMCache's quotas are by salt, so a request keeps its own unless it resembles a derived one.
         if namespace or epoch or tracker.cache_salt.startswith(DERIVED_SALT_PREFIX):
             prefix = _build_salt_prefix(source.path if source else "")
