@@ -8,8 +8,7 @@ eight or more special or unknown ids. Such a run inside a character also hid tha
 **Cause.** The decoder saw the last eight ids. Only for a real engine did it look further back, and only past special tokens.
 
 **Fix.** `select_context` keeps the last eight ordinary ids and a special one of each run, for both engines and for text prompts.
-The scanner calls it for each batch, because it does not keep the simulated engine's ids. With that engine, a `prompt` that the scanner
-does not extract, as when its key is written with JSON escapes, still has only its last eight ids.
+The scanner calls it for each batch, because it does not keep the simulated engine's ids.
 
 **Cost.** A small allocation and usually eight table lookups for each batch of ids, and at most a copy of a request's options. Not measured.
 

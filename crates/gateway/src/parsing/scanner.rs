@@ -3,6 +3,7 @@
 //! nesting, value count and size of that rest, and with them the memory and time of parsing it.
 //! See `journal/request-parsing.md`.
 
+use std::borrow::Cow;
 use std::mem::{replace, take};
 
 use kvfleet_model::ModelConfig;
@@ -256,11 +257,11 @@ impl<'a> BodyScanner<'a> {
         let is_escaped = match find_string_end(input, is_escaped) {
             StringEnd::Quote(index) => {
                 structure.extend_from_slice(&input[..=index]);
-                self.context = match &structure[start..] {
-                    b"prompt\"" => Context::Key {
+                self.context = match &*decode_key(&structure[start - 1..]) {
+                    b"prompt" => Context::Key {
                         allows_ids: self.depth == 1 && self.body.token_ids.is_none(),
                     },
-                    b"content\"" | b"text\"" => Context::Key { allows_ids: false },
+                    b"content" | b"text" => Context::Key { allows_ids: false },
                     _ => Context::Other,
                 };
                 self.state = State::Structure;
@@ -298,6 +299,19 @@ impl<'a> BodyScanner<'a> {
             }
         }
     }
+}
+
+/// Returns the content of a quoted `literal`. Its escapes are decoded if it may be a key of bulk.
+fn decode_key(literal: &[u8]) -> Cow<'_, [u8]> {
+    const MAX_KEY_BYTES: usize = "content".len() * r"\u0000".len();
+    let content = &literal[1..literal.len() - 1];
+    if content.len() <= MAX_KEY_BYTES
+        && content.contains(&b'\\')
+        && let Ok(key) = serde_json::from_slice::<String>(literal)
+    {
+        return key.into_bytes().into();
+    }
+    content.into()
 }
 
 enum StringEnd {

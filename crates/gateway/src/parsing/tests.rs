@@ -429,3 +429,24 @@ fn a_long_string_in_an_unknown_field_must_be_valid_json() {
         assert_eq!(parse_with(invalid).unwrap_err().code, "invalid_json");
     }
 }
+
+#[test]
+fn escapes_in_a_key_do_not_change_the_scan() {
+    let text = json!("a".repeat(MAX_STRUCTURE_BYTES)).to_string();
+    let ids = json!(vec![7; MAX_VALUE_COUNT]).to_string();
+    for (key, value) in [
+        ("prompt", &ids),
+        ("prompt", &text),
+        ("content", &text),
+        ("text", &text),
+    ] {
+        let scan_bulk = |key: &str| {
+            let body = format!(r#"{{"{key}":{value}}}"#);
+            let (first, second) = body.as_bytes().split_at(5);
+            let body = scan_frames(&[first, second], &ModelConfig::default()).unwrap();
+            (body.token_ids, body.strings.literals)
+        };
+        let escaped_key = String::from_iter(key.bytes().map(|byte| format!(r"\u{byte:04x}")));
+        assert!(scan_bulk(&escaped_key) == scan_bulk(key), "{key}");
+    }
+}
