@@ -3,7 +3,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use h2::RecvStream;
@@ -42,11 +42,18 @@ pub(super) struct RequestBody {
     decoding_guard: Option<CountGuard>,
     /// Present if the body belongs to one of several tenants.
     pub share: Option<ReadShare>,
+    /// When the input of the last frame arrived.
+    pub arrived_at: Instant,
+    /// The bytes taken from `encoded`.
+    encoded_bytes: u64,
 }
 
 impl RequestBody {
     pub fn new(encoded: EncodedBody, connection: Arc<ConnectionState>) -> Self {
+        let now = Instant::now();
         Self {
+            arrived_at: now - connection.socket.get_wait(now),
+            encoded_bytes: 0,
             encoded,
             connection,
             gzip: None,
@@ -82,6 +89,13 @@ impl RequestBody {
         self.gzip.as_ref().map_or(0, |_| DECODER_BYTES)
     }
 
+    /// Returns the decoded part of the declared length or, without one, of the input so far.
+    pub fn get_decoded_fraction(&self) -> f64 {
+        let pending_bytes = self.gzip.as_ref().map_or(0, |gzip| gzip.get_input_bytes());
+        let total_bytes = self.encoded_bytes + self.encoded.size_hint().lower();
+        (self.encoded_bytes - pending_bytes as u64) as f64 / total_bytes as f64
+    }
+
     /// Call it after a frame of `byte_count`. See [`ReadShare::wait_for_turn`].
     pub async fn wait_for_turn(&mut self, byte_count: usize) -> Duration {
         let is_end_stream = self.is_end_stream();
@@ -101,12 +115,18 @@ impl RequestBody {
         }
         if !self.gzip.as_ref().is_some_and(|gzip| gzip.has_input()) {
             self.decoding_guard = None;
+            let is_complete = self.encoded.is_end_stream();
             let frame = ready!(Pin::new(&mut self.encoded).poll_frame(context));
+            if !is_complete {
+                // A pipelined request can be read long before it may start.
+                self.arrived_at = (self.arrived_at).max(self.connection.socket.get_arrival_time());
+            }
             let frame = frame.transpose().map_err(reject_incomplete_body)?;
             let Some(data) = frame.map(|frame| frame.into_data().unwrap_or_default()) else {
                 let output = self.gzip.take().map(|gzip| gzip.finish());
                 return Poll::Ready(output.transpose().map_err(reject_gzip));
             };
+            self.encoded_bytes += data.len() as u64;
             let Some(gzip) = &mut self.gzip else {
                 return Poll::Ready(Ok(Some(data)));
             };

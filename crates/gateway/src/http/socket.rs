@@ -54,6 +54,16 @@ impl SocketActivity {
         self.get_read_wait() + read_at.map_or(Duration::ZERO, |read_at| now - read_at)
     }
 
+    /// Returns when the bytes of the last read arrived.
+    pub fn get_arrival_time(&self) -> Instant {
+        self.read_at.lock().unwrap_or_else(Instant::now) - self.get_read_wait()
+    }
+
+    /// Records how far a read was behind the client.
+    pub fn set_read_wait(&self, wait: Duration) {
+        (self.wait_microseconds).store(wait.as_micros() as u64, Ordering::Relaxed);
+    }
+
     /// Call it at each poll of an HTTP/2 connection's task. A turn starts only once the input of the last
     /// one is consumed: in `h2`'s buffers, input would take uncharged memory, and hide its wait.
     pub fn start_http2_turn(&self) {
@@ -132,9 +142,7 @@ impl MeasuredStream {
             .map_or(Duration::MAX, |at| now - at);
         let wait = combine_waits(sample, self.activity.get_read_wait(), since_earlier);
         *self.activity.read_at.lock() = Some(now);
-        self.activity
-            .wait_microseconds
-            .store(wait.as_micros() as u64, Ordering::Relaxed);
+        self.activity.set_read_wait(wait);
     }
 
     fn record_write(

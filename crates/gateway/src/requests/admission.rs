@@ -8,7 +8,7 @@ use kvfleet_protocol::{RefusalReason, Timestamp};
 use super::request::{Phase, Request};
 use super::round_trip::MIN_PLACEMENT_TIME;
 use super::table::QueuedEvent;
-use super::{REFUSAL_CUTOFF, Refusal, RequestManager};
+use super::{AdmissionMode, REFUSAL_CUTOFF, Refusal, RequestManager};
 
 /// An estimate is planned again after this time. Workers and schedulers drop an attempt that has not
 /// started after 1 s.
@@ -24,10 +24,17 @@ impl<C> RequestManager<C> {
         let earliest_admission = now + MIN_PLACEMENT_TIME;
         let is_deadline_too_short = earliest_admission > request.get_failure_time();
         let is_past_cutoff = earliest_admission > request.get_expiry_time();
+        let mode = request.submission.admission_mode;
         let slot = self.requests.insert(request);
         self.assign_epoch(slot);
         self.retry_budget.record_new_request();
-        if is_deadline_too_short {
+        if mode == AdmissionMode::Admitted {
+            self.admit_request(now, slot);
+            self.request_plan(now, slot);
+        } else if mode == AdmissionMode::CreditFirst && self.charge_credit(now, slot) {
+            self.admit_request(now, slot);
+            self.hold_estimate(now, slot);
+        } else if is_deadline_too_short {
             self.refuse_request(
                 now,
                 slot,

@@ -1,6 +1,7 @@
 //! One completion request, from its body to the status line of its response.
 
 mod answer;
+mod early_admission;
 mod inline_budget;
 mod memory;
 mod stream;
@@ -16,10 +17,12 @@ use http_body_util::{Either, Full};
 use kvfleet_config::Config;
 use kvfleet_model::build_prompt;
 use kvfleet_protocol::{Namespace, OutputLimits, Prompt, TenantId};
+use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep_until;
 
 use self::answer::AnswerWriter;
+use self::early_admission::EarlyAdmission;
 pub(super) use self::inline_budget::{has_inline_budget, is_light_tenant, record_inline_step};
 pub(super) use self::memory::{BodyMemory, MemoryCharge};
 pub(super) use self::stream::EventStream;
@@ -29,7 +32,6 @@ use super::body::{RequestBody, discard_body};
 use super::record::RequestRecord;
 use super::response::{ADMITTED_AFTER_HEADER, build_json_response, insert_duration_header};
 use super::resumption::insert_resumption_headers;
-use super::socket::SocketActivity;
 use crate::answer_deltas::DeltaQueue;
 use crate::answer_text::AnswerText;
 use crate::cpu_pool::{CpuPool, Job};
@@ -38,7 +40,9 @@ use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::parsing::{Api, RequestOptions};
 use crate::preparation::{Estimate, PreparedRequest, Preparer, Stage};
-use crate::requests::{REFUSAL_CUTOFF, Resumption, Submission};
+use crate::requests::{
+    AdmissionMode, Failure, MAX_DELIVERY_MARGIN, REFUSAL_CUTOFF, Resumption, Submission,
+};
 use crate::tokenizer::Tokenizer;
 
 /// A request that waited this long for its HTTP thread shows that the gateway is busy.
@@ -47,8 +51,6 @@ const BUSY_WAIT: Duration = Duration::from_millis(2);
 const CONGESTED_TEXT_BYTES: usize = 1 << 10;
 /// A request that is still being prepared at this age is submitted on an estimate.
 const ESTIMATE_AFTER: Duration = Duration::from_millis(20);
-/// Decoding its own body ages a request to at most this, which leaves time for a plan before the cutoff.
-const MAX_DECODING_AGE: Duration = Duration::from_millis(15);
 
 /// A tenant beyond its share of an HTTP thread still has steps of this size run there.
 const ALWAYS_INLINE_BYTES: usize = 4 << 10;
@@ -104,11 +106,10 @@ impl CompletionHandler {
         self: &Arc<Self>,
         head: RequestHead,
         incoming: RequestBody,
-        socket: &SocketActivity,
         mut record: RequestRecord,
     ) -> Response {
         // Boxed, so that an open stream does not keep the memory of this stage.
-        match Box::pin(self.submit_request(head, incoming, socket, &mut record)).await {
+        match Box::pin(self.submit_request(head, incoming, &mut record)).await {
             Ok((request, writer)) => self.wait_for_response(request, writer, record).await,
             Err(error) => record.respond_with_error(&error).map(Either::Left),
         }
@@ -118,7 +119,6 @@ impl CompletionHandler {
         self: &Arc<Self>,
         head: RequestHead,
         mut incoming: RequestBody,
-        socket: &SocketActivity,
         record: &mut RequestRecord,
     ) -> Result<(OpenRequest, Option<AnswerWriter>), ApiError> {
         let config = &self.config;
@@ -131,7 +131,8 @@ impl CompletionHandler {
             false => Ok(()),
         };
         let charged_tenant = incoming.share.as_ref().map(|share| share.tenant);
-        let (body, decoding_time) = measure_poll_time(
+        let mut early_admission = EarlyAdmission::new(self, &head);
+        let body = measure_poll_time(
             charged_tenant,
             read_body(
                 &mut incoming,
@@ -139,17 +140,19 @@ impl CompletionHandler {
                 &self.tokenizer.decoder,
                 &self.body_memory,
                 &mut charge,
+                &mut early_admission,
                 check_text,
             ),
         )
         .await;
+        record.arrived_at = incoming.arrived_at;
         discard_body(incoming, &config.gateway).await;
         let now = Instant::now();
-        record.arrived_at = now - socket.get_wait(now);
         let body = body?;
 
-        let cutoff_extension = compute_cutoff_extension(now - record.arrived_at, decoding_time);
-        let (id, arrived_at) = (record.id, record.arrived_at + cutoff_extension);
+        let (id, arrived_at) = (record.id, record.arrived_at);
+        let early_placeholder = Mutex::new(early_admission.into_placeholder(now - arrived_at));
+        let is_admitted = early_placeholder.lock().is_some();
         let (timeout, tenant_name) = (head.timeout, head.tenant.clone());
         let resumption = head.resumption;
         let deltas = LazyLock::<Arc<DeltaQueue>>::default();
@@ -162,7 +165,7 @@ impl CompletionHandler {
         };
         let get_timeout = |limits: OutputLimits| {
             let default_timeout = config.requests.get_default_timeout(limits.max_tokens);
-            (timeout.unwrap_or(default_timeout)).saturating_sub(cutoff_extension)
+            timeout.unwrap_or(default_timeout)
         };
         let submit = |options: &RequestOptions,
                       limits: OutputLimits,
@@ -181,9 +184,15 @@ impl CompletionHandler {
                 is_streaming: options.is_streaming,
                 resumption,
                 timeout: get_timeout(longest_limits),
+                admission_mode: match is_admitted {
+                    true => AdmissionMode::Admitted,
+                    false => AdmissionMode::PlanFirst,
+                },
             };
             let stop_text = (options.text.has_stop_condition() && !options.is_engine_formatted)
                 .then(|| AnswerText::new(self.tokenizer.clone(), options.text.clone()));
+            // The scheduler gets the plan request directly after this cancellation.
+            drop(early_placeholder.lock().take());
             self.submitter
                 .submit(submission, estimated_tokens, stop_text, get_deltas(options))
         };
@@ -213,7 +222,9 @@ impl CompletionHandler {
                 ControlFlow::Continue(next_stage) => stage = next_stage,
             }
         }
-        self.check_backlog(tenant)?;
+        if !is_admitted {
+            self.check_backlog(tenant)?;
+        }
         let (result_sender, mut preparation) = oneshot::channel();
         let (estimate_sender, estimates) = watch::channel(stage.get_estimate());
         let job = PreparationJob {
@@ -226,7 +237,10 @@ impl CompletionHandler {
         };
         self.cpu_pool.submit(tenant, Box::new(job));
         let mut cutoff = arrived_at + REFUSAL_CUTOFF;
-        if self.submitter.status.get_manager_status().has_credit {
+        if is_admitted {
+            cutoff = arrived_at
+                + get_timeout(OutputLimits::default()).saturating_sub(MAX_DELIVERY_MARGIN);
+        } else if self.submitter.status.get_manager_status().has_credit {
             // Credit can admit a request that a stall has made late, once it has an estimate.
             cutoff = cutoff.max(now + ESTIMATE_AFTER);
         }
@@ -234,7 +248,10 @@ impl CompletionHandler {
             biased;
             result = &mut preparation => return unwrap_preparation(result).map(submit_prepared),
             Some(estimate) = wait_for_estimate(estimates, arrived_at) => estimate,
-            () = sleep_until(cutoff.into()) => return Err(ApiError::refuse_for_cpu()),
+            () = sleep_until(cutoff.into()) => return Err(match is_admitted {
+                true => Failure::DeadlineExceeded.into(),
+                false => ApiError::refuse_for_cpu(),
+            }),
         };
 
         self.metrics.estimated_requests.inc();
@@ -416,12 +433,6 @@ impl Job for PreparationJob {
         let _ = self.result_sender.send(result);
         None
     }
-}
-
-/// Returns the part of a request's `age` that does not count toward its cutoff. The end of a large
-/// body waits in the socket while its start is decoded, even on an idle gateway.
-fn compute_cutoff_extension(age: Duration, decoding_time: Duration) -> Duration {
-    age.saturating_sub(MAX_DECODING_AGE).min(decoding_time)
 }
 
 /// Returns `None` if the job ends without an estimate.

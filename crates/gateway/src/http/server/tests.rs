@@ -1,6 +1,6 @@
 //! A service without schedulers, behind an in-memory HTTP/2 connection.
 
-use std::future::pending;
+use std::future::{pending, poll_fn};
 use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
@@ -21,17 +21,23 @@ use crate::cpu_pool::{CpuPool, Job};
 use crate::credentials::watch_credentials;
 use crate::driver::Driver;
 use crate::http::connection_state::ConnectionState;
+use crate::http::socket::SocketActivity;
 use crate::http::{CompletionHandler, Router};
 use crate::metrics::Metrics;
 use crate::monitoring::{GatewayStatus, Reporter, RequestLog};
+use crate::requests::REFUSAL_CUTOFF;
 use crate::tokenizer::Tokenizer;
 
 /// Returns the client's end of the connection.
 async fn start_server(cpu_pool: CpuPool) -> DuplexStream {
-    start_configured_server(cpu_pool, Config::default()).await
+    start_configured_server(cpu_pool, Config::default(), Arc::default()).await
 }
 
-async fn start_configured_server(cpu_pool: CpuPool, config: Config) -> DuplexStream {
+async fn start_configured_server(
+    cpu_pool: CpuPool,
+    config: Config,
+    socket: Arc<SocketActivity>,
+) -> DuplexStream {
     let config = Arc::new(config);
     let options = NodeOptions {
         reloader: Default::default(),
@@ -71,10 +77,9 @@ async fn start_configured_server(cpu_pool: CpuPool, config: Config) -> DuplexStr
         log,
         metrics,
     ));
-    let state = Arc::new(ConnectionState::new(
-        Arc::new(Semaphore::new(1)),
-        Default::default(),
-    ));
+    let mut state = ConnectionState::new(Arc::new(Semaphore::new(1)), Default::default());
+    state.socket = socket;
+    let state = Arc::new(state);
     let (client, server) = tokio::io::duplex(1 << 16);
     tokio::spawn(async move { serve_http2(server, &router, &config, &state, pending()).await });
     client
@@ -243,6 +248,16 @@ async fn an_http2_431_beyond_the_announced_size_has_a_request_id() {
     assert_complete_431(66_000).await;
 }
 
+/// A truncated trailer ends the request with a 400 right after its decoding. Parsing may wait for
+/// another thread, which would reorder the responses.
+fn create_truncated_gzip(decoded_bytes: usize) -> Vec<u8> {
+    let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::default());
+    std::io::Write::write_all(&mut encoder, &vec![b' '; decoded_bytes]).unwrap();
+    let mut body = encoder.finish().unwrap();
+    body.pop();
+    body
+}
+
 /// Sends a gzip body for each tenant and decompressed size. Returns how many ended before the last.
 async fn count_earlier_responses(tenants: &[&str], uploads: &[(&str, usize)]) -> usize {
     let mut config = Config::default();
@@ -250,17 +265,12 @@ async fn count_earlier_responses(tenants: &[&str], uploads: &[(&str, usize)]) ->
         key: name.into(),
         tenant: name.into(),
     }));
-    let server = start_configured_server(start_pool(), config).await;
+    let server = start_configured_server(start_pool(), config, Arc::default()).await;
     let (mut client, connection) = h2::client::handshake(server).await.unwrap();
     tokio::spawn(connection);
     let mut responses = tokio::task::JoinSet::new();
     for (index, &(tenant, byte_count)) in uploads.iter().enumerate() {
-        let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::default());
-        std::io::Write::write_all(&mut encoder, &vec![b' '; byte_count]).unwrap();
-        // A truncated trailer ends the request right after its reading. Parsing may wait for another
-        // thread, which would reorder the responses.
-        let mut body = encoder.finish().unwrap();
-        body.pop();
+        let body = create_truncated_gzip(byte_count);
         let request = Request::post("http://gateway/v1/completions")
             .header(header::AUTHORIZATION, format!("Bearer {tenant}"))
             .header(header::CONTENT_ENCODING, "gzip");
@@ -290,4 +300,60 @@ async fn a_body_does_not_wait_for_the_earlier_bodies_of_another_tenant() {
 async fn a_typical_gzip_body_ends_before_the_next_one_starts() {
     let uploads = [("sole", 350_000), ("sole", 1)];
     assert_eq!(count_earlier_responses(&["sole"], &uploads).await, 1);
+}
+
+/// Starts `body_count` requests, whose bodies the gateway then reads at their cutoff. Returns how many
+/// it decodes to their end.
+async fn count_overdue_decodings(body_count: usize, decoded_bytes: usize) -> usize {
+    let socket = Arc::<SocketActivity>::default();
+    let server = start_configured_server(start_pool(), Config::default(), socket.clone()).await;
+    let (mut client, connection) = h2::client::handshake(server).await.unwrap();
+    tokio::spawn(connection);
+    let mut uploads = Vec::new();
+    for _ in 0..body_count {
+        let request = Request::post("http://gateway/v1/completions")
+            .header(header::EXPECT, "100-continue")
+            .header(header::CONTENT_ENCODING, "gzip");
+        client = client.ready().await.unwrap();
+        let (mut response, upload) = client
+            .send_request(request.body(()).unwrap(), false)
+            .unwrap();
+        poll_fn(|context| response.poll_informational(context))
+            .await
+            .unwrap()
+            .unwrap();
+        uploads.push((response, upload));
+    }
+    // A body is never older than its headers.
+    tokio::time::sleep(REFUSAL_CUTOFF).await;
+    socket.set_read_wait(REFUSAL_CUTOFF);
+    let body = Bytes::from(create_truncated_gzip(decoded_bytes));
+    for (_, upload) in &mut uploads {
+        upload.send_data(body.clone(), true).unwrap();
+    }
+    let mut decoded_count = 0;
+    for (response, _) in uploads {
+        match response.await.unwrap().status().as_u16() {
+            400 => decoded_count += 1,
+            status => assert_eq!(status, 429),
+        }
+    }
+    decoded_count
+}
+
+#[tokio::test]
+async fn large_bodies_are_refused_at_their_cutoff_without_decoding_the_rest() {
+    assert_eq!(count_overdue_decodings(12, 2 << 20).await, 0);
+}
+
+/// Known issue: each body whose headers were accepted is decoded for up to 1 MiB beyond its cutoff,
+/// so the work that precedes a burst's last refusal grows with the number of bodies.
+#[tokio::test]
+#[should_panic(expected = "64 MB were decoded after the cutoff")]
+async fn the_decoding_of_a_burst_after_its_cutoff_is_bounded() {
+    let megabytes = count_overdue_decodings(64, 1_000_000).await;
+    assert!(
+        megabytes <= 8,
+        "{megabytes} MB were decoded after the cutoff"
+    );
 }

@@ -161,3 +161,31 @@ fn a_paused_gateway_without_credit_refuses_nothing_after_50_milliseconds() {
         "refused after {latency:?}"
     );
 }
+
+#[test]
+fn an_estimate_without_keys_asks_a_scheduler_only_without_credit() {
+    let mut harness = Harness::new();
+    grant_credit(&mut harness, 0, 1, &[]);
+    for (id, expected_count) in [(RequestId(8), 0), (REQUEST, 1)] {
+        let mut submission = harness.create_submission(id);
+        submission.admission_mode = AdmissionMode::CreditFirst;
+        (harness.manager).submit_estimate(harness.now, submission, PROMPT_TOKENS, ());
+        harness.collect_outputs();
+        assert_eq!(harness.events, [Observed::Admitted]);
+        let asked = harness.find_recipients(|message| matches!(message, Message::PlanRequest(_)));
+        assert_eq!(asked.len(), expected_count);
+    }
+}
+
+#[test]
+fn a_request_whose_estimate_was_admitted_is_not_refused_after_its_cutoff() {
+    let mut harness = Harness::new();
+    let mut submission = harness.create_submission(REQUEST);
+    submission.admission_mode = AdmissionMode::Admitted;
+    harness.advance_milliseconds(100);
+    harness.manager.submit(harness.now, submission, ());
+    harness.receive_refusal(0, get_attempt(1), RefusalReason::PrefillOverload);
+    harness.advance_milliseconds(200);
+    assert_eq!(harness.events, [Observed::Admitted]);
+    assert!(harness.get_last_plan_request().1.is_admitted);
+}
