@@ -78,6 +78,7 @@ impl Command {
 fn main() -> ExitCode {
     usage_error::reject_joined_secrets().unwrap_or_else(|error| error.exit());
     let cli = Cli::try_parse().unwrap_or_else(|error| usage_error::redact_secrets(error).exit());
+    usage_error::reject_misplaced_secrets().unwrap_or_else(|error| error.exit());
     process::initialize_logging(cli.log_format);
     allocator::allow_requested_huge_pages();
     process::raise_descriptor_limit();

@@ -1,28 +1,16 @@
 //! Keeps secrets out of the errors of the command line, which a service manager writes to its log.
 
 use clap::error::{ContextKind, ContextValue, ErrorKind};
+use kvfleet_config::find_secret_names;
 
 /// Parts of the keys and flags that take a secret, in lowercase and with `-` for `_`.
 const SECRET_NAMES: [&str; 3] = ["security", "api-key", "admin-token"];
 
-/// The starts of the arguments that set a secret.
-const SECRET_PREFIXES: [&str; 4] = [
-    "security.admin_token",
-    "security.api_keys",
-    "--admin-token",
-    "--api-key",
-];
-
-/// Refuses an argument that quotes have joined with a secret, as in `--name "a --admin-token SECRET"`.
+/// Refuses an argument in which a secret follows other text, as in `--name "a --admin-token SECRET"`.
 /// Errors and logs quote paths, names and other settings.
 pub fn reject_joined_secrets() -> Result<(), clap::Error> {
-    let is_separator = |character: char| character.is_whitespace() || ",;".contains(character);
     match list_arguments().position(|argument| {
-        argument
-            .trim_start()
-            .split(is_separator)
-            .skip(1)
-            .any(is_secret)
+        (find_secret_names(split_flag(&argument).1).iter()).any(|&index| index > 0)
     }) {
         Some(position) => Err(clap::Error::raw(
             ErrorKind::InvalidValue,
@@ -30,28 +18,18 @@ pub fn reject_joined_secrets() -> Result<(), clap::Error> {
                 "argument {position} joins several arguments, one with a secret; check its quotes\n"
             ),
         )),
-        None => reject_misplaced_secrets(),
+        None => Ok(()),
     }
 }
 
-/// Refuses a secret's assignment as the value of a flag other than `--set`, such as `--config`.
-fn reject_misplaced_secrets() -> Result<(), clap::Error> {
+/// Refuses a secret's assignment as a value of anything but `--set`, such as `--config`.
+/// Requires that the arguments were parsed without an error.
+pub fn reject_misplaced_secrets() -> Result<(), clap::Error> {
     let mut previous = String::new();
     for (position, argument) in list_arguments().enumerate() {
-        let (flag, value) = (argument.split_once('='))
-            .filter(|(flag, _)| flag.starts_with("--"))
-            .unwrap_or((&previous, &argument));
-        let is_flag =
-            flag.starts_with("--") && flag.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'-'));
-        if is_flag
-            && flag != "--set"
-            && value.starts_with("security.")
-            && value.contains('=')
-            && is_secret(value)
-        {
-            let message = format!(
-                "argument {position} assigns a secret, which needs '--set', not '{flag}'\n"
-            );
+        let (flag, value) = split_flag(&argument);
+        if flag.unwrap_or(&previous) != "--set" && !find_secret_names(value).is_empty() {
+            let message = format!("argument {position} assigns a secret, which needs '--set'\n");
             return Err(clap::Error::raw(ErrorKind::InvalidValue, message));
         }
         previous = argument;
@@ -59,13 +37,16 @@ fn reject_misplaced_secrets() -> Result<(), clap::Error> {
     Ok(())
 }
 
-fn is_secret(word: &str) -> bool {
-    let word = word
-        .trim_start_matches("--set=")
-        .trim_start_matches(['"', '\'']);
-    SECRET_PREFIXES
-        .iter()
-        .any(|prefix| word.starts_with(prefix))
+/// Returns the flag of `--flag=value`, and the value without leading spaces and quotes.
+fn split_flag(argument: &str) -> (Option<&str>, &str) {
+    let is_flag = |text: &str| {
+        text.starts_with("--") && text.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'-'))
+    };
+    let (flag, value) = match argument.split_once('=') {
+        Some((flag, value)) if is_flag(flag) => (Some(flag), value),
+        _ => (None, argument),
+    };
+    (flag, value.trim_start().trim_start_matches(['"', '\'']))
 }
 
 /// Replaces an unexpected argument by its position if it, or an earlier one, names a secret. Without

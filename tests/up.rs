@@ -300,3 +300,32 @@ fn an_invalid_value_is_quoted_unless_it_may_hold_a_secret() {
         );
     }
 }
+
+#[test]
+fn a_secret_is_recognized_after_any_character() {
+    let get_error = |path: &str| {
+        let output = Command::new(BINARY)
+            .args(["simulate", "--config", path])
+            .output();
+        String::from_utf8(output.unwrap().stderr).unwrap()
+    };
+    let secrets = [
+        "security.admin_token=7654321",
+        "security.api_keys:[{key='7654321'}]",
+        "[security] \"admin_token\" = '7654321'",
+        "--admin-token,7654321",
+        "--api-key=7654321",
+        "KVFLEET_ADMIN_TOKEN=7654321",
+        "KVFLEET_API_KEY=7654321",
+    ];
+    for (separator, secret) in ('\t'..='\u{a0}').zip(secrets.iter().cycle()) {
+        let error = get_error(&format!("absent.toml{separator}{secret}"));
+        assert!(
+            error.contains("argument 3") && !error.contains("7654321"),
+            "{error}"
+        );
+    }
+    for path in ["absent/security.api_keys.toml", "absent/admin_token/a=b"] {
+        assert!(get_error(path).contains(path));
+    }
+}

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use bytesize::ByteSize;
 
+use crate::secrets::redact_error;
 use crate::{Config, PolicyName};
 
 /// No message may quote what the user wrote in this section.
@@ -49,6 +50,10 @@ impl ConfigArgs {
 
     /// Like [`Self::load_config`], where `defaults` has the keys that the user has not set.
     pub fn load_config_over(&self, defaults: &Config) -> anyhow::Result<Config> {
+        self.build_config(defaults).map_err(redact_error)
+    }
+
+    fn build_config(&self, defaults: &Config) -> anyhow::Result<Config> {
         let mut config = match &self.config {
             Some(path) => read_config(path, defaults)?,
             None => defaults.clone(),
