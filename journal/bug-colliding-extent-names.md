@@ -8,3 +8,5 @@ fetch. Only the colliding chains are affected, and matching a given key of anoth
 
 Tests, with constructed keys, which passed without a change: `colliding_keys_give_no_wrong_block_and_leave_other_chains_intact` and
 `extents_with_colliding_heads_leave_no_entries_and_change_no_other_chain`. No real collision was computed.
+
+**Cost.** None, since nothing changed.

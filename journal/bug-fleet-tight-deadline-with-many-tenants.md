@@ -11,3 +11,6 @@ A tenth needed 37% of the decode memory, and 48 of its 200 requests got 429 `dec
 **Fix.** The share is max-min. The tenants whose deadlines are at risk count together as one with unlimited demand.
 
 **Test.** `light_tenants_do_not_shrink_the_share_that_a_tight_deadline_leaves`.
+
+**Cost.** A tenant may take more of a worker before it yields, so another tenant's tight deadline has less protection. A plan that would delay such a
+deadline takes one more pass over the worker's tenants. Neither was measured.

@@ -10,3 +10,5 @@ more than the tokenizer's text.
 **Fix.** That byte has no text there.
 
 **Test.** `an_answer_to_only_special_tokens_loses_one_leading_space_byte`.
+
+**Cost.** One more comparison for each byte token. Not measured.

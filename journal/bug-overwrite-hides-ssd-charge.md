@@ -10,3 +10,5 @@ kept the large slot.
 **Fix.** A value that needs another slot size drops the SSD copy, and is written anew.
 
 **Tests.** `value_sizes::a_smaller_value_does_not_hide_the_ssd_copy_that_it_replaces`, which fails without the fix.
+
+**Cost.** Such a value is written to the SSD again.

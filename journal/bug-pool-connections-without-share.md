@@ -6,3 +6,5 @@ Cause: one semaphore for all tenants. Fix: the quota of `bug-gateway-one-tenant-
 treat it as before. Test: `one_tenant_leaves_pool_connections_for_another`, which fails without the shares.
 
 For the rate of handshakes, see `bug-handshakes-without-rate-limit.md`.
+
+**Cost.** One of several tenants cannot use all of a node's pool connections.

@@ -15,4 +15,5 @@ Refusing whenever there are several addresses would stop a cluster on one host t
 default route, the choice is wrong, and only the warning and the worker's health say so.
 
 **Tests.** `a_node_on_the_only_schedulers_host_does_not_advertise_loopback`, which was an expected failure, and
-`several_addresses_need_a_default_route`. The first now uses `127.1` as the name, because another test requires that `localhost` stays loopback.
+`several_addresses_need_a_default_route`. Another test requires that `localhost` stays loopback, so the first supplies the name `s0`, its address 127.0.1.1 and the
+host's interface, and requires that interface's address on any machine. `a_host_with_a_route_has_an_interface_that_replaces_loopback` uses the real resolver and interfaces.

@@ -9,3 +9,5 @@
 **Fix.** They are written and read through `open_regular_file`.
 
 **Tests.** `symbolic_links_are_neither_written_nor_read`, which fails without the fix.
+
+**Cost.** These files cannot be symbolic links.

@@ -11,3 +11,5 @@ An independent tester (a model) read three suspicions in the code.
 3. A tenant's own limits gave `gateway_overload`, which counts toward withdrawal. The request and connection limits now give `over_fair_share`,
    and so does the tokenizer's backlog when the other tenants send only ids. Refusals for a lack of CPU time still count, whoever causes them:
    other tenants are then refused too, which is what withdrawal is for.
+
+**Cost.** A tenant reaches its memory limit sooner, above all with `return_token_ids`.

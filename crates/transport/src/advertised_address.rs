@@ -15,7 +15,7 @@ pub(crate) async fn resolve_advertised_address(
     listen_ip: IpAddr,
     schedulers: &[String],
 ) -> Result<SocketAddr> {
-    let mut address = lookup_host(text)
+    let address = lookup_host(text)
         .await
         .with_context(|| format!("cannot resolve --advertise {text}"))?
         .min_by_key(|address| {
@@ -23,6 +23,17 @@ pub(crate) async fn resolve_advertised_address(
             (address.is_ipv4() != listen_ip.is_ipv4(), has_other_scope)
         })
         .with_context(|| format!("--advertise {text} has no address"))?;
+    replace_loopback_ip(text, address, listen_ip, schedulers, list_interface_ips).await
+}
+
+/// `address` is what `text` resolves to.
+async fn replace_loopback_ip(
+    text: &str,
+    mut address: SocketAddr,
+    listen_ip: IpAddr,
+    schedulers: &[String],
+    list_interface_ips: fn() -> Result<Vec<InterfaceIp>>,
+) -> Result<SocketAddr> {
     if is_loopback(address.ip()) && !is_loopback(listen_ip) && text.parse::<SocketAddr>().is_err() {
         let mut network_ip = find_source_ip(listen_ip, schedulers).await;
         if network_ip.is_none() && !text.starts_with("localhost:") {
@@ -178,14 +189,28 @@ mod tests {
 
     #[tokio::test]
     async fn a_node_on_the_only_schedulers_host_does_not_advertise_loopback() {
+        let list_ips = || {
+            Ok(vec![InterfaceIp {
+                ip: [192, 0, 2, 1].into(),
+                default_route: None,
+            }])
+        };
+        let (resolved, schedulers) = (([127, 0, 1, 1], 7001).into(), ["localhost:7000".to_owned()]);
+        let address =
+            replace_loopback_ip("s0:7001", resolved, [0; 4].into(), &schedulers, list_ips);
+        assert_eq!(address.await.unwrap().to_string(), "192.0.2.1:7001");
+    }
+
+    #[tokio::test]
+    async fn a_host_with_a_route_has_an_interface_that_replaces_loopback() {
         // Like a host name that /etc/hosts maps to loopback, `127.1` needs the resolver.
         let schedulers = ["127.1:7000".to_owned()];
         let result = resolve_advertised_address("127.1:7001", [0; 4].into(), &schedulers).await;
-        let has_network =
-            (list_interface_ips().unwrap().iter()).any(|address| address.ip.is_ipv4());
-        assert_eq!(
-            result.is_ok_and(|address| is_loopback(address.ip())),
-            !has_network
+        let routes = std::fs::read_to_string("/proc/net/route").unwrap();
+        let has_network = routes.lines().skip(1).any(|line| !line.starts_with("lo\t"));
+        assert!(
+            !(has_network && result.is_ok_and(|address| is_loopback(address.ip()))),
+            "the node advertises loopback"
         );
     }
 

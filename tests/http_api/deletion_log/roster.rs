@@ -212,7 +212,7 @@ fn a_failed_decommission_of_a_paused_worker_has_no_effect() {
     require_failure(
         &cluster,
         &["decommission", "decode-0", "--force"],
-        "connected",
+        "was disconnected before it had finished. If it had begun to hand over its blocks",
     );
     cluster.send_signal("decode-0", Signal::SIGCONT);
     wait_for_roster_state(&cluster, "connected");
