@@ -2,10 +2,12 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::thread::{self, ThreadId};
 use std::time::Instant;
 
 use kvfleet_protocol::{BlockKey, MAX_FRAME_BYTES, NodeId};
+use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -115,6 +117,9 @@ impl DataClient {
         }
         connection.release_read_buffer();
         let mut idle = self.idle.lock();
+        if !idle.is_empty() && has_scarce_descriptor(&connection) {
+            return;
+        }
         let evicted = (idle.len() >= self.max_idle_connections).then(|| idle.pop_front());
         idle.push_back(IdleConnection {
             peer,
@@ -150,4 +155,11 @@ impl DataClient {
         {}
         idle
     }
+}
+
+/// Returns whether the descriptor is in the last quarter of the process's limit, which idle connections
+/// leave to the application. The kernel assigns the lowest free number, so this needs no count.
+fn has_scarce_descriptor(connection: &Connection) -> bool {
+    let descriptor = connection.stream.get_socket().as_raw_fd() as u64;
+    getrlimit(Resource::RLIMIT_NOFILE).is_ok_and(|(limit, _)| descriptor >= limit - limit / 4)
 }

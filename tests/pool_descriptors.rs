@@ -1,0 +1,55 @@
+//! A pool client under a low descriptor limit. The limit is the process's, so this file has one test.
+
+mod common;
+
+use std::fs::File;
+use std::num::NonZeroUsize;
+
+use common::{TestCluster, wait_until};
+use kvfleet_client::{PoolClient, PoolClientOptions};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+
+const THREAD_COUNT: usize = 8;
+const DESCRIPTOR_LIMIT: u64 = 160;
+
+/// Opens files until the process has no descriptor left.
+fn open_remaining_files() -> Vec<File> {
+    std::iter::from_fn(|| File::open("/dev/null").ok()).collect()
+}
+
+#[test]
+fn idle_connections_leave_descriptors_for_the_application() {
+    let flags =
+        "--prefill 3 --decode 5 --schedulers 1 --ssd-capacity 0 --set gateway.drain_delay=0s";
+    let cluster = TestCluster::start(&Vec::from_iter(flags.split(' ')));
+    let client = PoolClient::connect(PoolClientOptions {
+        thread_count: NonZeroUsize::new(THREAD_COUNT).unwrap(),
+        timeout: std::time::Duration::from_secs(30),
+        ..PoolClientOptions::new(cluster.get_process("scheduler-0")["address"].as_str())
+    })
+    .unwrap();
+    let (_, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    setrlimit(Resource::RLIMIT_NOFILE, DESCRIPTOR_LIMIT, hard_limit).unwrap();
+    // Each thread would keep a connection to each of nine nodes.
+    let mut application_files = open_remaining_files();
+    application_files.truncate(application_files.len() - 3 * THREAD_COUNT);
+    std::thread::scope(|scope| {
+        for thread_index in 0..THREAD_COUNT {
+            let client = &client;
+            scope.spawn(move || {
+                for index in 0..100 {
+                    let keys = [format!("{thread_index}-{index}")];
+                    wait_until("a put succeeds", || {
+                        let result = client.put(&keys, 0, &[b"value"]);
+                        assert!(
+                            !format!("{result:?}").contains("Too many open"),
+                            "{result:?}"
+                        );
+                        result.ok()
+                    });
+                }
+            });
+        }
+    });
+    assert!(open_remaining_files().len() >= 2 * THREAD_COUNT);
+}
