@@ -13,7 +13,7 @@ from typing import Any
 
 from kvfleet._lazy_client import LazyClient
 from kvfleet._lmcache_l1 import clear_l1_tiers
-from kvfleet._scopes import parse_log_start
+from kvfleet._scopes import RollbackDetector, parse_log_start, parse_rollback_count
 
 # A request whose scope takes longer runs without the pool.
 SCOPE_TIMEOUT_SECONDS = 4.0
@@ -30,6 +30,7 @@ class ScopeService:
         self._executor = ThreadPoolExecutor(_CONCURRENT_CALLS, "kvfleet-scope")
         self._calls_by_payload: OrderedDict[bytes, Future[str]] = OrderedDict()
         self._lock = threading.Lock()
+        self._rollback_detector = RollbackDetector()
         self._log_start: tuple[int | None, dict[str, int]] = (None, {})
 
     def register_handler(self) -> None:
@@ -67,11 +68,11 @@ class ScopeService:
 
         New keys would also miss the pool's objects, and no longer match LMCache's quotas by salt.
         """
-        cluster, dropped_counts = parse_log_start(scope)
+        _, dropped_counts = parse_log_start(scope)
         with self._lock:
             # Only a scope with a salt has the counts.
             log_start = (
-                cluster or self._log_start[0],
+                max(parse_rollback_count(scope), self._log_start[0] or 0),
                 dropped_counts or self._log_start[1],
             )
             if log_start != self._log_start and self._log_start[0] is not None:
@@ -81,7 +82,9 @@ class ScopeService:
     def _open_scope(self, salt: int, start_time: float, deadline: float) -> str:
         if time.monotonic() >= deadline:
             raise TimeoutError("the call was queued until its deadline")
-        return self._pool.get_client().open_scope(salt, start_time=start_time)
+        return self._rollback_detector.open_scope(
+            lambda: self._pool.get_client().open_scope(salt, start_time=start_time)
+        )
 
 
 def request_scope(server: Any, salt: int, start_time: float, deadline: float) -> str:

@@ -4,8 +4,8 @@ import hashlib
 import json
 import secrets
 import threading
-from collections import OrderedDict
-from collections.abc import Iterable, Sequence
+from collections import Counter, OrderedDict
+from collections.abc import Callable, Iterable, Sequence
 from typing import Generic, TypeVar
 
 from kvfleet import hash_salt
@@ -23,7 +23,7 @@ def parse_epoch(scope: str) -> int:
 def parse_log_start(scope: str) -> tuple[int | None, dict[str, int]]:
     """Return the cluster's id and the number of dropped records of each issuer.
 
-    An epoch can return to an earlier value only when these change. The dropped deletions of a whole
+    An epoch can return to an earlier value when these change. The dropped deletions of a whole
     tenant stay in its epoch, so no dropped record counts for a scope without a salt.
     """
     fields = json.loads(scope)
@@ -35,11 +35,46 @@ def hash_salt_factors(salt: str | None, factors: Sequence[object]) -> str:
     return hashlib.sha256(json.dumps([salt or None, *factors]).encode()).hexdigest()
 
 
-class EpochSelector:
-    """Selects the keys of an engine's own cache, which no deletion erases and which has no expiry."""
+def parse_rollback_count(scope: str) -> int:
+    """`scope` is a result of `RollbackDetector.open_scope`."""
+    return int(json.loads(scope)["rollback_count"])
+
+
+class RollbackDetector:
+    """Counts the answers that lack a deletion of an earlier one, and so may repeat an earlier epoch.
+
+    Their scheduler may be behind, or the log may be new or restored. Rejecting them would disable the
+    cache for ever in the latter cases.
+    """
 
     def __init__(self) -> None:
-        self._first_cluster: int | None = None
+        self._lock = threading.Lock()
+        self._rollback_count = 0
+        self._cluster: int | None = None
+        # The number of records of each issuer.
+        self._version = Counter[str]()
+
+    def open_scope(self, query: Callable[[], str]) -> str:
+        """Add the count to the scope. Concurrent queries may end in any order, so they are not compared."""
+        with self._lock:
+            known_cluster, known_version = self._cluster, self._version
+        fields = json.loads(query())
+        position = fields["position"]
+        cluster, version = position["cluster"], Counter[str](position["bounds"]["end"])
+        with self._lock:
+            if {known_cluster, self._cluster} <= {
+                None,
+                cluster,
+            } and version >= known_version:
+                version |= self._version
+            else:
+                self._rollback_count += 1
+            self._cluster, self._version = cluster, version
+            return json.dumps(fields | {"rollback_count": self._rollback_count})
+
+
+class EpochSelector(RollbackDetector):
+    """Selects the keys of an engine's own cache, which no deletion erases and which has no expiry."""
 
     def select_epoch(self, scope: str | None) -> int:
         """Without a scope, a deletion may have followed any earlier request, so the epoch is unique."""
@@ -47,10 +82,9 @@ class EpochSelector:
 
     def derive_salt(self, salt: str | None, scope: str | None) -> str | None:
         """Return a salt that no request from before a deletion has, or None if `salt` is one."""
-        cluster, dropped_counts = parse_log_start(scope) if scope else (None, {})
-        self._first_cluster = self._first_cluster or cluster
-        new_cluster = None if cluster == self._first_cluster else cluster
-        factors = [self.select_epoch(scope), dropped_counts, new_cluster]
+        factors: list[object] = [self.select_epoch(scope)]
+        if scope:
+            factors += [parse_log_start(scope)[1], parse_rollback_count(scope)]
         if not any(factors):
             return None
         return hash_salt_factors(salt, factors)

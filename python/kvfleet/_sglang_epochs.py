@@ -52,7 +52,9 @@ class EpochQueue:
 
     def add_message(self, message: Any, requests: tuple[Any, ...]) -> None:
         def open_scope(pool: LazyClient, salt: str | None) -> str:
-            return pool.get_client().open_scope(salt, start_time=arrival_time)
+            return self._epoch_selector.open_scope(
+                lambda: pool.get_client().open_scope(salt, start_time=arrival_time)
+            )
 
         arrival_time = time.monotonic()
         if not self.pools:

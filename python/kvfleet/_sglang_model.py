@@ -13,7 +13,7 @@ import torch
 from sglang.srt.runtime_context import get_parallel, is_control_broadcast_local
 
 from kvfleet._files import INSTALLATION_KEYS, hash_files, read_versions
-from kvfleet._sglang_plugin import LOADED_TENSOR_HASHES
+from kvfleet._sglang_plugin import LOADED_TENSOR_HASHES, WEIGHT_UPDATES
 from kvfleet._tensors import count_byte_values, hash_tensor
 
 
@@ -59,6 +59,13 @@ def _describe_settings(runner: Any) -> list[object]:
         config.dtype,
         # A host pool has the type uint8 for every 8-bit format.
         runner.kv_cache_dtype,
+        # `--quantization-param-path` sets these attributes, which are no parameters.
+        {
+            f"{module_name}.{name}": scale
+            for module_name, module in runner.model.named_modules()
+            for name in ["k_scale", "v_scale"]
+            if isinstance(scale := getattr(module, name, None), float)
+        },
         {
             adapter.lora_name: _describe_checkpoint(adapter.lora_path)
             for adapter in (lora_manager.lora_refs.values() if lora_manager else ())
@@ -72,6 +79,7 @@ def _describe_parameters(runner: Any, config: Any) -> object:
     have_files_changed = versions != getattr(runner, "kvfleet_file_versions", versions)
     # If the plugin did not observe the loader, a change that was reverted has left no trace.
     have_files_changed |= bool(versions) and path not in LOADED_TENSOR_HASHES
+    have_files_changed |= WEIGHT_UPDATES.last_time > 0
     tensors = {
         name: tensor
         for name, tensor in runner.model.named_parameters()

@@ -4,9 +4,11 @@ Every SGLang process of the environment loads this plugin, because a server may 
 """
 
 import os
+import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
 from typing import Any
 
 import torch
@@ -22,7 +24,25 @@ _NamedTensors = Iterator[tuple[str, torch.Tensor]]
 LOADED_TENSOR_HASHES: dict[str, set[tuple[str, str]]] = defaultdict(set)
 
 
+@dataclass
+class _WeightUpdates:
+    # The `time.monotonic` of the latest update's start, or 0.
+    last_time: float = 0.0
+    callbacks: set[Callable[[], None]] = field(default_factory=set)
+
+
+WEIGHT_UPDATES = _WeightUpdates()
+
+
 def register_hooks() -> None:
+    # Every kind of update calls the first, except a direct write to memory within a session.
+    for method in [
+        "managers.scheduler_components.weight_updater.SchedulerWeightUpdaterManager._observe_weight_load",
+        "model_executor.model_runner_components.weight_updater.WeightUpdater.begin_weight_update",
+    ]:
+        HookRegistry.register(
+            f"sglang.srt.{method}", _record_weight_update, HookType.BEFORE
+        )
     HookRegistry.register(
         "sglang.srt.model_executor.model_runner.ModelRunner.load_model",
         _record_file_versions,
@@ -33,6 +53,12 @@ def register_hooks() -> None:
         _record_tensor_hashes,
         HookType.AFTER,
     )
+
+
+def _record_weight_update(*_: object) -> None:
+    WEIGHT_UPDATES.last_time = time.monotonic()
+    for callback in WEIGHT_UPDATES.callbacks:
+        callback()
 
 
 def _record_file_versions(runner: Any) -> None:

@@ -45,14 +45,25 @@ def register_hooks() -> None:
             from kvfleet.vllm.weights import observe_loads
 
             observe_loads(rank)
+            rank.set_kvfleet_settings_digest = functools.partial(
+                setattr, vllm_config.model_config, "kvfleet_settings_digest"
+            )
 
     @functools.wraps(initialize_caches)
-    def observe_executor(executor: Executor, *args: Any, **kwargs: Any) -> Any:
+    def observe_executor(executor: Executor, kv_cache_configs: list[Any]) -> Any:
         if _uses_kvfleet(executor.vllm_config.kv_transfer_config):
+            from kvfleet.vllm.fingerprint import distribute_settings_digest
+            from kvfleet.vllm.reloads import observe_reloads
             from kvfleet.vllm.weights import distribute_weights_digest
 
             distribute_weights_digest(executor)
-        return initialize_caches(executor, *args, **kwargs)
+            observe_reloads(executor)
+            # The other connectors have the fingerprint instead.
+            if "kvfleet.vllm.lmcache" in sys.modules:
+                distribute_settings_digest(
+                    executor, kv_cache_configs[0].kv_cache_layout
+                )
+        return initialize_caches(executor, kv_cache_configs)
 
     Executor.initialize_from_config = observe_executor
     EngineArgs.create_engine_config = observe_front_end

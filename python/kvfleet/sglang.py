@@ -23,6 +23,7 @@ from kvfleet._scopes import RecentValues
 from kvfleet._sglang_epochs import EPOCH_QUEUE, observe_messages
 from kvfleet._sglang_keys import get_pool_key, observe_hashes
 from kvfleet._sglang_model import hash_model
+from kvfleet._sglang_plugin import WEIGHT_UPDATES
 from kvfleet._sglang_requests import REQUEST_START_TIMES, observe_requests
 from kvfleet._threads import TransferExecutor, count_leading_successes
 
@@ -94,6 +95,7 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         observe_requests()
         observe_messages()
         EPOCH_QUEUE.pools.append(self._pool)
+        WEIGHT_UPDATES.callbacks.add(self.clear)
         self._read_executor = TransferExecutor("read", _CONCURRENT_CALLS)
         self._write_executor = TransferExecutor("write", _CONCURRENT_CALLS)
 
@@ -192,15 +194,17 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
 
     def clear(self) -> None:
         """Change every key. A counter would repeat in a server with other new weights."""
+        if self._namespace not in _clear_ids:
+            logger.warning(
+                "The weights may have changed, so this server shares no pages until it restarts or "
+                "attaches the back end with another namespace"
+            )
         _clear_ids[self._namespace] = uuid.uuid4().hex
         # Ranks now differ in their keys, so each must store its own copy of a replicated page.
         self.requires_rank_local_backup = True
-        logger.warning(
-            "The weights may have changed, so this server shares no pages until it restarts or "
-            "attaches the back end with another namespace"
-        )
 
     def close(self) -> None:
+        WEIGHT_UPDATES.callbacks.discard(self.clear)
         if self._pool in EPOCH_QUEUE.pools:
             EPOCH_QUEUE.pools.remove(self._pool)
             EPOCH_QUEUE.detachment_count += 1
@@ -232,6 +236,8 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
             return scope
         # Pages of an unknown request may be as old as this back end.
         start_time = start_time or self._start_time
+        if start_time < WEIGHT_UPDATES.last_time:
+            raise ValueError("their request precedes an update of the weights")
         scope = self._open_scope(start_time)
         if EPOCH_QUEUE.has_cluster_changed(start_time, scope):
             raise ValueError(

@@ -4,6 +4,7 @@ import urllib.request
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from pathlib import Path
 
 from harness import (
     LOG_PROBABILITY_TOLERANCE,
@@ -62,10 +63,17 @@ def wait_for_saves(pool: Cluster, block_count: int) -> Iterator[None]:
     )
 
 
-def reset_caches(engine: Engine) -> None:
+def reset_caches(engine: Engine, reset_external: bool = True) -> None:
     """The engine needs VLLM_SERVER_DEV_MODE. A reset fails while a save holds blocks."""
-    url = f"{engine.url}/reset_prefix_cache?reset_external=true"
+    url = f"{engine.url}/reset_prefix_cache?reset_external={reset_external}"
     wait_until("the engine accepts a reset", lambda: post_json(url, {})["success"])
+
+
+def reload_weights(engine: Engine, model: Path) -> None:
+    """Reset only the prefix cache afterwards, which suffices for an engine without a connector."""
+    body = {"method": "reload_weights", "kwargs": {"weights_path": str(model)}}
+    post_json(f"{engine.url}/collective_rpc", body)
+    reset_caches(engine, reset_external=False)
 
 
 def delete_salt(pool: Cluster, salt: str) -> None:

@@ -1,5 +1,6 @@
-"""Local caches after the log has dropped a deletion's record, which restores the salt's first epoch."""
+"""Local caches after the log has dropped or lost a deletion's record, which restores an earlier epoch."""
 
+import json
 from collections.abc import Iterator
 from unittest.mock import Mock
 
@@ -8,14 +9,15 @@ import torch
 from answers import delete_salt
 from harness import Cluster, start_pool, wait_until
 from kvfleet import PoolClient
-from kvfleet._scopes import parse_epoch
+from kvfleet._lazy_client import LazyClient
+from kvfleet._scopes import EpochSelector, parse_epoch
 from lmcache.v1.distributed.api import MemoryLayoutDesc, ObjectKey
 from lmcache.v1.distributed.config import L1ManagerConfig, L1MemoryManagerConfig
 from lmcache.v1.distributed.error import L1Error
 from lmcache.v1.distributed.l1_manager.dram import DramL1Manager
 from lmcache.v1.multiprocess.modules.management import ManagementModule
 from test_vllm_configuration import base_config, config  # noqa: F401
-from test_vllm_requests import build_request, pool_config  # noqa: F401
+from test_vllm_requests import MockEngine, build_request, pool_config  # noqa: F401
 from test_vllm_steps import lmcache_scheduler, wait_for_tracker  # noqa: F401
 
 
@@ -89,3 +91,59 @@ def test_deleted_blocks_stay_unreachable_in_local_caches(
     reserve_writes(l1_manager, keys)
     l1_manager.finish_write(keys)
     assert find_objects(l1_manager, keys) == keys
+
+
+@pytest.mark.parametrize("has_cluster_id", [False, True])
+def test_a_scheduler_without_the_deletion_restores_no_local_blocks(
+    pool: Cluster,
+    pool_config,  # noqa: F811
+    lmcache_scheduler,  # noqa: F811
+    l1_manager: DramL1Manager,
+    monkeypatch: pytest.MonkeyPatch,
+    has_cluster_id: bool,
+) -> None:
+    def get_first_hashes() -> set[bytes]:
+        requests = [build_request(cache_salt="stale") for _ in range(2)]
+        engine.start_request(requests[0])
+        lmcache_scheduler.on_new_request(requests[1])
+        wait_for_tracker(lmcache_scheduler, requests[1])
+        return {request.block_hashes[0] for request in requests}
+
+    client = PoolClient(pool.get_schedulers(), timeout=60)
+    stale_scope = json.loads(client.open_scope("stale"))
+    delete_salt(pool, "stale")
+    current_scope = json.loads(client.open_scope("stale"))
+    # A truncation between the two would change the keys by itself.
+    current_scope["position"]["bounds"]["start"] = stale_scope["position"]["bounds"][
+        "start"
+    ]
+    scope, engine = stale_scope, MockEngine(pool_config)
+    mock_client = Mock(wraps=client, open_scope=lambda *_, **__: json.dumps(scope))
+    monkeypatch.setattr(LazyClient, "get_client", lambda _: mock_client)
+    deleted_hashes, keys = (
+        get_first_hashes(),
+        [ObjectKey(b"a", "model", 0, cache_salt="stale")],
+    )
+    reserve_writes(l1_manager, keys)
+    l1_manager.finish_write(keys)
+    scope = current_scope
+    get_first_hashes()
+    assert find_objects(l1_manager, keys) == keys
+    scope = stale_scope
+    if not has_cluster_id:
+        scope["position"]["cluster"] = None
+    hashes = get_first_hashes()
+    assert hashes.isdisjoint(deleted_hashes)
+    assert find_objects(l1_manager, keys) == []
+    assert get_first_hashes() == hashes
+
+
+def test_answers_to_concurrent_queries_are_no_rollback(pool: Cluster) -> None:
+    def open_delayed_scope() -> str:
+        scope = client.open_scope(None)
+        delete_salt(pool, "unrelated")
+        selector.open_scope(lambda: client.open_scope(None))
+        return scope
+
+    client, selector = PoolClient(pool.get_schedulers(), timeout=60), EpochSelector()
+    assert selector.derive_salt(None, selector.open_scope(open_delayed_scope)) is None

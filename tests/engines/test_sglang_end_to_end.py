@@ -26,6 +26,7 @@ PAGE_TOKENS = 64
 PAGE_COUNT = 5
 CACHED_TOKENS = PAGE_COUNT * PAGE_TOKENS
 PROMPT = list(range(1000, 1009 + CACHED_TOKENS))
+ADMIN_HEADERS = {"authorization": "Bearer test", "content-type": "application/json"}
 SERVER_FLAGS = [
     *("--device", "cpu", "--attention-backend", "torch_native"),
     *("--dtype", "float32", "--disable-overlap-schedule"),
@@ -129,7 +130,7 @@ def test_a_deletion_covers_the_radix_cache_after_a_detachment(
     url = servers[1]
     detachment = urllib.request.Request(
         f"{url}/hicache/storage-backend",
-        headers={"authorization": "Bearer test"},
+        headers=ADMIN_HEADERS,
         method="DELETE",
     )
     _, expected = generate_answer(url, "detached")
@@ -160,3 +161,23 @@ def test_the_radix_cache_misses_only_during_an_outage(pool: Cluster, servers) ->
         "the prompt hits",
         lambda: generate_answer(servers[0], "outage") == (CACHED_TOKENS, expected),
     )
+
+
+def test_an_update_of_the_weights_changes_the_pool_keys(
+    pool: Cluster, servers, tmp_path: Path
+) -> None:
+    """It is last, because `servers[0]` shares no pages afterwards."""
+    url = servers[0]
+    with wait_for_saves(pool, PAGE_COUNT):
+        _, old_answer = generate_answer(url, "update")
+    # This waits for the end of the stores, which would prevent the update's own flush.
+    urllib.request.urlopen(
+        urllib.request.Request(f"{url}/flush_cache?timeout=60", headers=ADMIN_HEADERS)
+    ).close()
+    body = json.dumps({"model_path": str(create_model(tmp_path, seed=2))}).encode()
+    urllib.request.urlopen(
+        urllib.request.Request(f"{url}/update_weights_from_disk", body, ADMIN_HEADERS)
+    ).close()
+    _, expected = generate_answer(url, "uncached")
+    assert expected != old_answer
+    assert generate_answer(url, "update") == (0, expected)

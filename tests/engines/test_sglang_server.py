@@ -212,6 +212,7 @@ def test_keys_cover_the_loaded_model(
         lambda: setattr(runner.model_config.hf_config, "rms_norm_eps", 0.5),
         lambda: setattr(runner.model_config, "quantization", "fp8"),
         lambda: setattr(runner, "kv_cache_dtype", torch.float8_e4m3fn),
+        lambda: setattr(runner.model.mlp, "k_scale", 0.5),
         (tmp_path / "adapter").touch,
         (tmp_path / "model").touch,
         lambda: (tmp_path / "model").write_text("other contents"),

@@ -15,6 +15,7 @@ from harness import Cluster, pause_processes, wait_until
 from kvfleet import UnavailableError
 from kvfleet._paged_cache import HostCache
 from kvfleet._scopes import EpochSelector
+from kvfleet._vllm_plugin import register_hooks
 from kvfleet.lmcache import KvfleetL2Adapter
 from kvfleet.vllm import KvfleetPoolConnector, connector, fingerprint
 from kvfleet.vllm.connector import RankLayout, StepTransfers, Transfer
@@ -22,6 +23,7 @@ from kvfleet.vllm.lmcache import (
     KvfleetLMCacheConnector,
     LMCacheMPConnector,
     _build_salt_prefix,
+    _hash_model,
 )
 from test_lmcache import build_keys, store_values
 from test_vllm_configuration import base_config, build_cache_config, config  # noqa: F401
@@ -33,6 +35,7 @@ from vllm.platforms import current_platform
 from vllm.utils.hashing import sha256
 from vllm.v1.core.kv_cache_utils import get_request_block_hasher, init_none_hash
 from vllm.v1.core.sched.output import SchedulerOutput
+from vllm.v1.executor import Executor
 from vllm.v1.request import Request
 
 BLOCK_TOKENS = 16
@@ -289,6 +292,22 @@ def test_lmcache_keys_cover_the_weights(
         )
         names.append(scheduler.scheduler_adapter.model_name)
     assert names[0] == names[1] != names[2] != names[3]
+
+
+def test_lmcache_keys_cover_the_settings(pool_config: VllmConfig) -> None:
+    def hash_model(layout: str = "LBHNC") -> str:
+        executor = Mock(vllm_config=pool_config, collective_rpc=Mock(return_value=[]))
+        Executor.initialize_from_config(executor, [Mock(kv_cache_layout=layout)])
+        return _hash_model(pool_config)
+
+    register_hooks()
+    digests = [hash_model(), hash_model("LBNHC")]
+    pool_config.model_config.seed += 1
+    assert hash_model() == digests[0]
+    pool_config.model_config.hf_config.rms_norm_eps = 0.5
+    digests.append(hash_model())
+    pool_config.cache_config.cache_dtype = "fp8"
+    assert len({*digests, hash_model()}) == 4
 
 
 def test_the_layout_covers_the_variants_of_rocm(

@@ -14,7 +14,14 @@ from typing import Any
 import openai
 import pytest
 import torch
-from answers import Answer, complete, delete_salt, reset_caches, wait_for_saves
+from answers import (
+    Answer,
+    complete,
+    delete_salt,
+    reload_weights,
+    reset_caches,
+    wait_for_saves,
+)
 from crashing_worker import FATAL_TOKEN
 from harness import (
     BLOCK_TOKENS,
@@ -68,9 +75,9 @@ MODEL_CONFIG = LlamaConfig(
 CORE_SETS = [cores[:1] for cores in divide_cores(2)]
 
 
-def create_model(directory: Path) -> Path:
+def create_model(directory: Path, seed: int = 1) -> Path:
     """Save random weights with the usual model's tokenizer."""
-    torch.manual_seed(1)
+    torch.manual_seed(seed)
     path = directory / "model"
     AutoModelForCausalLM.from_config(MODEL_CONFIG).save_pretrained(path)
     for name in ["tokenizer.json", "tokenizer_config.json"]:
@@ -316,6 +323,8 @@ def test_lmcache_separates_adapters_and_resets(
         delete_salt(pool, "lmcache")
         assert complete(writer, PROMPT, "lmcache").cached_tokens == 0
         wait_for_hit(writer, "lmcache")
+        reload_weights(writer, create_model(tmp_path / "next", seed=2))
+        assert complete(writer, PROMPT, "lmcache").cached_tokens == 0
 
 
 def test_the_pool_does_not_mix_adapters_of_the_stock_lmcache_connector(

@@ -5,10 +5,11 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 import torch
-from answers import complete, delete_salt, wait_for_saves
+from answers import complete, delete_salt, reload_weights, wait_for_saves
 from harness import (
     BLOCK_TOKENS,
     Cluster,
@@ -19,6 +20,7 @@ from harness import (
 from kvfleet._tensors import hash_tensor
 from kvfleet.vllm import KvfleetWorkerConnector
 from kvfleet.vllm.fingerprint import identify_weights
+from kvfleet.vllm.reloads import observe_reloads
 from kvfleet.vllm.weights import get_weights_digest, observe_loads
 from safetensors.torch import load_file, save_file
 from test_vllm_configuration import base_config, build_cache_config, config  # noqa: F401
@@ -39,6 +41,7 @@ def test_engines_share_blocks_by_their_loaded_weights(
             [cores[:1] for cores in divide_cores(count)],
             12,
             [*FLAGS[1:], "--worker-cls", "replacing_worker.ReplacingWorker"],
+            {"VLLM_SERVER_DEV_MODE": "1"},
             model=model,
         )
 
@@ -54,7 +57,9 @@ def test_engines_share_blocks_by_their_loaded_weights(
             with wait_for_saves(pool, 2):
                 assert complete(writer, PROMPT, "weights").cached_tokens == 0
             assert complete(reader, PROMPT, "weights").cached_tokens == 2 * BLOCK_TOKENS
-            # Both engines have the prompt in their own prefix caches now.
+            reload_weights(reader, create_model(tmp_path / "reloaded", seed=2))
+            assert complete(reader, PROMPT, "weights").cached_tokens == 0
+            # The writer has the prompt in its own prefix cache.
             delete_salt(pool, "weights")
             assert complete(writer, PROMPT, "weights").cached_tokens == 0
 
@@ -157,3 +162,14 @@ def test_a_tensor_hash_covers_the_type_the_shape_and_every_element() -> None:
         hashes = [hash_tensor(tensor, executor) for tensor in tensors]
         assert hash_tensor(changed.T.contiguous().T, executor) == hashes[1]
     assert len(set(hashes)) == len(tensors)
+
+
+def test_an_engine_beside_a_worker_refuses_a_reload(config: VllmConfig) -> None:  # noqa: F811
+    _scheduler = KvfleetWorkerConnector(
+        config, KVConnectorRole.SCHEDULER, build_cache_config()
+    )
+    executor = SimpleNamespace(collective_rpc=(call_ranks := Mock()))
+    observe_reloads(executor)
+    with pytest.raises(RuntimeError, match="restart the cluster"):
+        executor.collective_rpc("reload_weights")
+    call_ranks.assert_not_called()

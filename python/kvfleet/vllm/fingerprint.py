@@ -5,6 +5,7 @@ import json
 import platform
 import re
 from pathlib import Path
+from typing import Any
 
 import torch
 import vllm
@@ -69,22 +70,35 @@ def compute_fingerprint(
     config: VllmConfig, cache_layout: str | None, ranks: list[str]
 ) -> str:
     """`ranks` holds each rank's `describe_layout`."""
-    model = config.model_config
-    settings = [model, model.multimodal_config, config.load_config]
     return hash_factors(
         [
             vllm.__version__,
             identify_weights(config),
-            _describe_architecture(model),
-            [get_hash_factors(part, _IGNORED_SETTINGS) for part in settings if part],
-            config.cache_config.cache_dtype,
-            config.cache_config.kv_cache_dtype_skip_layers,
+            *_describe_settings(config),
             config.cache_config.block_size,
             cache_layout,
             config.parallel_config.tensor_parallel_size,
             ranks,
         ]
     )
+
+
+def _describe_settings(config: VllmConfig) -> list[object]:
+    model = config.model_config
+    settings = [model, model.multimodal_config, config.load_config]
+    return [
+        _describe_architecture(model),
+        [get_hash_factors(part, _IGNORED_SETTINGS) for part in settings if part],
+        config.cache_config.cache_dtype,
+        config.cache_config.kv_cache_dtype_skip_layers,
+    ]
+
+
+def distribute_settings_digest(executor: Any, cache_layout: str | None) -> None:
+    """A rank cannot compute the scheduler's digest, because it adjusts its settings as it loads."""
+    digest = hash_factors([*_describe_settings(executor.vllm_config), cache_layout])
+    executor.collective_rpc("set_kvfleet_settings_digest", args=(digest,))
+    executor.vllm_config.model_config.kvfleet_settings_digest = digest
 
 
 def hash_factors(factors: list[object]) -> str:

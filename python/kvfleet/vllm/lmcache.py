@@ -37,6 +37,7 @@ from kvfleet.vllm.fingerprint import (
 from kvfleet.vllm.inputs import count_identified_tokens
 from kvfleet.vllm.namespace import KeyNamespaces
 from kvfleet.vllm.prefix_cache import EpochBinder
+from kvfleet.vllm.reloads import RELOAD_LISTENERS
 from kvfleet.vllm.steps import get_start_time
 from kvfleet.vllm.weights import get_weights_digest
 
@@ -79,6 +80,7 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         if role == KVConnectorRole.SCHEDULER:
             adapter = self.scheduler_adapter
             adapter.model_name = self._model_prefix + adapter.model_name
+            RELOAD_LISTENERS.add(self)
         else:
             self._adapter_guard = AdapterGuard()
 
@@ -92,6 +94,12 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         # A request that has a tracker keeps its salt, because LMCache holds locks under it.
         return not self.request_trackers
 
+    def prepare_weight_reload(self) -> None:
+        self._namespaces.abandon_blocks()
+        # These keep the salts of the old weights.
+        for tracker in self.request_trackers.values():
+            tracker.max_offload_tokens = 0
+
     def on_new_request(self, request: Request) -> None:
         salt, start_time = request.cache_salt or None, get_start_time(request)
         deadline = time.monotonic() + SCOPE_TIMEOUT_SECONDS
@@ -101,7 +109,9 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
                 return None
             server = next(iter(self.scheduler_adapter.req_clients.values()))
             try:
-                return request_scope(server, hash_salt(salt), start_time, deadline)
+                return self._epoch_binder.open_scope(
+                    lambda: request_scope(server, hash_salt(salt), start_time, deadline)
+                )
             except (OSError, RuntimeError, ValueError) as error:
                 logger.warning(
                     "A request runs without the pool, because the LMCache server's "
@@ -237,6 +247,13 @@ def _hash_model(config: VllmConfig) -> str:
     # Only the L2 adapter's `namespace` identifies weights from elsewhere, such as an object store.
     with suppress(ValueError):
         weights = identify_weights(config), get_weights_digest(config)
+    settings = getattr(model, "kvfleet_settings_digest", None)
     return hash_factors(
-        [weights, model.dtype, model.quantization, describe_derived_settings(model)]
+        [
+            weights,
+            settings,
+            model.dtype,
+            model.quantization,
+            describe_derived_settings(model),
+        ]
     )[:32]

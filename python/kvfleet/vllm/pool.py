@@ -28,6 +28,7 @@ from kvfleet.vllm.connector import (
 from kvfleet.vllm.inputs import count_identified_tokens
 from kvfleet.vllm.namespace import KeyNamespaces
 from kvfleet.vllm.prefix_cache import EpochBinder
+from kvfleet.vllm.reloads import RELOAD_LISTENERS
 from kvfleet.vllm.steps import get_start_time
 
 # A lookup that takes longer continues in the background, while vLLM serves other requests.
@@ -82,6 +83,8 @@ class KvfleetPoolConnector(BlockConnector):
         self._epoch_binder = EpochBinder()
         if role == KVConnectorRole.WORKER:
             self._adapter_guard = AdapterGuard()
+        else:
+            RELOAD_LISTENERS.add(self)
         options = self._kv_transfer_config.kv_connector_extra_config
         # The client's threads inherit the cores of the thread that creates it.
         self._pool = self._lookup_executor.submit(LazyClient, options, logger).result()
@@ -89,6 +92,9 @@ class KvfleetPoolConnector(BlockConnector):
     def reset_cache(self) -> bool:
         self._namespaces.abandon_blocks()
         return True
+
+    def prepare_weight_reload(self) -> None:
+        self._namespaces.abandon_blocks()
 
     def on_new_request(self, request: Request) -> None:
         lora, salt = request.lora_request, request.cache_salt or None
@@ -99,7 +105,9 @@ class KvfleetPoolConnector(BlockConnector):
             submit_lookup(
                 self._lookup_executor,
                 self._pool,
-                lambda client: client.open_scope(salt, start_time=start_time),
+                lambda client: self._epoch_binder.open_scope(
+                    lambda: client.open_scope(salt, start_time=start_time)
+                ),
             ),
             lora and read_source(lora),
             lora.lora_int_id if lora else 0,

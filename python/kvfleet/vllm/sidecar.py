@@ -27,6 +27,7 @@ from kvfleet._paged_cache import BlockView
 from kvfleet.vllm.connector import BlockConnector, Transfer, create_executor, logger
 from kvfleet.vllm.continuation import extend_model_runner, restore_answer
 from kvfleet.vllm.grammar import GrammarResumer, allow_several_backends
+from kvfleet.vllm.reloads import RELOAD_LISTENERS
 from kvfleet.vllm.speculation import exclude_seeded_requests
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
@@ -100,6 +101,7 @@ class KvfleetWorkerConnector(BlockConnector):
         if role == KVConnectorRole.WORKER:
             extend_model_runner(vllm_config)
         else:
+            RELOAD_LISTENERS.add(self)
             allow_several_backends(vllm_config)
             if vllm_config.speculative_config:
                 exclude_seeded_requests()
@@ -120,6 +122,11 @@ class KvfleetWorkerConnector(BlockConnector):
             "the cluster to change the weights"
         )
         return False
+
+    def prepare_weight_reload(self) -> None:
+        raise RuntimeError(
+            "all engines of a cluster need equal weights; restart the cluster to change them"
+        )
 
     def count_stored_blocks(self, request: Request) -> int:
         job = _get_job(request)

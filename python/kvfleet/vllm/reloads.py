@@ -1,0 +1,24 @@
+"""Tells a scheduler's connectors of the calls that replace vLLM's weights, which reset no cache."""
+
+import weakref
+from typing import Any, Protocol
+
+
+class _ReloadListener(Protocol):
+    def prepare_weight_reload(self) -> None:
+        """An exception prevents the reload."""
+
+
+RELOAD_LISTENERS: weakref.WeakSet[_ReloadListener] = weakref.WeakSet()
+
+
+def observe_reloads(executor: Any) -> None:
+    call_ranks = executor.collective_rpc
+
+    def notify_listeners(method: object, *args: Any, **kwargs: Any) -> Any:
+        if method in ("reload_weights", "update_weights"):
+            for listener in RELOAD_LISTENERS:
+                listener.prepare_weight_reload()
+        return call_ranks(method, *args, **kwargs)
+
+    executor.collective_rpc = notify_listeners
