@@ -70,11 +70,14 @@ def register_hooks() -> None:
     WorkerBase.__init__ = observe_rank
 
 
-def _uses_kvfleet(transfer: KVTransferConfig | None) -> bool:
+def _uses_kvfleet(transfer: KVTransferConfig | dict[str, Any] | None) -> bool:
     """The connector may be a subclass in another module, or a part of a `MultiConnector`."""
     if transfer is None:
         return False
-    for options in [vars(transfer), *transfer.get_from_extra_config("connectors", [])]:
+    # `EngineArgs` also accepts a dict.
+    fields = transfer if isinstance(transfer, dict) else vars(transfer)
+    extra_config = fields.get("kv_connector_extra_config") or {}
+    for options in [fields, *extra_config.get("connectors", [])]:
         if module_path := options.get("kv_connector_module_path"):
             importlib.import_module(module_path)
     return "kvfleet.vllm" in sys.modules

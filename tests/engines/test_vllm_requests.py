@@ -162,6 +162,27 @@ def test_a_deletion_changes_the_keys_of_the_prefix_cache(
     assert get_first_hashes() == history[-1]
 
 
+def test_a_request_that_reads_no_cache_is_saved_after_a_deletion(
+    pool: Cluster, pool_config: VllmConfig
+) -> None:
+    engine = MockEngine(pool_config)
+    delete_salt(pool, "logprobs")
+    # A request that follows a deletion by less than a scheduler's delay may count as covered.
+    time.sleep(0.5)
+    request = build_request(cache_salt="logprobs")
+    request.skip_reading_prefix_cache = True
+    engine.scheduler.on_new_request(request)
+    # vLLM ignores None while the flag is set.
+    while (
+        engine.scheduler.get_num_new_matched_tokens(request, 0)[0] is None
+        and not request.skip_reading_prefix_cache
+    ):
+        engine.scheduler.build_connector_meta(SchedulerOutput.make_empty())
+    assert request.skip_reading_prefix_cache
+    engine.finish_request(request)
+    assert engine.count_loadable_blocks(build_request(cache_salt="logprobs")) == 3
+
+
 def test_a_deletion_reaches_an_engine_without_the_pool(
     pool: Cluster, pool_config: VllmConfig
 ) -> None:

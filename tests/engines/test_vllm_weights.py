@@ -173,3 +173,15 @@ def test_an_engine_beside_a_worker_refuses_a_reload(config: VllmConfig) -> None:
     with pytest.raises(RuntimeError, match="restart the cluster"):
         executor.collective_rpc("reload_weights")
     call_ranks.assert_not_called()
+
+
+def test_the_transfer_config_may_be_a_dict(base_config: VllmConfig) -> None:  # noqa: F811
+    transfer = {
+        "kv_connector": "KvfleetPoolConnector",
+        "kv_connector_module_path": "kvfleet.vllm",
+        "kv_role": "kv_both",
+    }
+    arguments = EngineArgs(
+        base_config.model_config.model, enforce_eager=True, kv_transfer_config=transfer
+    )
+    assert arguments.create_engine_config().model_config.kvfleet_settings_hashes

@@ -30,6 +30,7 @@ from vllm.v1.request import Request
 from kvfleet import PoolError
 from kvfleet._paged_cache import BlockView, GpuCache, HostCache, MoveBlocks, view_pages
 from kvfleet._threads import TransferExecutor, reset_affinity
+from kvfleet.vllm.delay import RequestDelayer
 from kvfleet.vllm.fingerprint import compute_fingerprint, describe_layout
 from kvfleet.vllm.support import require_supported
 from kvfleet.vllm.weights import get_weights_digest
@@ -126,6 +127,7 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
         self.weights_digest = get_weights_digest(vllm_config)
         self._states: dict[str, _RequestState] = {}
         self._next_step = StepTransfers()
+        self._delayer = RequestDelayer()
         self._load_executor = create_executor("load")
         self._save_executor = create_executor("save")
         self._loads: dict[str, _Load] = {}
@@ -181,7 +183,7 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
             return 0, False
         stored_count = self.count_stored_blocks(request)
         if stored_count is None:
-            return None, False
+            return self._delayer.delay_request(request)
         local_count = num_computed_tokens // self.block_tokens
         self._states[request.request_id] = _RequestState(
             request, request.num_preemptions, local_count, stored_count
@@ -200,6 +202,7 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
             self._next_step.loads.append(self._build_transfer(request, indices))
 
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> StepTransfers:
+        self._delayer.restore_flags()
         step, self._next_step = self._next_step, StepTransfers()
         step.preempted_request_ids = set(scheduler_output.preempted_req_ids or ())
         for request_id, token_count in scheduler_output.num_scheduled_tokens.items():

@@ -29,6 +29,7 @@ from kvfleet.lmcache import (
 )
 from kvfleet.vllm.adapters import AdapterGuard, AdapterUse, read_source
 from kvfleet.vllm.connector import create_executor, logger
+from kvfleet.vllm.delay import RequestDelayer
 from kvfleet.vllm.fingerprint import (
     describe_derived_settings,
     hash_factors,
@@ -75,8 +76,7 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         self._scope_executor = create_executor("scope")
         # The requests whose eager prefetch has not been started, in the order of their arrival.
         self._new_requests: deque[Request] = deque()
-        # The requests whose `skip_reading_prefix_cache` is cleared until this step is scheduled.
-        self._unflagged_requests: list[Request] = []
+        self._delayer = RequestDelayer()
         if role == KVConnectorRole.SCHEDULER:
             adapter = self.scheduler_adapter
             adapter.model_name = self._model_prefix + adapter.model_name
@@ -150,11 +150,7 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         state = self._scoped_requests.get(request.request_id)
         if state and state.epoch is None:
             if state.is_pending():
-                # With this flag, vLLM would schedule the request whatever this returns.
-                if request.skip_reading_prefix_cache:
-                    request.skip_reading_prefix_cache = False
-                    self._unflagged_requests.append(request)
-                return None, False
+                return self._delayer.delay_request(request)
             has_new_hashes = self._bind_epoch(request, state)
             if has_new_hashes and not request.skip_reading_prefix_cache:
                 return None, False
@@ -201,8 +197,7 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> Any:
         step = super().build_connector_meta(scheduler_output)
         self._start_prefetches()
-        while self._unflagged_requests:
-            self._unflagged_requests.pop().skip_reading_prefix_cache = True
+        self._delayer.restore_flags()
         request_ids = {
             *scheduler_output.num_scheduled_tokens,
             *(transfer.request_id for transfer in step.requests),
