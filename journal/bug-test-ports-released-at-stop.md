@@ -7,3 +7,9 @@ The test stops `up` and restarts the nodes at their addresses. `up` reserves tho
 one. Alone in a network namespace, the test passed 60 of 60 runs.
 
 Fix: the test harness reserves the addresses when it has stopped `up`. No assertion changed.
+
+A later search for another cause found none. With six copies of the test and four busy loops in one network namespace, it passed
+90 of 90 runs on four cores and 36 of 36 on one, where the slowest took 31 s. A failing test now prints each restarted node's
+standard error, and its exit status if it had exited.
+
+**Cost.** None.

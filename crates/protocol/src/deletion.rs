@@ -51,6 +51,8 @@ pub struct FollowerState {
     pub roster_version: LogVersion,
     /// The length of the follower's list of schedulers, or 0 if it is unknown.
     pub scheduler_count: usize,
+    /// Set by a gateway since release 0.4.0. Every worker answers a [`DeletionMessage::Pull`].
+    pub answers_pulls: bool,
     /// From release 0.2.0: the records in its log.
     #[serde(rename = "version", skip_serializing)]
     pub released_version: LogVersion,

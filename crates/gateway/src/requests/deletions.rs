@@ -301,6 +301,7 @@ impl Deletions {
             requests_batch,
             roster_version: self.roster_version.clone(),
             scheduler_count: self.scheduler_count,
+            answers_pulls: true,
             ..FollowerState::default()
         };
         (self.commands).push_back(DeletionMessage::State(state).into_command(scheduler));

@@ -71,6 +71,8 @@ pub(super) struct Follower {
     has_first_batch: bool,
     /// The joins in the roster version of its last batch.
     sent_join_count: u64,
+    /// Its version at the last [`Self::check_lost_records`], if the log lacked a part of that.
+    unmatched_version: Option<LogVersion>,
 }
 
 impl Follower {
@@ -142,6 +144,17 @@ impl Follower {
                 && (state.cluster.is_none()
                     || state.cluster != replica.storage.get_state().get_cluster_id())
         })
+    }
+
+    /// Returns whether the log still lacks records that this verified worker had at the last call.
+    pub fn check_lost_records(&mut self, storage: &LogStorage) -> bool {
+        let is_missing = |version: &LogVersion| !storage.get_log().get_version().includes(version);
+        let version = (self.state.as_ref())
+            .filter(|state| self.is_worker && self.is_verified && state.cluster.is_some())
+            .and_then(|state| Some(&state.bounds.as_ref()?.end))
+            .filter(|version| is_missing(version));
+        std::mem::replace(&mut self.unmatched_version, version.cloned())
+            .is_some_and(|previous| self.is_verified && is_missing(&previous))
     }
 
     /// Makes the next batch due even if it is empty, because the follower answers with its state.
@@ -312,8 +325,7 @@ impl Follower {
                 tracing::warn!(node = ?self.name, "the deletion log has lost accepted records");
                 storage.record_loss(own_version.count_records(), false);
             }
-            // A gateway of release 0.3.0 has no roster version, and answers no `Pull`.
-            if self.is_worker || own_roster_version.count_records() > 0 {
+            if self.is_worker || self.state.as_ref().is_some_and(|state| state.answers_pulls) {
                 return Verification::Pulling;
             }
         }

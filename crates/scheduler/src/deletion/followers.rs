@@ -287,6 +287,17 @@ impl Followers {
         }
     }
 
+    /// After a restore, a gateway can relay a lost record to verified workers, and stop before
+    /// a scheduler has pulled it.
+    pub fn reverify_workers_with_lost_records(&mut self, replica: &mut Replica) {
+        let ids = (self.followers.iter_mut()).filter_map(|(&id, follower)| {
+            follower.check_lost_records(&replica.storage).then_some(id)
+        });
+        for id in Vec::from_iter(ids) {
+            self.start_verification(id, replica);
+        }
+    }
+
     /// Returns whether the follower's verification cannot finish yet.
     fn is_deferred(&self, id: &NodeId, replica: &Replica) -> bool {
         let follower = &self.followers[id];

@@ -169,6 +169,7 @@ impl DeletionService {
             self.recent_rounds.rotate_left(1);
             self.recent_versions.swap(0, 1);
             self.recent_versions[1].clone_from(self.replica.storage.get_accepted_version());
+            (self.followers).reverify_workers_with_lost_records(&mut self.replica);
         }
         self.replica.storage.truncate_log(now);
         self.replica.handle_tick();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kvfleet_protocol::{PlaceholderBlock, Role, Timestamp};
+use kvfleet_protocol::{LogVersion, PlaceholderBlock, Role, Timestamp};
 use kvfleet_scheduler::deletion::{DeletionService, SchedulerMetadata};
 use kvfleet_store::{MemoryDisk, SavedLog, TornWrite};
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -100,6 +100,24 @@ fn get_service(cluster: &mut Cluster, node: NodeIndex) -> Option<&mut DeletionSe
         Some(Process::Scheduler(scheduler)) => Some(scheduler.get_deletions_mut()),
         _ => None,
     }
+}
+
+/// Returns whether only unlisted schedulers have saved some deletion or join. `confirm-roster`
+/// would then declare their intact disks lost.
+fn has_unlisted_changes(cluster: &Cluster) -> bool {
+    let get_versions = |node| {
+        let SavedLog { log, metadata } = &cluster.get_node(node).saved_log;
+        [log.get_version(), &metadata.get_state().roster_version]
+    };
+    let mut listed_versions = <[LogVersion; 2]>::default();
+    let schedulers = cluster.setup.scenario.topology.get_nodes(Role::Scheduler);
+    for node in schedulers.filter(|node| !cluster.unlisted_schedulers.contains(node)) {
+        (listed_versions.iter_mut().zip(get_versions(node)))
+            .for_each(|(listed, own)| listed.merge(own));
+    }
+    cluster.unlisted_schedulers.iter().any(|&node| {
+        (listed_versions.iter().zip(get_versions(node))).any(|(listed, own)| !listed.includes(own))
+    })
 }
 
 impl Faults {
@@ -298,6 +316,7 @@ impl Faults {
             .random
             .random_range(self.topology.get_nodes(Role::Scheduler));
         if cluster.faults.paused_nodes.contains(&node)
+            || has_unlisted_changes(cluster)
             || !(is_early || self.reaches_every_worker(cluster, node))
         {
             return;

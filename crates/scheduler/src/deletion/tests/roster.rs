@@ -382,3 +382,33 @@ fn a_returning_worker_reveals_a_restore_that_lacks_its_join_under_release_0_3_0(
         );
     }
 }
+
+#[test]
+fn a_lost_record_is_pulled_from_a_verified_worker_and_a_gateway_without_a_roster_version() {
+    for (follower, answers_pulls, is_expected) in [
+        (WORKER, false, true),
+        (GATEWAY, true, true),
+        (GATEWAY, false, false),
+    ] {
+        let mut schedulers = Schedulers::start_confirmed(1);
+        let mut state = schedulers.join_worker(&[0], DIRECTORY);
+        state.bounds.as_mut().unwrap().end.raise_index(7, 1);
+        state.answers_pulls = answers_pulls;
+        if follower == GATEWAY {
+            (state.worker, state.roster_version) = Default::default();
+            schedulers.connect_peer(0, GATEWAY, Role::Gateway);
+        }
+        schedulers.send_message(follower, 0, DeletionMessage::State(state));
+        for second in 1..3 {
+            schedulers.services[0].handle_tick(Timestamp::ZERO + Duration::from_secs(second));
+            schedulers.flush_outputs(0);
+        }
+        let mut messages = schedulers.take_messages(0, follower).into_iter();
+        assert_eq!(
+            messages.any(|message| matches!(message, DeletionMessage::Pull(_))),
+            is_expected,
+            "{follower}"
+        );
+        assert!(schedulers.services[0].get_status().is_roster_unconfirmed);
+    }
+}
