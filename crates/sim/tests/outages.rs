@@ -32,11 +32,11 @@ fn the_fleet_recovers_from_a_backlog_and_from_a_refill() {
     }
 }
 
-/// Known issue: under a baseline policy, resumed requests with short deadlines keep new ones out.
 #[test]
-#[should_panic(expected = "after healing")]
 fn a_baseline_recovers_from_a_backlog_with_short_deadlines() {
-    check_seed(5_101_154);
+    for seed in [5_101_154, 6_105_789, 8_860_293] {
+        check_seed(seed);
+    }
 }
 
 /// Known issue: three elastic workers can still refuse requests after several faults have ended.

@@ -29,10 +29,18 @@ const RESUMED_WINDOW_SECONDS: f64 = 30.0;
 const RESUMED_QUEUE_TARGET_SHARE: f64 = 0.05;
 /// They then also wait while more than this share of the decode memory is committed.
 const RESUMED_MEMORY_SHARE: f64 = 0.7;
-/// A resumed request is deferred only while a long answer would end this long before its deadline.
+/// A resumed request is urgent unless a long answer would end this long before its deadline.
 const MIN_DEFERRAL_SLACK_SECONDS: f64 = 15.0;
 /// The length of that answer, as a multiple of the mean.
 const LONG_ANSWER_FACTOR: f64 = 3.0;
+/// Urgent requests go before new ones up to this share, which is about 8 s of the whole pool.
+const URGENT_SHARE: f64 = 0.25;
+/// They join a queue of up to this many first-token targets. A job cannot leave its queue, so a longer
+/// one would not use the workers that return after the fault.
+const MAX_URGENT_QUEUE_TARGETS: f64 = 1.5;
+/// Beyond `URGENT_SHARE`, their prefill must end within this share of the first-token target, which
+/// leaves the rest to new requests.
+const URGENT_PREFILL_TARGET_SHARE: f64 = 0.5;
 
 /// Mooncake's Algorithm 1: the least predicted sum of queue, transfer and compute time, with
 /// prediction-based early rejection. An infinite threshold never fetches, which is `local-cache`.
@@ -121,13 +129,21 @@ impl CacheAwarePolicy {
             .min(request.limits.max_tokens.into())
             * (fleet[select_decode(context)?].decode).predict_full_step_seconds();
         let slack_seconds = request.deadline_after.as_secs_f64() - prefill.seconds - decode_seconds;
-        let is_contended = queue_seconds > context.first_token_target * RESUMED_QUEUE_TARGET_SHARE
-            || fleet.totals.decode_committed_tokens
-                > fleet.totals.decode_capacity_tokens * RESUMED_MEMORY_SHARE;
-        if self.resumed_share.predict_rate(now, 0.0) > RESUMED_SHARE
-            && is_contended
-            && slack_seconds > MIN_DEFERRAL_SLACK_SECONDS
-        {
+        let (target, share) = (
+            context.first_token_target,
+            self.resumed_share.predict_rate(now, 0.0),
+        );
+        let has_queue = queue_seconds > target * RESUMED_QUEUE_TARGET_SHARE;
+        let must_wait = if slack_seconds > MIN_DEFERRAL_SLACK_SECONDS {
+            has_queue
+                || fleet.totals.decode_committed_tokens
+                    > fleet.totals.decode_capacity_tokens * RESUMED_MEMORY_SHARE
+        } else if share > URGENT_SHARE {
+            has_queue && prefill.seconds > target * URGENT_PREFILL_TARGET_SHARE
+        } else {
+            queue_seconds > target * MAX_URGENT_QUEUE_TARGETS
+        };
+        if share > RESUMED_SHARE && must_wait {
             return Err(RefusalReason::PrefillOverload);
         }
         let pool_seconds = context.predict_compute_seconds(prefill.worker, prefill.cached_blocks)

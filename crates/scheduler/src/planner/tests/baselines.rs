@@ -98,3 +98,20 @@ fn ties_break_by_seed() {
         assert_eq!(select_workers(7), select_workers(7));
     }
 }
+
+#[test]
+fn a_backlog_with_short_deadlines_leaves_work_for_a_worker_that_returns() {
+    let config = create_config(PolicyName::Mooncake);
+    let mut harness = Harness::with_config(&config, 1, 1);
+    // They take 10 s of prefill.
+    let mut backlog = Vec::from_iter((0..40).map(|index| harness.create_request(index, 40_000)));
+    for worker in [0, 2] {
+        backlog.retain_mut(|request| {
+            (request.is_admitted, request.deadline_after) = (true, Duration::from_secs(20));
+            harness.plan(request).is_err()
+        });
+        let seconds = harness.get_summary(worker).prefill_backlog_seconds;
+        assert!((2.0..4.0).contains(&seconds), "worker {worker}: {seconds}");
+        harness.add_workers(&config, 1, 0);
+    }
+}
