@@ -17,8 +17,21 @@ Both cover decode engines too.
 **Tests.** `old_estimate_of_a_slow_engine_refuses_no_request`, which was an expected failure, and the worker's
 `the_estimate_of_a_slow_engine_expires_only_without_work`.
 
-**Open: an engine that stays slow.** A tester (a model) suspected that this cost repeats, and it does in the planner: after each
-10 s without work, a deadline that only the nominal speed meets is admitted again. `an_engine_that_stays_slow_admits_no_impossible_deadline`
-is expected to fail. It was not run on real processes. An idle engine sends the same reports whether or not it has recovered, so
-a fix needs synthetic work that measures it. A backoff was not built: it would refuse valid requests after a recovery, to
-fail sooner a request that fails either way.
+## An engine that stays slow (partly fixed)
+
+A tester (a model) suspected that this cost repeats, and it did in the planner: after each 10 s without work, a deadline that only the
+nominal speed meets was admitted again. The probe of a slow link had the same mistake. Neither was run on real processes.
+
+**Cause.** The planner did not remember that its last assumption of a recovery had been wrong.
+
+**Fix.** The wait doubles each time that the engine or link is found to be still slow, from 10 s up to 80 s. It returns to 10 s once work
+shows a recovery, so a first slowdown is treated as before.
+
+**Cost.** If a device recovers after such a confirmation, and no other request measures it, tight deadlines are refused for up to 80 s instead of 10 s.
+
+**Tests.** `an_engine_that_stays_slow_admits_no_impossible_deadline`, which was an expected failure,
+`a_recovery_restores_the_short_lifetime_of_a_slow_estimate` and `probes_of_a_link_that_stays_slow_back_off`. All fail without the fix.
+
+**Open.** After the wait, the impossible deadline is still admitted. An idle engine sends the same reports whether or not it has
+recovered, so a full fix needs synthetic work, for which the engine interface has no call. An unbounded wait would refuse valid requests
+for hours. `a_slow_engine_admits_no_impossible_deadline_after_a_long_idle_period` is expected to fail.

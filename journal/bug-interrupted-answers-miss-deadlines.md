@@ -25,7 +25,8 @@ then missed its recovery check.
 **Cost.** More new requests are refused in the first 8 s after a fault.
 
 **What remains.** A backlog of over 8 s of the whole prefill pool still yields afterwards. The pool cannot both finish it and
-serve new requests again within 10 s.
+serve new requests again within 10 s. The baselines did finish such a backlog first, and missed the recovery check for it
+(`bug-baselines-queue-whole-backlog.md`).
 
 **Tests.** `interrupted_answer_near_its_deadline_goes_before_a_new_request` fails without the fix.
 `a_large_backlog_of_interrupted_answers_goes_before_new_requests` is expected to fail.

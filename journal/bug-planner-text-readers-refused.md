@@ -23,7 +23,21 @@ admitted as a much shorter one. The samples now cover all of it.
 
 **Cost.** A text with over 40 KB that are not cached is hashed once more, and 2.3% of it is tokenized twice.
 
-**What remains.** An estimate shares nothing with a tokenized prompt, or before it is sampled. With 4 readers of 464,000
-tokens, 100 ms apart, 2 of 12 were refused, as in 0.3.0. When the first estimate is renewed or cancelled while others
-wait for it, its compute time is not booked again until a prompt arrives.
-`an_estimate_shares_the_computation_of_a_tokenized_prompt` is expected to fail.
+## A reader that arrives after the first is tokenized
+
+**Symptom.** The script with `READER_COUNT=4 COMPOUND_COUNT=100000 INTERVAL=0.1` got 5 `prefill_overload` among 36 requests.
+
+**Cause.** Once the first reader's prompt replaced its estimate, no booking had the estimate's keys, so a later estimate needed a second prefill.
+
+**Fix.** A prompt's plan request carries the chain of its estimate, and its booking is found by either chain. The same script then got
+no refusal among 24 requests. The trigger depends on timing, so the tests are the stronger evidence.
+
+**Tests.** `an_estimate_shares_the_computation_of_a_prompt_that_had_the_same_estimate`, which fails without the fix, and
+`the_plan_request_of_a_prompt_has_the_chain_of_its_estimate`.
+
+**Cost.** The optional field `PlanRequest.estimate_chain` doubles the keys in such a request. A scheduler of 0.3.0 skips it.
+
+**What remains.** An estimate shares nothing with a prompt that had no sampled estimate: one of token ids, one that the tokenizer's cache
+finished within 20 ms, or one that was not sampled by then. Comparing a text with token ids needs its tokens, which take longer than a
+refusal may. `an_estimate_shares_the_computation_of_a_tokenized_prompt` is expected to fail. When the first estimate is renewed or cancelled while
+others wait for it, its compute time is not booked again until a prompt arrives.

@@ -11,6 +11,19 @@ after about 259 tokens, in 2 of 2 runs. Without them it completes in 4.0 s. This
 **Tried and undone.** Refusing for predicted lengths passed this scenario, with 27 of the later requests refused. But
 [short timeouts then caused refusals of other requests](bug-admit-short-timeouts-refuse-other-requests.md).
 
-**Status.** Open. No further fix was tried. Admission protects the length that `min_tokens` or `ignore_eos` guarantees.
+A second attempt refused for predicted lengths only above a share of the worker's capacity. No share passed both scripts, in one run each:
+
+| Share | This script | The short timeouts' script |
+| --- | --- | --- |
+| 20% | Passes, with 27 refusals | 14 of 120 readers refused |
+| 30% | Passes, with 26 refusals | 7 of 120 refused |
+| 40%, 50% | 504 | Passes |
+
+The two planner tests show the conflict: at a 7 s deadline they have the same input, and require at most 20 and at least 38 admissions.
+Output lengths that are learned for each kind of client might separate the cases, and were not built.
+
+**Status.** Open. Admission protects the length that `min_tokens` or `ignore_eos` guarantees.
 
 **Test.** `a_deadline_protects_the_predicted_length_of_an_answer_that_may_end_early`, an expected failure.
+
+**Cost.** None: both attempts were undone.

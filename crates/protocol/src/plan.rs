@@ -29,6 +29,10 @@ pub struct PlanRequest {
     /// Lower goes first.
     pub priority: i64,
     pub chain: Chain,
+    /// The chain of the estimate on which the request was admitted. Later estimates of the same text
+    /// have these keys, and none of `chain`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub estimate_chain: Option<Chain>,
     pub prompt_tokens: u32,
     pub limits: OutputLimits,
     /// What is left of the time-to-first-token target.

@@ -10,9 +10,10 @@ fn assert_readers_are_admitted(max_estimate_share: f64, token_count: u32) {
         scenario.estimate_share = estimate_share;
         let workload = &mut scenario.workload;
         (workload.load, workload.burst, workload.burst_tokens) = (0.0, 16, token_count);
-        let refused_count = run_scenario(&scenario).total.counts.refused;
+        let counts = run_scenario(&scenario).total.counts;
+        assert!(counts.completed > 1, "no reader shared a computation");
         assert_eq!(
-            refused_count, 0,
+            counts.refused, 0,
             "readers were refused with estimate_share {estimate_share}"
         );
     }
@@ -23,7 +24,13 @@ fn an_idle_cluster_admits_simultaneous_readers_of_one_new_text() {
     assert_readers_are_admitted(1.0, 139_000);
 }
 
-/// Known issue: an estimate shares no block with a tokenized prompt, so it books a second prefill.
+/// The first token takes most of the target, so a second handoff to one decode worker would not fit.
+#[test]
+fn many_readers_share_one_handoff_to_each_decode_worker() {
+    assert_readers_are_admitted(1.0, 464_000);
+}
+
+/// Known issue: an estimate shares no block with a prompt that had no estimate, such as one of token ids.
 #[test]
 #[should_panic(expected = "readers were refused with estimate_share 0.5")]
 fn an_estimate_shares_the_computation_of_a_tokenized_prompt() {

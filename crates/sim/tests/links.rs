@@ -62,9 +62,7 @@ fn a_handoff_fills_a_link_on_which_a_block_takes_longer_than_a_heartbeat() {
     assert!(ttft.max.unwrap() < 52.0, "{ttft:?}");
 }
 
-/// Known issue: a handoff may take most of a request's deadline, or more if the request probes a link.
 #[test]
-#[should_panic(expected = "admitted requests failed")]
 fn no_handoff_on_links_of_30_megabytes_per_second_outlasts_its_deadline() {
     for seed in 1..=20 {
         let mut scenario = create_slow_link_scenario(30_000_000);

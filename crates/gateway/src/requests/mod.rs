@@ -166,6 +166,7 @@ impl<C> RequestManager<C> {
             let (estimate, exact) = (&request.submission.prompt, Arc::make_mut(&mut prompt));
             exact.set_owner(estimate.owner);
             exact.log_position.clone_from(&estimate.log_position);
+            request.estimate_chain = Some(estimate.chain.clone());
             request.submission.prompt = prompt;
             request.submission.limits = limits;
             request.submission.timeout = timeout;

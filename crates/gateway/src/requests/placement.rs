@@ -53,6 +53,7 @@ impl<C> RequestManager<C> {
             log_position: prompt.log_position.clone(),
             priority: submission.priority,
             chain: prompt.chain.clone(),
+            estimate_chain: request.estimate_chain.clone(),
             prompt_tokens: prompt.get_token_count(self.block_tokens),
             limits: submission
                 .limits

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfleet_protocol::{AttemptId, NodeId, Plan, PlanRequest, Prompt, Timestamp};
+use kvfleet_protocol::{AttemptId, Chain, NodeId, Plan, PlanRequest, Prompt, Timestamp};
 use smallvec::SmallVec;
 
 use super::playout::Delivery;
@@ -74,6 +74,8 @@ pub(super) struct Request<C> {
     pub submission: Submission,
     /// `submission.prompt` is a placeholder of about the right length.
     pub is_estimate: bool,
+    /// The chain of the placeholder that `submission.prompt` has replaced.
+    pub estimate_chain: Option<Chain>,
     pub is_admitted: bool,
     /// What it was charged for its admission on credit, until it has a plan.
     pub charged_tokens: u32,
@@ -122,6 +124,7 @@ impl<C> Request<C> {
             output: Vec::new(),
             context,
             is_estimate,
+            estimate_chain: None,
             is_admitted: false,
             charged_tokens: 0,
             is_resuming: false,

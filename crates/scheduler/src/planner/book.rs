@@ -176,6 +176,7 @@ impl Planner {
         Booking {
             attempt: request.attempt,
             chain: request.chain.clone(),
+            estimate_chain: request.estimate_chain.clone(),
             participants: booking.participants,
             senders: booking.senders,
             is_admitted,

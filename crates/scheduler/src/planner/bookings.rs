@@ -32,6 +32,8 @@ pub struct Participant {
 pub struct Booking {
     pub attempt: AttemptId,
     pub chain: Chain,
+    /// As in [`PlanRequest`].
+    pub estimate_chain: Option<Chain>,
     pub participants: SmallVec<[Participant; 4]>,
     /// The workers whose links or SSDs send blocks to the participants.
     pub senders: SmallVec<[WorkerIndex; 4]>,
@@ -39,6 +41,17 @@ pub struct Booking {
     pub expiry_time: f64,
     /// For a new request that this scheduler planned.
     pub prediction: Option<Prediction>,
+}
+
+impl Booking {
+    /// Returns the workers that get the whole chain.
+    fn iter_holders(&self) -> impl Iterator<Item = WorkerIndex> {
+        (self.participants.iter().rev().take(2)).map(|participant| participant.worker)
+    }
+
+    fn iter_chains(&self) -> impl Iterator<Item = &Chain> {
+        std::iter::once(&self.chain).chain(&self.estimate_chain)
+    }
 }
 
 /// The newest bookings whose chains contain a key with this hash, newest first.
@@ -85,6 +98,10 @@ impl Bookings {
         self.entries.len()
     }
 
+    pub fn contains(&self, attempt: AttemptId) -> bool {
+        self.keys.contains_key(&attempt)
+    }
+
     pub fn prefetch_booking(&self, attempt: AttemptId) {
         if let Some(&key) = self.keys.get(&attempt) {
             prefetch_value(&self.entries[key]);
@@ -104,13 +121,30 @@ impl Bookings {
     /// The booking's attempt must not have another.
     pub fn insert(&mut self, now: f64, booking: Booking) {
         let key = self.entries.insert(booking);
-        for (bucket, fingerprint) in iter_checkpoints(&self.entries[key].chain) {
+        let chains = self.entries[key].iter_chains();
+        for (bucket, fingerprint) in chains.flat_map(|chain| iter_checkpoints(chain)) {
+            let victim = self.select_victim(&self.buckets[bucket], fingerprint, &self.entries[key]);
             let entries = &mut self.buckets[bucket].0;
-            entries.copy_within(..BOOKINGS_PER_BUCKET - 1, 1);
+            entries.copy_within(..victim, 1);
             entries[0] = (fingerprint, key);
         }
         self.keys.insert(self.entries[key].attempt, key);
         self.checks.push_back((now + CHECK_INTERVAL_SECONDS, key));
+    }
+
+    /// Returns the index of the entry that `booking` replaces: the oldest, unless that is in flight with the
+    /// same key and another has the workers of `booking`. Many readers on one worker must not hide the
+    /// blocks in flight to another.
+    fn select_victim(&self, bucket: &Bucket, fingerprint: u32, booking: &Booking) -> usize {
+        let oldest = BOOKINGS_PER_BUCKET - 1;
+        let find_reader = |index: usize| {
+            let (other_fingerprint, key) = bucket.0[index];
+            (other_fingerprint == fingerprint).then(|| self.entries.get(key))?
+        };
+        let is_duplicate = |&index: &usize| {
+            find_reader(index).is_some_and(|other| other.iter_holders().eq(booking.iter_holders()))
+        };
+        (find_reader(oldest).and_then(|_| (0..oldest).find(is_duplicate))).unwrap_or(oldest)
     }
 
     pub fn remove(&mut self, attempt: AttemptId) -> Option<Booking> {
@@ -127,7 +161,8 @@ impl Bookings {
             let mut is_found = false;
             for booking in entries.filter_map(|entry| self.entries.get(entry.1)) {
                 is_found = true;
-                visit(booking, count_common_blocks(chain, &booking.chain) as u32);
+                let counts = (booking.iter_chains()).map(|other| count_common_blocks(chain, other));
+                visit(booking, counts.fold(0, usize::max) as u32);
             }
             if is_found {
                 return;

@@ -153,7 +153,9 @@ impl Planner {
         written_at: Timestamp,
         report: &WorkerReport,
     ) {
-        (self.fleet).reconcile_report(now.as_secs_f64(), worker, written_at.as_secs_f64(), report);
+        let (now, report_time) = (now.as_secs_f64(), written_at.as_secs_f64());
+        let is_booked = |attempt| self.bookings.contains(attempt);
+        (self.fleet).reconcile_report(now, worker, report_time, report, is_booked);
         let view = self.fleet.get_worker(worker);
         if view.is_none_or(|view| view.state.role != Role::Decode) {
             return;

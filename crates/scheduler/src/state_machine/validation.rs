@@ -40,6 +40,10 @@ fn validate_request(request: &PlanRequest, model: &ModelConfig) -> Result<(), St
     require_range("prompt_tokens", prompt_tokens, 1..=MAX_CONTEXT_TOKENS)?;
     let block_count = (prompt_tokens / model.block_tokens) as usize;
     require_range("chain length", request.chain.len(), ..=block_count)?;
+    if let Some(chain) = &request.estimate_chain {
+        let max_block_count = (MAX_CONTEXT_TOKENS / model.block_tokens) as usize;
+        require_range("estimate_chain length", chain.len(), ..=max_block_count)?;
+    }
     let worker_count = (request.excluded_workers.len()).max(request.busy_workers.len());
     require_range("worker list length", worker_count, ..=MAX_LISTED_WORKERS)
 }

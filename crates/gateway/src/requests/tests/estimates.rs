@@ -62,3 +62,13 @@ fn a_prompt_replaces_the_timeout_of_its_estimate() {
         assert_eq!(deadline_after, timeout - Duration::from_millis(100));
     }
 }
+
+#[test]
+fn the_plan_request_of_a_prompt_has_the_chain_of_its_estimate() {
+    let mut harness = admit_estimate();
+    let expected = harness.get_last_plan_request().1.chain.clone();
+    harness.provide_prompt(Duration::from_secs(20));
+    let request = harness.get_last_plan_request().1;
+    assert_ne!(request.chain, expected);
+    assert_eq!(request.estimate_chain, Some(expected));
+}

@@ -14,6 +14,9 @@ const MAX_INTERVALS: usize = 16;
 /// A saturated device gives the other sixteenth of its time to background copies.
 const FOREGROUND_SHARE: f64 = 15.0 / 16.0;
 
+/// Rates within this factor of each other confirm the same estimate.
+const MAX_CONFIRMING_FACTOR: f64 = 2.0;
+
 /// A busy time.
 #[derive(Clone, Copy, Debug)]
 struct Interval {
@@ -46,6 +49,9 @@ pub struct Calendar {
     pub seconds_per_block: f64,
     /// When a report last changed `seconds_per_block`.
     pub rate_change_time: f64,
+    /// The idle periods after which a measurement was still near `reference_seconds_per_block`.
+    pub confirmation_count: u32,
+    reference_seconds_per_block: f64,
     /// Sorted and disjoint.
     intervals: SmallVec<[Interval; 4]>,
     utilization: DecayingRate,
@@ -65,16 +71,26 @@ impl Calendar {
         Self {
             seconds_per_block,
             rate_change_time: 0.0,
+            confirmation_count: 0,
+            reference_seconds_per_block: seconds_per_block,
             intervals: SmallVec::new(),
             recent_bookings: SmallVec::new(),
             utilization: DecayingRate::new(window_seconds),
         }
     }
 
-    pub fn set_block_time(&mut self, now: f64, seconds_per_block: f64) {
-        if std::mem::replace(&mut self.seconds_per_block, seconds_per_block) != seconds_per_block {
-            self.rate_change_time = now;
+    /// An idle period is at least `min_idle_seconds` without a change of the rate.
+    pub fn set_block_time(&mut self, now: f64, seconds_per_block: f64, min_idle_seconds: f64) {
+        if std::mem::replace(&mut self.seconds_per_block, seconds_per_block) == seconds_per_block {
+            return;
         }
+        let ratio = seconds_per_block / self.reference_seconds_per_block;
+        if ratio.max(ratio.recip()) > MAX_CONFIRMING_FACTOR {
+            (self.reference_seconds_per_block, self.confirmation_count) = (seconds_per_block, 0);
+        } else if now - self.rate_change_time >= min_idle_seconds {
+            self.confirmation_count += 1;
+        }
+        self.rate_change_time = now;
     }
 
     pub fn convert_to_seconds(&self, block_count: u32) -> f64 {
@@ -145,13 +161,15 @@ impl Calendar {
     }
 
     /// Books the work that a report and the bookings since imply, and the calendar lacks. Forgets a queue that is over
-    /// `tolerance_seconds` longer than the reported one, as after many cancelled attempts.
+    /// `tolerance_seconds` longer than the reported one, as after many cancelled attempts. The transfers of attempts that
+    /// satisfy `is_booked` stay, because a report omits the blocks that their source does not have yet.
     pub fn reconcile_backlog(
         &mut self,
         now: f64,
         report_time: f64,
         backlog_blocks: f64,
         tolerance_seconds: f64,
+        is_booked: impl Fn(AttemptId) -> bool,
     ) {
         if backlog_blocks == 0.0 && self.intervals.is_empty() && self.recent_bookings.is_empty() {
             return;
@@ -169,8 +187,10 @@ impl Calendar {
             self.insert_work(now, missing_seconds, now, None);
         } else if self.get_free_time(now) > reported_end + tolerance_seconds {
             self.intervals.retain(|interval| {
-                interval.end = interval.end.min(reported_end);
-                interval.start < reported_end
+                if !interval.attempt.is_some_and(&is_booked) {
+                    interval.end = interval.end.min(reported_end);
+                }
+                interval.start < interval.end
             });
         }
     }

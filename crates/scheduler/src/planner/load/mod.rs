@@ -17,7 +17,7 @@ use std::ops::{Index, IndexMut};
 
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
-    MAX_PREFILL_SEGMENTS, NodeId, PlanRequest, Role, Tier, WorkerProfile, WorkerReport,
+    AttemptId, MAX_PREFILL_SEGMENTS, NodeId, PlanRequest, Role, Tier, WorkerProfile, WorkerReport,
 };
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -30,6 +30,7 @@ pub use pins::PinnedBlocks;
 pub use prefill::{PrefillJob, PrefillQueue};
 use ranking::Ranking;
 use speed::PrefillSpeed;
+pub use speed::compute_estimate_lifetime;
 
 use crate::WorkerIndex;
 use crate::index::Holding;
@@ -39,11 +40,9 @@ use crate::workers::WorkerState;
 
 /// A booking ends if a report written this long after it does not list its attempt.
 const UNCLAIMED_TIMEOUT_SECONDS: f64 = 0.5;
-/// No plan queues a transfer for this many first-token targets, so a longer backlog that no report
-/// shows is that of cancelled attempts.
+/// A backlog of over this many first-token targets that neither a report nor a booking explains is
+/// that of cancelled attempts.
 const UNREPORTED_BACKLOG_TARGETS: f64 = 4.0;
-/// The estimate of an engine's speed is old after this many first-token targets without work.
-const OLD_SPEED_TARGETS: f64 = 5.0;
 /// The link rate that is assumed for a worker without rate limiters, in bytes per second.
 const UNLIMITED_LINK_RATE: f64 = 50e9;
 /// The SSD read rate that is assumed for a worker without rate limiters, in bytes per second.
@@ -344,11 +343,13 @@ impl Fleet {
         worker: WorkerIndex,
         report_time: f64,
         report: &WorkerReport,
+        is_booked: impl Fn(AttemptId) -> bool,
     ) {
         let (block_bytes, tolerance_seconds) = (
             self.block_bytes as f64,
             self.targets.first_token_seconds * UNREPORTED_BACKLOG_TARGETS,
         );
+        let min_lifetime = compute_estimate_lifetime(self.targets.first_token_seconds, 0);
         let decode_worker_count = self.count_workers(Role::Decode);
         self.update_worker(now, worker, |view, lengths| {
             let load = &report.load;
@@ -366,11 +367,14 @@ impl Fleet {
                 view.last_work_time = now;
             }
             if let Some(rates) = load.rates {
-                let get_seconds =
-                    |rate: u64, share: f64| block_bytes / (share * rate as f64).max(1.0);
-                (view.ingress).set_block_time(now, get_seconds(rates.ingress, PLANNED_LINK_SHARE));
-                (view.egress).set_block_time(now, get_seconds(rates.egress, PLANNED_LINK_SHARE));
-                (view.ssd).set_block_time(now, get_seconds(rates.ssd_read, 1.0));
+                for (calendar, rate, share) in [
+                    (&mut view.ingress, rates.ingress, PLANNED_LINK_SHARE),
+                    (&mut view.egress, rates.egress, PLANNED_LINK_SHARE),
+                    (&mut view.ssd, rates.ssd_read, 1.0),
+                ] {
+                    let seconds = block_bytes / (share * rate as f64).max(1.0);
+                    calendar.set_block_time(now, seconds, min_lifetime);
+                }
             }
             for (calendar, backlog_bytes) in [
                 (&mut view.ingress, load.ingress_backlog_bytes),
@@ -378,7 +382,13 @@ impl Fleet {
                 (&mut view.ssd, load.ssd_read_backlog_bytes),
             ] {
                 let backlog_blocks = backlog_bytes as f64 / block_bytes;
-                calendar.reconcile_backlog(now, report_time, backlog_blocks, tolerance_seconds);
+                calendar.reconcile_backlog(
+                    now,
+                    report_time,
+                    backlog_blocks,
+                    tolerance_seconds,
+                    &is_booked,
+                );
             }
             if view.state.role == Role::Prefill {
                 let tokens = counters
@@ -407,7 +417,8 @@ impl Fleet {
     /// Forgets the old estimates of slow engines among the least loaded workers, and returns whether
     /// there was one. Only work measures an engine, so refusals would keep them after a recovery.
     pub fn reset_old_speeds(&mut self, now: f64) -> bool {
-        let old_time = now - OLD_SPEED_TARGETS * self.targets.first_token_seconds;
+        let target = self.targets.first_token_seconds;
+        let old_time = now - compute_estimate_lifetime(target, 0);
         let rankings = [&self.prefill_ranking, &self.decode_ranking].into_iter();
         let workers = rankings.flat_map(|ranking| ranking.iter().take(MAX_PREFILL_SEGMENTS));
         let mut is_reset = false;
@@ -415,8 +426,13 @@ impl Fleet {
             Vec::from_iter(workers.filter(|&worker| self[worker].last_work_time <= old_time))
         {
             self.update_worker(now, worker, |view, _| {
-                is_reset |= view.prefill.speed.slowdown.reset_if_slow();
-                is_reset |= view.decode.slowdown.reset_if_slow();
+                let idle_seconds = now - view.last_work_time;
+                is_reset |= view
+                    .prefill
+                    .speed
+                    .slowdown
+                    .reset_if_slow(idle_seconds, target);
+                is_reset |= view.decode.slowdown.reset_if_slow(idle_seconds, target);
             });
         }
         is_reset

@@ -8,10 +8,21 @@ const MAX_FACTOR: f64 = 1000.0;
 const MAX_OUTLIER_FACTOR: f64 = 4.0;
 /// An engine is slow beyond this multiple of its nominal time.
 const SLOW_ENGINE_FACTOR: f64 = 2.0;
+/// The lifetime of an estimate without a confirmation, in first-token targets.
+const MIN_LIFETIME_TARGETS: f64 = 5.0;
+/// Bounds the time for which a device that has recovered causes refusals.
+const MAX_LIFETIME_DOUBLINGS: u32 = 3;
 /// A report's weight in the fit of the context term falls by a factor of e over this many reports.
 const FIT_WINDOW_REPORTS: f64 = 1024.0;
 /// The fitted context term replaces the profile's only if they differ by this many standard errors.
 const SIGNIFICANT_ERRORS: f64 = 4.0;
+
+/// Returns how long the estimate of a slow engine or link holds without a measurement. It doubles with
+/// each confirmation: a measurement that found the device still slow after an idle period.
+pub fn compute_estimate_lifetime(first_token_target: f64, confirmation_count: u32) -> f64 {
+    let factor = 1 << confirmation_count.min(MAX_LIFETIME_DOUBLINGS);
+    MIN_LIFETIME_TARGETS * first_token_target * f64::from(factor)
+}
 
 /// The ratio of measured time to the time that the worker's profile predicts for the same work.
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +31,8 @@ pub struct Slowdown {
     window_seconds: f64,
     measured_seconds: f64,
     nominal_seconds: f64,
+    /// The resets since the engine was last measured at a normal speed.
+    reset_count: u32,
 }
 
 impl Slowdown {
@@ -28,6 +41,7 @@ impl Slowdown {
             window_seconds,
             measured_seconds: window_seconds * PRIOR_WINDOW_SHARE,
             nominal_seconds: window_seconds * PRIOR_WINDOW_SHARE,
+            reset_count: 0,
         }
     }
 
@@ -35,13 +49,18 @@ impl Slowdown {
         (self.measured_seconds / self.nominal_seconds).clamp(1.0 / MAX_FACTOR, MAX_FACTOR)
     }
 
-    /// Returns to the nominal speed if the engine counts as slow, and returns whether it did.
-    pub fn reset_if_slow(&mut self) -> bool {
-        let is_slow = self.get_factor() > SLOW_ENGINE_FACTOR;
-        if is_slow {
-            *self = Self::new(self.window_seconds);
+    /// Returns to the nominal speed if the engine counts as slow and `idle_seconds` exceeds the lifetime
+    /// of that estimate, and returns whether it did.
+    pub fn reset_if_slow(&mut self, idle_seconds: f64, first_token_target: f64) -> bool {
+        let is_expired = self.get_factor() > SLOW_ENGINE_FACTOR
+            && idle_seconds >= compute_estimate_lifetime(first_token_target, self.reset_count);
+        if is_expired {
+            *self = Self {
+                reset_count: self.reset_count + 1,
+                ..Self::new(self.window_seconds)
+            };
         }
-        is_slow
+        is_expired
     }
 
     /// Returns the part of `measured_seconds` that counts.
@@ -52,6 +71,11 @@ impl Slowdown {
             measured_seconds.min(nominal_seconds * self.get_factor() * MAX_OUTLIER_FACTOR);
         self.measured_seconds = self.measured_seconds * retained + measured_seconds;
         self.nominal_seconds = self.nominal_seconds * retained + nominal_seconds;
+        // Just after a reset, the factor shows the prior and not the engine.
+        let is_measured = self.nominal_seconds > self.window_seconds / 4.0;
+        if is_measured && self.get_factor() <= SLOW_ENGINE_FACTOR {
+            self.reset_count = 0;
+        }
         measured_seconds
     }
 }

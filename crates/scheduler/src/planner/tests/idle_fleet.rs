@@ -8,7 +8,7 @@ use super::*;
 use crate::planner::PlannerRng;
 
 /// Every worker reports that it has no work, and links at `link_share` of the nominal rate.
-fn report_idle_workers(harness: &mut Harness, link_share: f64) {
+pub(super) fn report_idle_workers(harness: &mut Harness, link_share: f64) {
     let config = Config::default();
     let profile = config.hardware.scale_to(&config.model);
     let link_rate = (profile.link_bytes_per_second.unwrap() * link_share) as u64;
@@ -183,4 +183,70 @@ fn old_estimate_of_a_slow_engine_refuses_no_request() {
     let mut request = harness.create_request(1, 300_000);
     request.deadline_after = Duration::from_secs(10);
     harness.plan(&request).unwrap();
+}
+
+/// Repeats five times: 10 s of prefill at a tenth of the nominal speed, `idle_seconds` without work, and a
+/// request whose deadline needs the nominal speed. Returns how many of those are admitted.
+pub(super) fn count_admitted_after_slow_work(
+    harness: &mut Harness,
+    report: &mut WorkerReport,
+    idle_seconds: u32,
+) -> usize {
+    let admitted = (0..5).filter(|_| {
+        for second in 0..10 + idle_seconds {
+            harness.advance_time(Duration::from_secs(1));
+            if second < 10 {
+                report.counters.prefill_charged_tokens += 16_000;
+                report.counters.busy_time += Duration::from_secs(1);
+            }
+            harness.send_report(0, Duration::ZERO, report);
+        }
+        let mut request = harness.create_request(harness.request_count, 300_000);
+        request.deadline_after = Duration::from_secs(10);
+        harness.plan(&request).is_ok()
+    });
+    admitted.count()
+}
+
+#[test]
+fn an_engine_that_stays_slow_admits_no_impossible_deadline() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let count = count_admitted_after_slow_work(&mut harness, &mut WorkerReport::default(), 15);
+    assert!(
+        count <= 1,
+        "an impossible deadline was admitted {count} times"
+    );
+}
+
+#[test]
+fn a_recovery_restores_the_short_lifetime_of_a_slow_estimate() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let mut report = WorkerReport::default();
+    count_admitted_after_slow_work(&mut harness, &mut report, 100);
+    for second in 0..70 {
+        harness.advance_time(Duration::from_secs(1));
+        report.counters.prefill_charged_tokens += if second < 10 { 160_000 } else { 16_000 };
+        report.counters.busy_time += Duration::from_secs(1);
+        harness.send_report(0, Duration::ZERO, &report);
+    }
+    assert_eq!(
+        count_admitted_after_slow_work(&mut harness, &mut report, 15),
+        1
+    );
+}
+
+#[test]
+fn an_estimate_shares_the_computation_of_a_prompt_that_had_the_same_estimate() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 2, 3);
+    let estimate = harness.create_request(1, 470_000);
+    let mut prompt = harness.create_request(2, 464_000);
+    prompt.estimate_chain = Some(estimate.chain.clone());
+    harness.plan(&prompt).unwrap();
+    harness.advance_time(Duration::from_millis(100));
+    assert_eq!(
+        harness.plan_document(3, 470_000).err(),
+        Some(RefusalReason::PrefillOverload)
+    );
+    let cached_blocks = harness.plan(&estimate).map(|plan| plan.cached_blocks);
+    assert_eq!(cached_blocks, Ok(464_000 / 512));
 }

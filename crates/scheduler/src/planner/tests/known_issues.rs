@@ -1,6 +1,7 @@
 //! Decisions that are still wrong. Each test asserts the right behavior, and is expected to fail.
 
 use super::decode_admission::{count_admitted, create_cached_request};
+use super::idle_fleet::count_admitted_after_slow_work;
 use super::*;
 
 /// Known issue: a backlog of interrupted answers that takes over 8 s then yields to new requests.
@@ -20,6 +21,7 @@ fn a_large_backlog_of_interrupted_answers_goes_before_new_requests() {
         });
         let _ = harness.plan_document(100 + step, 45_000);
     }
+    assert!(backlog.len() < 20, "under 8 s of the backlog were planned");
     assert_eq!(backlog.len(), 0, "interrupted answers were deferred");
 }
 
@@ -32,6 +34,7 @@ fn another_tenant_does_not_slow_an_answer_past_its_deadline() {
     request.deadline_after = Duration::from_secs(14);
     harness.plan(&request).unwrap();
     let count = count_admitted(&mut harness, |_| 1, 100_000);
+    assert!(count <= 39, "{count} prompts exceed the decode memory");
     assert!(count <= 12, "the first answer misses its deadline");
 }
 
@@ -46,6 +49,7 @@ fn a_deadline_protects_the_predicted_length_of_an_answer_that_may_end_early() {
         request.deadline_after = Duration::from_millis(deadline_milliseconds);
         harness.plan(&request).unwrap();
         let count = count_admitted(&mut harness, |_| 0, 100_000);
+        assert!((1..=39).contains(&count), "{count} prompts were admitted");
         assert!(
             expected.contains(&count),
             "{count} at {deadline_milliseconds} ms"
@@ -53,26 +57,12 @@ fn a_deadline_protects_the_predicted_length_of_an_answer_that_may_end_early() {
     }
 }
 
-/// Known issue: only work measures an engine, so after 10 s without work a slow one counts as recovered.
+/// Known issue: only work measures an engine, so after 80 s without work a slow one counts as recovered.
 #[test]
-#[should_panic(expected = "an impossible deadline was admitted")]
-fn an_engine_that_stays_slow_admits_no_impossible_deadline() {
+#[should_panic(expected = "an impossible deadline was admitted 5 times")]
+fn a_slow_engine_admits_no_impossible_deadline_after_a_long_idle_period() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
-    let mut report = WorkerReport::default();
-    let admitted = (0..5).filter(|&document| {
-        for second in 0..25 {
-            harness.advance_time(Duration::from_secs(1));
-            if second < 10 {
-                report.counters.prefill_charged_tokens += 16_000;
-                report.counters.busy_time += Duration::from_secs(1);
-            }
-            harness.send_report(0, Duration::ZERO, &report);
-        }
-        let mut request = harness.create_request(document, 300_000);
-        request.deadline_after = Duration::from_secs(10);
-        harness.plan(&request).is_ok()
-    });
-    let count = admitted.count();
+    let count = count_admitted_after_slow_work(&mut harness, &mut WorkerReport::default(), 100);
     assert!(
         count <= 1,
         "an impossible deadline was admitted {count} times"

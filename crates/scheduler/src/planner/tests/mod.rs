@@ -9,6 +9,7 @@ mod load_view;
 mod locality;
 mod placement;
 mod real_engine;
+mod slow_links;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;

@@ -4,8 +4,9 @@
 use super::decode::DecodeChoice;
 use super::prefill::Segment;
 use crate::planner::context::PlanContext;
+use crate::planner::load::compute_estimate_lifetime;
 
-/// An estimate is old after this many first-token targets, which is also the time between probes.
+/// The least time between probes, in first-token targets.
 const PROBE_INTERVAL_TARGETS: f64 = 5.0;
 /// A link is slow if it takes this many times its nominal time.
 const SLOW_LINK_FACTOR: f64 = 2.0;
@@ -18,7 +19,7 @@ pub struct LinkProbe {
 }
 
 impl LinkProbe {
-    /// Returns `decode` with its handoff at the nominal rate, if a probe of its slower link is due.
+    /// Returns `decode` as if its slower link had recovered, if a probe of that link is due.
     pub fn predict_recovered_choice(
         &self,
         context: &PlanContext,
@@ -35,14 +36,21 @@ impl LinkProbe {
         let nominal_seconds = f64::from(decode.received_blocks) * view.nominal_link_seconds;
         let delay_seconds = (link.convert_to_seconds(decode.received_blocks) - nominal_seconds)
             .min(decode.block_time - last.ready_time);
+        // A queue at either end delays the handoff even if the slower link has recovered.
+        let backlog_seconds =
+            (sender.egress.get_backlog_seconds(now)).max(receiver.ingress.get_backlog_seconds(now));
         let is_due = now >= self.next_probe_time
-            && now >= link.rate_change_time + PROBE_INTERVAL_TARGETS * target
+            && now
+                >= link.rate_change_time
+                    + compute_estimate_lifetime(target, link.confirmation_count)
             && link.seconds_per_block > SLOW_LINK_FACTOR * view.nominal_link_seconds
             && delay_seconds > MIN_DELAY_TARGET_SHARE * target
-            && link.get_backlog_seconds(now) < MIN_DELAY_TARGET_SHARE * target
+            && backlog_seconds < MIN_DELAY_TARGET_SHARE * target
             && decode.safe_start_time <= decode.block_time;
+        // The request must fit at any rate that does not count as slow, or it could fail on a healthy link.
+        let recovered_seconds = SLOW_LINK_FACTOR * nominal_seconds;
         let time =
-            last.ready_time.max(now + nominal_seconds) + context.delays.get_activation_seconds();
+            last.ready_time.max(now + recovered_seconds) + context.delays.get_activation_seconds();
         (decode.block_time, decode.start_time, decode.safe_start_time) = (time, time, time);
         is_due.then_some(decode)
     }

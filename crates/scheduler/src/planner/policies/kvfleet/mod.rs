@@ -19,7 +19,7 @@ use kvfleet_config::{Config, SplitMode};
 use kvfleet_protocol::{Plan, RefusalReason, Role, TenantId};
 
 use crate::planner::context::PlanContext;
-use crate::planner::load::Fleet;
+use crate::planner::load::{Fleet, get_certain_tokens};
 use crate::planner::{DemandTotals, Explanation, PlannerRng, Policy, convert_to_duration};
 use crate::prices::PriceForecast;
 use admission::{Admission, RequestDemand};
@@ -328,7 +328,16 @@ impl KvfleetPolicy {
         // In overload, a request that is likely to outlast its deadline yields to one that is not.
         let is_too_slow = first_token_seconds > context.get_first_token_limit(decode.step_seconds)
             || decode.is_too_slow && self.admission.is_overloaded(now, Resource::DecodeMemory);
-        if first_token_seconds - context.delays.get_total_seconds() > budget.limit_seconds {
+        // A client that sets a short timeout may expect a short answer, but cannot foresee slow transfers.
+        // So each second that those add reserves one for the answer, up to the time of a long one.
+        let transfer_seconds = first_token_seconds
+            - context.predict_compute_seconds(options.prefill.earliest, 0)
+            - context.first_token_target;
+        let uncertain_tokens =
+            options.work.tail_tokens - f64::from(get_certain_tokens(request.limits));
+        let reserve_seconds = transfer_seconds.min(uncertain_tokens * decode.step_seconds);
+        let limit_seconds = budget.limit_seconds - reserve_seconds.max(0.0);
+        if first_token_seconds - context.delays.get_total_seconds() > limit_seconds {
             Err(RefusalReason::DeadlineTooShort)
         } else if is_too_slow && !is_decode_idle {
             Err(RefusalReason::DecodeOverload)
