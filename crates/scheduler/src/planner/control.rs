@@ -38,6 +38,10 @@ pub struct DecodeOccupancy {
     /// Running and booked.
     pub sequence_count: usize,
     pub max_sequence_tokens: u32,
+    /// The worker-seconds that its sequences still need, in full batches.
+    pub remaining_work_seconds: f64,
+    /// The longest pause after which every running sequence still meets its deadline.
+    pub deadline_slack_seconds: f64,
 }
 
 impl Planner {
@@ -47,6 +51,8 @@ impl Planner {
             available_tokens: view.decode.predict_available_tokens(now.as_secs_f64()),
             sequence_count: view.decode.get_sequence_count(),
             max_sequence_tokens: view.decode.find_max_sequence_tokens(),
+            remaining_work_seconds: view.decode.predict_remaining_work_seconds(),
+            deadline_slack_seconds: view.decode.predict_deadline_slack_seconds(),
         });
         occupancy.unwrap_or_default()
     }

@@ -45,3 +45,14 @@ fn can_hold_sequences(leaving: &[&PoolMember], remaining: &[&PoolMember], margin
     let slot_counts = (free_sizes.iter()).map(|&tokens| (tokens as f64 / mean_tokens).floor());
     slot_counts.sum::<f64>() >= sequence_count
 }
+
+/// Returns how long a sequence that fits on none of `workers` waits for memory: the mean remaining
+/// time of their sequences, in full batches.
+pub fn predict_memory_wait_seconds(workers: &[&PoolMember]) -> f64 {
+    let (mut work_seconds, mut batch_count) = (0.0, 0.0);
+    for PoolMember { occupancy, .. } in workers {
+        work_seconds += occupancy.remaining_work_seconds;
+        batch_count += 1.0 - occupancy.available_tokens / occupancy.capacity_tokens.max(1.0);
+    }
+    work_seconds / f64::max(batch_count, f64::EPSILON)
+}

@@ -28,7 +28,7 @@ use crate::status::RoleSummary;
 use balance::{Shortage, divide_workers, find_shortage};
 pub use controller::Observation;
 use controller::{DemandEstimate, POOLS, PerPool};
-use decode_memory::{START_MARGIN, count_removable_workers};
+use decode_memory::{START_MARGIN, count_removable_workers, predict_memory_wait_seconds};
 pub use demand::DemandMeter;
 use estimator::DemandEstimator;
 pub use log::SwitchLog;
@@ -89,6 +89,7 @@ pub struct RoleManager {
     estimator: DemandEstimator,
     estimate: Option<DemandEstimate>,
     migrate_after: Duration,
+    switch_time: Duration,
     hold_time: Duration,
     last_observed_at: Timestamp,
     utilizations: PerPool,
@@ -98,6 +99,8 @@ pub struct RoleManager {
     max_worker_count: usize,
     /// The pool that had no serving worker at the last observation.
     empty_pool: Option<usize>,
+    /// The first observation at which `empty_pool` was empty.
+    empty_since: Timestamp,
     is_refilling_pool: bool,
     /// The worker whose switch ends the outage of `empty_pool`.
     refill_worker: Option<NodeId>,
@@ -119,6 +122,7 @@ impl RoleManager {
             estimator: DemandEstimator::new(config),
             estimate: None,
             migrate_after: config.roles.migrate_after,
+            switch_time,
             hold_time: switch_time
                 .mul_f64(HOLD_SWITCH_TIME_SHARE)
                 .min(MAX_HOLD_TIME),
@@ -128,6 +132,7 @@ impl RoleManager {
             shortage: None,
             max_worker_count: 0,
             empty_pool: None,
+            empty_since: now,
             is_refilling_pool: false,
             refill_worker: None,
             refilled_pool: None,
@@ -256,8 +261,8 @@ impl RoleManager {
     /// Ends an outage as early as possible: a pool that has no serving worker at two observations gets
     /// one without the hold time. Its own workers may return, so any others follow only after that.
     ///
-    /// That worker switches even if some of its sequences then wait for memory. Otherwise every
-    /// request that needs a prefill would wait for the same memory.
+    /// That worker switches even if some of its sequences then wait for memory, because otherwise every
+    /// request that needs a prefill would wait. Only their deadlines can defer the switch.
     fn refill_empty_pool(
         &mut self,
         now: Timestamp,
@@ -267,18 +272,28 @@ impl RoleManager {
         let previous_pool = self.empty_pool;
         self.empty_pool = (0..2).find(|&pool| count_serving_workers(members, pool) == 0);
         (self.is_refilling_pool, self.refill_worker) = (false, None);
+        if self.empty_pool != previous_pool {
+            self.empty_since = now;
+        }
         let pool = (self.empty_pool).filter(|&pool| previous_pool == Some(pool) && !has_grown)?;
-        self.refilled_pool = Some(pool);
         let incoming = (members.iter())
             .filter(|member| self.predict_role(now, member) == POOLS[pool])
             .max_by_key(|member| member.is_switching_engine());
+        let donors = self.select_donors(now, members, 1 - pool, usize::MAX);
         let member = incoming.or_else(|| {
-            let donors = self.select_donors(now, members, 1 - pool, usize::MAX);
             (donors.iter())
                 .find(|donor| self.can_move_sequences(now, members, donor))
-                .or(donors.first())
+                .or_else(|| {
+                    (donors.iter()).find(|donor| !self.should_defer_refill(now, members, donor))
+                })
                 .copied()
         });
+        if member.is_none() && !donors.is_empty() {
+            // Gateways keep their admitted requests while the switch is deferred.
+            self.is_refilling_pool = true;
+            return None;
+        }
+        self.refilled_pool = Some(pool);
         // A worker whose engine is changing to the other role becomes a donor when it has finished.
         let has_future_donor = members.iter().any(PoolMember::is_switching_engine)
             && self.predict_counts(now, members)[1 - pool] > 1;
@@ -287,6 +302,31 @@ impl RoleManager {
         self.refill_worker = Some(member.id);
         (!member.is_switching_engine() && self.find_proposal(member).is_none())
             .then(|| self.create_proposal(now, member, &Shortage::from_empty_pool(pool, 1)))
+    }
+
+    /// Returns whether `donor`, whose sequences do not fit on the other workers, keeps them for now,
+    /// because a wait for memory would outlast a deadline.
+    ///
+    /// No request is served meanwhile. So the refill is deferred for at most `migrate_after`, and beyond
+    /// one switch time, in which the lost workers may return, only if that saves the sequences.
+    fn should_defer_refill(
+        &self,
+        now: Timestamp,
+        members: &[PoolMember],
+        donor: &PoolMember,
+    ) -> bool {
+        let (_, mut receivers) = self.partition_decode_workers(now, members);
+        receivers.retain(|member| member.id != donor.id);
+        let wait_seconds = predict_memory_wait_seconds(&receivers);
+        // A sequence resumes through a prefill worker, so it also waits for the switch.
+        let pause_seconds = wait_seconds + self.switch_time.as_secs_f64();
+        // Each second of deferral takes one off the wait, and without a wait the sequences fit.
+        let deferral_seconds =
+            (pause_seconds - donor.occupancy.deadline_slack_seconds).min(wait_seconds);
+        let elapsed = now - self.empty_since;
+        deferral_seconds > 0.0
+            && (elapsed < self.switch_time.min(self.migrate_after)
+                || elapsed.as_secs_f64() + deferral_seconds <= self.migrate_after.as_secs_f64())
     }
 
     /// Returns whether the decode workers that stay have memory for the sequences of `donor`.

@@ -35,6 +35,8 @@ fn create_occupancy(sequence_count: usize) -> DecodeOccupancy {
         available_tokens: 4e6 - 1e5 * sequence_count as f64,
         sequence_count,
         max_sequence_tokens: 100_000,
+        remaining_work_seconds: 0.0,
+        deadline_slack_seconds: f64::INFINITY,
     }
 }
 
@@ -433,6 +435,43 @@ fn a_decode_worker_stays_while_its_largest_sequence_fits_on_no_other() {
         members[0].occupancy.max_sequence_tokens = max_sequence_tokens;
         let count = count_removable_workers(&Vec::from_iter(&members), 1, 0.0);
         assert_eq!(count, expected_count);
+    }
+}
+
+#[test]
+fn a_refill_is_deferred_only_for_deadlines_and_for_a_bounded_time() {
+    for (sequence_count, run_seconds, slack_seconds, expected_second) in [
+        // The sequences fit on the other worker.
+        (20, 40.0, 5.0, 1),
+        // They can wait for memory.
+        (30, 150.0, 200.0, 1),
+        // They can after 30 s.
+        (30, 100.0, 80.5, 30),
+        // They cannot, and end after 40 s.
+        (30, 40.0, 5.0, 40),
+        // No deferral within `roles.migrate_after` saves them.
+        (30, 300.0, 5.0, 10),
+    ] {
+        let mut fleet = TestFleet::new(RoleControllerName::Forecast, &[(2, Role::Decode, true)]);
+        let refill_second = (0..100).find(|&second| {
+            let occupancy = DecodeOccupancy {
+                remaining_work_seconds: (run_seconds - f64::from(second)) * sequence_count as f64
+                    / 40.0,
+                deadline_slack_seconds: slack_seconds,
+                ..create_occupancy(sequence_count)
+            };
+            let members = create_members(&fleet.workers, occupancy);
+            let now = Timestamp::ZERO + CONTROL_INTERVAL * (100 + second);
+            let proposals =
+                (fleet.manager).propose_roles(now, Observation::default(), true, &members);
+            assert_eq!(fleet.manager.is_refilling_pool(), second > 0);
+            !proposals.is_empty()
+        });
+        assert_eq!(
+            refill_second,
+            Some(expected_second),
+            "run_seconds {run_seconds}"
+        );
     }
 }
 

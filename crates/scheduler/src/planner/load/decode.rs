@@ -1,6 +1,7 @@
 //! A decode worker's memory and step time: reported sequences and the bookings made since.
 
 mod deadlines;
+mod remaining;
 
 use kvfleet_protocol::{
     AttemptId, AttemptUpdate, EngineCapabilities, OutputLimits, TenantId, WorkerProfile,
