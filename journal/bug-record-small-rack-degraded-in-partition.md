@@ -10,12 +10,16 @@ If only the gateway is cut off from the larger rack, all 200 complete. This brea
 **Cause.** The smaller rack's workers fail most of their fetches, so `degrade_outliers` marks them unusable. Their probes go only to healthy workers,
 which are all in the other rack, and `remove_obsolete_edges` removes them from the graph of groups. No plan uses an unusable worker, even for a gateway that reaches no other.
 
-**Status.** Open; no fix was built. It was found shortly before the release, and neither design that was considered is small:
+**Fix.** Schedulers probe handoffs between degraded workers whose fetches fail, and keep the pairs that work. If a request's gateway reaches no usable worker
+of some role, the pairs that it reaches change from unusable to intermittent, until 8 s after the last such request. The planner already uses intermittent
+workers as a last resort. They stay degraded, so they still explain their peers' failures and get almost no homes. All other requests exclude them.
+Both gateways now complete 200 of 200, in 2 of 2 runs.
 
-- Plan on degraded workers if the gateway reaches no others. Whether a worker is usable would then depend on the request, but the planner's load view,
-  its choice of sources and the attempt tracker all read it from the worker's state. Schedulers would also have to probe pairs of degraded workers, to tell a rack from isolated workers.
-- Do not degrade workers that reach each other in both roles. That also stops the degradation of one machine that is cut off from its peers,
-  which `a_partitioned_machine_is_degraded_alone_and_returns_after_healing` requires.
+**Not built.** Not degrading workers that reach each other. Gateways that reach both racks would then get plans across the partition.
 
-**Test.** `a_gateway_in_the_smaller_rack_gets_a_plan` in crates/scheduler/tests/partitions.rs, an expected failure.
-The same scenario passes for an equal or larger rack. With degradation disabled as an experiment, the smaller rack gets a plan too.
+**Tests.** `a_gateway_in_the_smaller_rack_gets_a_plan`, `a_degraded_rack_serves_only_the_gateways_that_reach_no_other`.
+`degraded_workers_that_do_not_reach_each_other_serve_no_gateway` checks that such a gateway still refuses what cannot be served.
+
+**Cost.** Up to 10 more probes a second for each degraded worker with failed fetches. While a working pair is known, each decision scans the workers for
+a reachable one of each role. While they are enabled, the smaller rack's workers count in the fleet's capacity and as sources of background copies.
+A simulated partition of 2+3 of 20 workers, with a gateway that reaches all, has the same good share within 0.05 points (two seeds).

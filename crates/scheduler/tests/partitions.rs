@@ -51,10 +51,7 @@ fn a_gateway_in_a_rack_with_at_least_half_of_the_workers_gets_a_plan() {
     }
 }
 
-/// Known issue: the smaller rack's workers are degraded, and no plan uses them
-/// (journal/bug-record-small-rack-degraded-in-partition.md).
 #[test]
-#[should_panic(expected = "the request was refused: Unavailable")]
 fn a_gateway_in_the_smaller_rack_gets_a_plan() {
     plan_request_in_partition(2).expect("the request was refused");
 }

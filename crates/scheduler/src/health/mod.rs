@@ -7,6 +7,7 @@
 
 mod components;
 mod evidence;
+mod fallback;
 mod handoffs;
 mod outliers;
 #[cfg(test)]
@@ -23,6 +24,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use crate::WorkerIndex;
 use crate::workers::{Severity, WorkerMap, WorkerTable};
 use evidence::{BadFetch, Evidence, FetchEnd, FetchOutcome, SLOT_DURATION, Slot, Summary, to_slot};
+use fallback::{FallbackWorkers, HANDOFF_ROLES, is_active_in_role};
 use handoffs::HandoffMonitor;
 use outliers::{Baseline, FleetEvidence, SHORT_WINDOW_SLOTS, Suspect, assess_worker};
 
@@ -74,6 +76,7 @@ pub(crate) struct HealthMonitor {
     evidence: WorkerMap<Evidence>,
     fleet: FleetEvidence,
     handoffs: HandoffMonitor,
+    fallback: FallbackWorkers,
     /// The suspects of the last evaluation, and the workers with a bad fetch since. Only these can
     /// be outliers.
     suspects: BTreeSet<WorkerIndex>,
@@ -92,6 +95,7 @@ impl HealthMonitor {
             evidence: WorkerMap::default(),
             fleet: FleetEvidence::default(),
             handoffs: HandoffMonitor::default(),
+            fallback: FallbackWorkers::default(),
             suspects: BTreeSet::new(),
             joining_workers: BTreeMap::new(),
             median_delay_seconds: 0.0,
@@ -113,6 +117,7 @@ impl HealthMonitor {
         self.evidence.remove(worker);
         self.joining_workers.remove(&worker);
         self.suspects.remove(&worker);
+        self.fallback.remove_worker(worker);
     }
 
     pub fn prefetch_worker(&self, worker: WorkerIndex) {
@@ -131,10 +136,12 @@ impl HealthMonitor {
             return;
         };
         let (outcome, byte_count) = (self.classify_fetch(sample), u64::from(sample.byte_count));
-        if is_usable_in_role(workers, source, Role::Prefill)
-            && is_usable_in_role(workers, reader, Role::Decode)
+        if (self.fallback).is_unrestricted(workers, source, Role::Prefill)
+            && (self.fallback).is_unrestricted(workers, reader, Role::Decode)
         {
             self.handoffs.record_fetch(slot, [source, reader], outcome);
+        } else {
+            (self.fallback).record_fetch(slot, [source, reader], outcome, workers);
         }
         for (worker, peer, end) in [
             (source, reader, FetchEnd::Source),
@@ -177,6 +184,10 @@ impl HealthMonitor {
         self.degrade_outliers(Severity::Unusable, &candidates, workers);
         let baseline = self.degrade_outliers(Severity::Intermittent, &candidates, workers);
         let mut probed = self.review_degraded_workers(now, &baseline, workers);
+        self.fallback.remove_expired(self.slot, workers);
+        for &worker in &probed {
+            self.probe_fallback_pair(worker, workers);
+        }
         probed.extend(&self.suspects);
         self.probe_workers(&probed, workers);
         if self.handoffs.evaluate_slot(self.slot, workers) {
@@ -193,6 +204,35 @@ impl HealthMonitor {
     /// Returns the workers that a partial partition keeps out of the plan for `request`.
     pub fn list_excluded_workers(&self, request: &PlanRequest) -> Vec<NodeId> {
         self.handoffs.list_excluded_workers(request)
+    }
+
+    /// Lets `request` use unusable workers if its gateway reaches no others. Returns those that only the
+    /// requests of other gateways may use.
+    pub fn select_fallback_workers(
+        &mut self,
+        request: &PlanRequest,
+        workers: &mut WorkerTable,
+    ) -> Vec<NodeId> {
+        self.fallback.select_workers(self.slot, request, workers)
+    }
+
+    /// Looks for a handoff that still works for a degraded `worker` whose fetches fail, or confirms the
+    /// known one. Its side of a partition is most likely to hold the other degraded workers.
+    fn probe_fallback_pair(&mut self, worker: WorkerIndex, workers: &WorkerTable) {
+        let Some(end) = (0..2).find(|&end| HANDOFF_ROLES[end] == workers[worker].role) else {
+            return;
+        };
+        if (self.summarize_worker(worker, RECOVERY_SLOTS, workers)).failed_count == 0 {
+            return;
+        }
+        let pair = self.fallback.find_working_pair(worker).or_else(|| {
+            let mut ends = [worker; 2];
+            ends[1 - end] = (workers.iter_degraded().map(|entry| entry.0))
+                .filter(|&other| is_active_in_role(workers, other, HANDOFF_ROLES[1 - end]))
+                .choose(&mut self.random)?;
+            Some(ends)
+        });
+        (self.actions).extend(pair.map(|[source, reader]| HealthAction::Probe { reader, source }));
     }
 
     fn probe_handoff(&mut self, workers: &WorkerTable) {
@@ -317,8 +357,10 @@ impl HealthMonitor {
             if has_recovered || workers.get_role_counts(workers[worker].role).healthy == 0 {
                 self.evidence[worker] = Evidence::default();
                 workers.restore_worker(now, worker);
+                self.fallback.remove_worker(worker);
                 self.actions.push(HealthAction::LogRecovery(worker));
             } else if severity == Severity::Intermittent
+                && !self.fallback.is_enabled(worker)
                 && recent.get_bad_count()
                     >= MIN_ESCALATION_BAD_FETCHES.max(recent.get_fetch_count() / 2)
             {

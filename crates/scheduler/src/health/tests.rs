@@ -257,3 +257,46 @@ fn a_partial_partition_leaves_each_request_a_group_that_it_can_use() {
         assert_eq!(exclusions, expected, "{unreachable:?}, {busy:?}");
     }
 }
+
+impl Fleet {
+    /// Returns the workers that a plan may use for a gateway that reaches only `0..reachable_count`.
+    fn list_candidates(&mut self, reachable_count: u32) -> Vec<WorkerIndex> {
+        let request = PlanRequest {
+            excluded_workers: (reachable_count..self.serving_count).map(get_id).collect(),
+            ..PlanRequest::default()
+        };
+        let excluded = (self.monitor).select_fallback_workers(&request, &mut self.workers);
+        Vec::from_iter((0..reachable_count).filter(|&worker| {
+            self.workers[worker].can_take_attempts() && !excluded.contains(&get_id(worker))
+        }))
+    }
+}
+
+#[test]
+fn a_degraded_rack_serves_only_the_gateways_that_reach_no_other() {
+    let mut fleet = Fleet::new(20);
+    let partition = |reader, source, _| ((reader < 4) == (source < 4)).then_some(NORMAL_DELAY);
+    fleet.run_for(3.0, partition);
+    for _ in 0..20 {
+        assert_eq!(fleet.list_candidates(4), [0, 1, 2, 3]);
+        assert_eq!(fleet.list_candidates(20), Vec::from_iter(4..20));
+        fleet.run_for(1.0, partition);
+    }
+    fleet.run_for(8.0, partition);
+    assert_eq!(fleet.get_weight(0), 0.0);
+    assert_eq!(fleet.list_candidates(4), [0, 1, 2, 3]);
+    for _ in 0..2 {
+        fleet.run_for(6.0, |_, _, _| Some(NORMAL_DELAY));
+        assert_eq!(fleet.list_candidates(20), Vec::from_iter(0..20));
+    }
+    assert_eq!(fleet.degradation_count, 4);
+}
+
+#[test]
+fn degraded_workers_that_do_not_reach_each_other_serve_no_gateway() {
+    let mut fleet = Fleet::new(20);
+    fleet.run_for(5.0, |reader, source, _| {
+        (reader >= 2 && source >= 2).then_some(NORMAL_DELAY)
+    });
+    assert_eq!(fleet.list_candidates(2), [0u32; 0]);
+}

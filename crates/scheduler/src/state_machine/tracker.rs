@@ -113,6 +113,8 @@ impl FleetTracker {
     ) -> LocatedRequest {
         let mut excluded = (self.workers).record_exclusions(received_at, &request.excluded_workers);
         excluded.add_workers(self.health.list_excluded_workers(&request));
+        excluded.add_workers((self.health).select_fallback_workers(&request, &mut self.workers));
+        self.apply_changes();
         LocatedRequest::new(request, received_at, excluded, &self.get_index().read())
     }
 

@@ -182,6 +182,11 @@ impl WorkerTable {
 
     pub fn degrade_worker(&mut self, worker: WorkerIndex, severity: Severity, evidence: String) {
         self.evidence.insert(worker, evidence);
+        self.set_severity(worker, severity);
+    }
+
+    /// `worker` must be degraded.
+    pub fn set_severity(&mut self, worker: WorkerIndex, severity: Severity) {
         self.update_state(worker, |state| state.degradation = Some(severity));
     }
 
