@@ -9,9 +9,53 @@ const RECENT_WEIGHT: f64 = 0.25;
 const LONG_TERM_WEIGHT: f64 = 0.02;
 /// A fleet is overloaded only while it admits less than this share of the offered work.
 const MAX_OVERLOAD_ADMITTED_SHARE: f64 = 0.9;
+/// The weight of one interval in the averages of [`DecodeCalibration`].
+const CALIBRATION_WEIGHT: f64 = 0.05;
+/// The decode demand is at most this multiple of the work that admitted requests turn out to need.
+/// Below it, the difference can be noise.
+const MAX_DECODE_OVERESTIMATE: f64 = 1.5;
+
+/// The decode pool's measured work.
+#[derive(Clone, Copy, Default)]
+pub struct DecodeUsage {
+    pub busy_workers: f64,
+    /// The worker-seconds that the running and booked sequences still need.
+    pub remaining_work_seconds: f64,
+}
+
+/// The planner predicts whole answers, but clients can cancel them. All averages are in workers.
+#[derive(Default)]
+struct DecodeCalibration {
+    admitted_average: f64,
+    busy_average: f64,
+    /// The growth of `remaining_work_seconds`. Long answers show in it before they fill the batches.
+    growth_average: f64,
+    remaining_work_seconds: f64,
+}
+
+impl DecodeCalibration {
+    /// Returns the factor, at most 1, that corrects the predicted demand.
+    fn update_factor(&mut self, admitted_workers: f64, usage: DecodeUsage, seconds: f64) -> f64 {
+        let growth = (usage.remaining_work_seconds - self.remaining_work_seconds) / seconds;
+        self.remaining_work_seconds = usage.remaining_work_seconds;
+        for (average, sample) in [
+            (&mut self.admitted_average, admitted_workers),
+            (&mut self.busy_average, usage.busy_workers),
+            (&mut self.growth_average, growth),
+        ] {
+            *average += (sample - *average) * CALIBRATION_WEIGHT;
+        }
+        let limit = MAX_DECODE_OVERESTIMATE * (self.busy_average + self.growth_average.max(0.0));
+        match self.admitted_average > limit {
+            true => limit / self.admitted_average,
+            false => 1.0,
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct DemandMeter {
+    calibration: DecodeCalibration,
     previous_totals: DemandTotals,
     /// The offered demand for each pool's compute and link.
     resource_averages: PerPool<[f64; 2]>,
@@ -27,22 +71,30 @@ impl DemandMeter {
     pub fn measure_demand(
         &mut self,
         totals: DemandTotals,
+        decode_usage: DecodeUsage,
         seconds: f64,
         worker_count: usize,
     ) -> PerPool {
         let previous = std::mem::replace(&mut self.previous_totals, totals);
+        let compute_rates = |end: [[f64; 2]; 2], start: [[f64; 2]; 2]| {
+            [0, 1].map(|pool| {
+                [0, 1].map(|resource| (end[pool][resource] - start[pool][resource]) / seconds)
+            })
+        };
+        let mut offered_rates = compute_rates(totals.offered, previous.offered);
+        let mut admitted_rates = compute_rates(totals.admitted, previous.admitted);
+        let factor = (self.calibration).update_factor(admitted_rates[1][0], decode_usage, seconds);
+        offered_rates[1][0] *= factor;
+        admitted_rates[1][0] *= factor;
         let (mut offered, mut admitted) = ([0.0; 2], [0.0; 2]);
         for (pool, averages) in self.resource_averages.iter_mut().enumerate() {
-            let rates = [0, 1].map(|resource| {
-                (totals.offered[pool][resource] - previous.offered[pool][resource]) / seconds
-            });
+            let rates = offered_rates[pool];
             for (average, rate) in averages.iter_mut().zip(rates) {
                 *average += (rate - *average) * LONG_TERM_WEIGHT;
             }
             let resource = usize::from(averages[1] > averages[0]);
             offered[pool] = rates[resource];
-            admitted[pool] =
-                (totals.admitted[pool][resource] - previous.admitted[pool][resource]) / seconds;
+            admitted[pool] = admitted_rates[pool][resource];
         }
         let [offered_total, admitted_total] =
             [offered, admitted].map(|[prefill, decode]| prefill + decode);
@@ -54,5 +106,46 @@ impl DemandMeter {
             true => admitted.map(|workers| workers * offered_total / admitted_total),
             false => offered,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the decode demand of each second, while admitted requests are predicted to need 5 workers.
+    fn measure_decode_demand(usages: impl Iterator<Item = DecodeUsage>) -> Vec<f64> {
+        let (mut meter, mut totals) = (DemandMeter::default(), DemandTotals::default());
+        Vec::from_iter(usages.map(|usage| {
+            totals.offered[1][0] += 5.0;
+            totals.admitted = totals.offered;
+            meter.measure_demand(totals, usage, 1.0, 10)[1]
+        }))
+    }
+
+    #[test]
+    fn answers_that_clients_cancel_count_with_the_work_that_they_caused() {
+        let usage = DecodeUsage {
+            busy_workers: 0.2,
+            remaining_work_seconds: 3.0,
+        };
+        let demand = measure_decode_demand(std::iter::repeat_n(usage, 60));
+        assert!(
+            demand[10..]
+                .iter()
+                .all(|workers| (0.2..1.0).contains(workers)),
+            "{demand:?}"
+        );
+    }
+
+    #[test]
+    fn long_answers_count_fully_before_they_fill_the_batches() {
+        let mut usage = DecodeUsage::default();
+        let demand = measure_decode_demand((0..200).map(|_| {
+            usage.busy_workers += 5.0 / 200.0;
+            usage.remaining_work_seconds += 5.0 - usage.busy_workers;
+            usage
+        }));
+        assert_eq!(demand, [5.0; 200]);
     }
 }

@@ -29,7 +29,7 @@ use balance::{Shortage, divide_workers, find_shortage};
 pub use controller::Observation;
 use controller::{DemandEstimate, POOLS, PerPool};
 use decode_memory::{START_MARGIN, count_removable_workers, predict_memory_wait_seconds};
-pub use demand::DemandMeter;
+pub use demand::{DecodeUsage, DemandMeter};
 use estimator::DemandEstimator;
 pub use log::SwitchLog;
 

@@ -12,7 +12,7 @@ use super::Outputs;
 use super::gateways::GatewayTable;
 use super::tracker::FleetTracker;
 use crate::planner::Planner;
-use crate::roles::{DemandMeter, Observation, PoolMember, RoleManager};
+use crate::roles::{DecodeUsage, DemandMeter, Observation, PoolMember, RoleManager};
 
 /// A scheduler that has planned nothing for this long is a standby, or its fleet is idle.
 const PLANNING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -113,9 +113,19 @@ impl RoleObserver {
         }
         let totals = planner.get_demand_totals();
         drop(planner);
+        let decode_usage = DecodeUsage {
+            busy_workers: observation.busy_workers[1],
+            remaining_work_seconds: (members.iter())
+                .map(|member| member.occupancy.remaining_work_seconds)
+                .sum(),
+        };
         self.remove_unreachable_pool(&mut members);
-        observation.offered_workers =
-            (self.demand_meter).measure_demand(totals, elapsed.as_secs_f64(), members.len());
+        observation.offered_workers = (self.demand_meter).measure_demand(
+            totals,
+            decode_usage,
+            elapsed.as_secs_f64(),
+            members.len(),
+        );
         let is_planning = now - last_planned_at < PLANNING_TIMEOUT;
         for (worker, proposal) in
             (self.manager).propose_roles(now, observation, is_planning, &members)
