@@ -16,6 +16,9 @@ will run again as from one that has lost power, so no rule can keep that promise
 | A longer timeout for a worker that has returned before | It breaks the promise for the workers that pause most |
 | Keep the old attempt until the new one has a token | The relay's exactly-once rule rests on one live attempt, and the prefill is repeated anyway |
 
+[The degradation of stalled workers](bug-stalls-degrade-workers.md), which amplified this, is fixed.
 A machine that is short of CPU needs a larger `requests.worker_timeout`.
 
 **Test.** `a_worker_that_stalls_for_350_milliseconds_keeps_its_requests` is expected to fail.
+
+**Cost.** None.

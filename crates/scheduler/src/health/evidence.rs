@@ -136,13 +136,13 @@ impl Evidence {
         while (self.bad_fetches.pop_front_if(|bad| is_expired(bad.slot))).is_some() {}
     }
 
-    /// Summarizes the `slot_count` slots up to `slot`. A bad fetch with a peer for which
+    /// Summarizes the `slot_count` slots up to `slot`. A bad fetch for which
     /// `is_explained` holds counts as normal.
     pub fn summarize(
         &self,
         slot: Slot,
         slot_count: u64,
-        is_explained: impl Fn(WorkerIndex) -> bool,
+        is_explained: impl Fn(&BadFetch) -> bool,
     ) -> Summary {
         let first_slot = (slot + 1).saturating_sub(slot_count);
         let index = (self.slot_starts).partition_point(|(start, _)| *start < first_slot);
@@ -156,7 +156,7 @@ impl Evidence {
         };
         let recent = (self.bad_fetches.iter().rev()).take_while(|bad| bad.slot >= first_slot);
         let (mut newest, mut previous_slot) = (None, None);
-        for bad in recent.filter(|bad| !is_explained(bad.peer)) {
+        for bad in recent.filter(|bad| !is_explained(bad)) {
             let newest: &BadFetch = newest.get_or_insert(bad);
             summary.bad_counts[bad.end as usize] += 1;
             summary.failed_count += u64::from(bad.is_failed);

@@ -10,6 +10,7 @@ mod evidence;
 mod fallback;
 mod handoffs;
 mod outliers;
+mod stalls;
 #[cfg(test)]
 mod tests;
 
@@ -27,6 +28,7 @@ use evidence::{BadFetch, Evidence, FetchEnd, FetchOutcome, SLOT_DURATION, Slot, 
 use fallback::{FallbackWorkers, HANDOFF_ROLES, is_active_in_role};
 use handoffs::HandoffMonitor;
 use outliers::{Baseline, FleetEvidence, SHORT_WINDOW_SLOTS, Suspect, assess_worker};
+use stalls::StallLog;
 
 /// A fetch is slow from this network delay plus a multiple of the median delay. It is below TCP's
 /// least retransmission timeout, and above a host's usual scheduling stalls.
@@ -74,6 +76,7 @@ pub(crate) enum HealthAction {
 
 pub(crate) struct HealthMonitor {
     evidence: WorkerMap<Evidence>,
+    stalls: StallLog,
     fleet: FleetEvidence,
     handoffs: HandoffMonitor,
     fallback: FallbackWorkers,
@@ -93,6 +96,7 @@ impl HealthMonitor {
     pub fn new(seed: u64) -> Self {
         Self {
             evidence: WorkerMap::default(),
+            stalls: StallLog::default(),
             fleet: FleetEvidence::default(),
             handoffs: HandoffMonitor::default(),
             fallback: FallbackWorkers::default(),
@@ -115,9 +119,15 @@ impl HealthMonitor {
 
     pub fn remove_worker(&mut self, worker: WorkerIndex) {
         self.evidence.remove(worker);
+        self.stalls.remove_worker(worker);
         self.joining_workers.remove(&worker);
         self.suspects.remove(&worker);
         self.fallback.remove_worker(worker);
+    }
+
+    /// Call it when `worker` is suspended because it has stopped reporting.
+    pub fn record_silence(&mut self, now: Timestamp, worker: WorkerIndex) {
+        self.stalls.record_suspension(to_slot(now), worker);
     }
 
     pub fn prefetch_worker(&self, worker: WorkerIndex) {
@@ -180,6 +190,7 @@ impl HealthMonitor {
         if std::mem::replace(&mut self.slot, to_slot(now)) == self.slot {
             return Vec::new();
         }
+        self.stalls.update_stalls(self.slot, workers);
         let candidates = std::mem::take(&mut self.suspects);
         self.degrade_outliers(Severity::Unusable, &candidates, workers);
         let baseline = self.degrade_outliers(Severity::Intermittent, &candidates, workers);
@@ -269,7 +280,10 @@ impl HealthMonitor {
         slot_count: u64,
         workers: &WorkerTable,
     ) -> Summary {
-        self.evidence[worker].summarize(self.slot, slot_count, |peer| !workers.is_healthy(peer))
+        self.evidence[worker].summarize(self.slot, slot_count, |bad| {
+            !workers.is_healthy(bad.peer)
+                || self.stalls.explains_fetch(bad.slot, [worker, bad.peer])
+        })
     }
 
     /// Degrades the outliers of one window, and keeps the other suspects for the next evaluation.
@@ -279,7 +293,7 @@ impl HealthMonitor {
         candidates: &BTreeSet<WorkerIndex>,
         workers: &mut WorkerTable,
     ) -> Baseline {
-        let baseline = self.fleet.compute_baseline(self.slot, severity, workers);
+        let baseline = (self.fleet).compute_baseline(self.slot, severity, workers, &self.stalls);
         let assess = |monitor: &Self, worker, workers: &WorkerTable| {
             let summary = monitor.summarize_worker(worker, severity.get_window_slots(), workers);
             assess_worker(severity, worker, summary, &baseline)

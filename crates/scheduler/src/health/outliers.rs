@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::evidence::{Evidence, MAX_SLOT_COUNT, Slot, Summary, compute_outlier_score};
+use super::stalls::StallLog;
 use crate::WorkerIndex;
 use crate::workers::{Severity, WorkerTable};
 
@@ -49,12 +50,13 @@ pub(super) struct FleetEvidence {
 }
 
 impl FleetEvidence {
-    /// Leaves out the bad fetches that a degraded or suspended worker explains.
+    /// Leaves out the bad fetches that a stall, or a degraded or suspended worker, explains.
     pub fn compute_baseline(
         &mut self,
         slot: Slot,
         severity: Severity,
         workers: &WorkerTable,
+        stalls: &StallLog,
     ) -> Baseline {
         let expired_count =
             (self.bad_fetches).partition_point(|bad| bad.0 + MAX_SLOT_COUNT <= slot);
@@ -64,7 +66,8 @@ impl FleetEvidence {
         let bad_events = (self.bad_fetches.iter().rev())
             .take_while(|bad| bad.0 + slot_count > slot)
             .filter(|bad| bad.2 || severity == Severity::Unusable)
-            .filter(|bad| bad.1.iter().all(|&worker| workers.is_healthy(worker)));
+            .filter(|bad| bad.1.iter().all(|&worker| workers.is_healthy(worker)))
+            .filter(|bad| !stalls.explains_fetch(bad.0, bad.1));
         Baseline {
             worker_count: workers.sum_counts(|counts| counts.healthy).into(),
             fetch_count: summary.get_fetch_count(),

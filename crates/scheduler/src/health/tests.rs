@@ -5,6 +5,7 @@ use kvfleet_protocol::{BlockKey, NodeId, Role};
 use rand::seq::IndexedRandom;
 
 use super::*;
+use crate::workers::Suspension;
 
 const SLOTS_PER_SECOND: u64 = 10;
 const NORMAL_DELAY: Duration = Duration::from_millis(2);
@@ -299,4 +300,39 @@ fn degraded_workers_that_do_not_reach_each_other_serve_no_gateway() {
         (reader >= 2 && source >= 2).then_some(NORMAL_DELAY)
     });
     assert_eq!(fleet.list_candidates(2), [0u32; 0]);
+}
+
+impl Fleet {
+    /// Takes 1 s, of which `worker` is suspended for 0.3 s.
+    fn stall_worker(&mut self, worker: WorkerIndex) {
+        let get_delay =
+            |reader, source, _| (reader != worker && source != worker).then_some(NORMAL_DELAY);
+        self.run_for(0.4, get_delay);
+        self.monitor.record_silence(self.now, worker);
+        for suspension in [Some(Suspension::Silent), None] {
+            (self.workers).update_state(worker, |state| state.suspension = suspension);
+            self.run_for(0.3, get_delay);
+        }
+    }
+}
+
+#[test]
+fn stalls_of_many_workers_at_different_times_degrade_none() {
+    let mut fleet = Fleet::new(6);
+    for worker in (0..6).cycle().take(30) {
+        fleet.stall_worker(worker);
+    }
+    assert_eq!(fleet.degradation_count, 0);
+    fleet.run_for(1.5, |_, source, _| (source != 3).then_some(NORMAL_DELAY));
+    assert_eq!(fleet.list_degraded_workers(), [3]);
+}
+
+#[test]
+fn a_worker_that_alone_stalls_is_degraded_at_its_second_stall() {
+    let mut fleet = Fleet::new(6);
+    for expected_workers in [&[][..], &[3]] {
+        fleet.stall_worker(3);
+        fleet.run_for(1.0, |_, _, _| Some(NORMAL_DELAY));
+        assert_eq!(fleet.list_degraded_workers(), expected_workers);
+    }
 }

@@ -283,6 +283,7 @@ impl FleetTracker {
         while let Some(worker) = self.silence.poll_exceeded(SilenceLimit::Suspension) {
             if self.workers[worker].is_active() {
                 self.suspend_worker(worker, Suspension::Silent);
+                self.health.record_silence(now, worker);
             }
         }
         for action in self.health.handle_tick(now, &mut self.workers) {
