@@ -5,7 +5,7 @@ was tried.
 
 | Seed | Result | Earlier builds | Expected failure |
 | --- | --- | --- | --- |
-| Fault 6107516: three elastic workers | 37 of 47 requests complete after healing. Not traced. | 0.3.0 fails too | `a_fleet_of_three_elastic_workers_recovers_from_overlapping_faults` |
+| Fault 6107516: three elastic workers | 37 of 47 requests completed after healing. Fixed: see `bug-three-workers-keep-misplaced-spare.md`. | 0.3.0 fails too | `a_fleet_of_three_elastic_workers_recovers_from_overlapping_faults` |
 | Fault 6105789: `mooncake`, `tight-deadlines` at load 2 | 53 of 68 complete. Not traced; it has the policy and the short deadlines of 5101154. | 0.3.0 and 7997283 pass | That of 5101154 |
 | Deletion 2107189 | The log records a loss, although no majority lost its disks. | Seeds give other runs there | `a_crash_during_the_creation_of_the_log_is_no_sign_of_a_loss` |
 

@@ -39,9 +39,8 @@ fn a_baseline_recovers_from_a_backlog_with_short_deadlines() {
     }
 }
 
-/// Known issue: three elastic workers can still refuse requests after several faults have ended.
+/// A refill leaves the slowest worker alone in the prefill pool, which then needs the spare one.
 #[test]
-#[should_panic(expected = "after healing")]
 fn a_fleet_of_three_elastic_workers_recovers_from_overlapping_faults() {
     check_seed(6_107_516);
 }

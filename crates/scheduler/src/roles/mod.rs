@@ -233,6 +233,7 @@ impl RoleManager {
             let reverses_refill = self.refilled_pool == Some(1 - pool) && counts[pool] == 1;
             let should_keep_spare = self.empty_pool != Some(pool)
                 && !reverses_refill
+                && !self.is_spare_misplaced(pool, counts)
                 && now - since < LAST_SPARE_HOLD_TIME;
             let worker_count = shortage
                 .worker_count
@@ -246,6 +247,14 @@ impl RoleManager {
             }
         }
         proposals
+    }
+
+    /// Returns whether refusals and measured utilization confirm that `pool` needs the one spare worker
+    /// of a fleet of three. One pool has no spare either way, so the move adds no risk of an outage.
+    fn is_spare_misplaced(&self, pool: usize, counts: PerPool<usize>) -> bool {
+        (counts[pool], counts[1 - pool]) == (1, 2)
+            && self.estimator.is_refusing()
+            && 2.0 * self.utilizations[1 - pool] + UTILIZATION_GAP < self.utilizations[pool]
     }
 
     /// Returns whether this scheduler has decided more of the recent requests than the others.

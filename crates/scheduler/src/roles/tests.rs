@@ -317,6 +317,17 @@ fn a_pool_that_is_left_with_one_worker_gets_a_spare_before_it_is_overloaded() {
 }
 
 #[test]
+fn a_fleet_of_three_moves_its_spare_early_only_if_the_measured_load_confirms_the_estimate() {
+    let groups = [(1, Role::Prefill, true), (2, Role::Decode, true)];
+    for (decode_demand, expected_counts) in [(0.4, [2, 1]), (1.5, [1, 2])] {
+        let mut fleet = TestFleet::new(RoleControllerName::Forecast, &groups);
+        fleet.decode_overestimate = 0.4 / decode_demand;
+        fleet.run_seconds(28, |_| [1.3, decode_demand]);
+        assert_eq!(fleet.count_serving(), expected_counts);
+    }
+}
+
+#[test]
 fn the_decode_pool_keeps_the_workers_that_its_running_sequences_need() {
     let groups = [(2, Role::Prefill, true), (4, Role::Decode, true)];
     let mut fleet = TestFleet::new(RoleControllerName::Forecast, &groups);
