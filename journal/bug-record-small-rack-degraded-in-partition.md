@@ -20,6 +20,6 @@ Both gateways now complete 200 of 200, in 2 of 2 runs.
 **Tests.** `a_gateway_in_the_smaller_rack_gets_a_plan`, `a_degraded_rack_serves_only_the_gateways_that_reach_no_other`.
 `degraded_workers_that_do_not_reach_each_other_serve_no_gateway` checks that such a gateway still refuses what cannot be served.
 
-**Cost.** Up to 10 more probes a second for each degraded worker with failed fetches. While a working pair is known, each decision scans the workers for
+**Cost.** Two more probes a second from each scheduler for each degraded worker with failed fetches. While a working pair is known, each decision scans the workers for
 a reachable one of each role. While they are enabled, the smaller rack's workers count in the fleet's capacity and as sources of background copies.
 A simulated partition of 2+3 of 20 workers, with a gateway that reaches all, has the same good share within 0.05 points (two seeds).

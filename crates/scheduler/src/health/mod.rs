@@ -53,6 +53,8 @@ const PROBED_FETCHES_PER_SECOND: u64 = 10;
 /// A degraded worker is not probed for this many slots after a bad fetch, so that probes do not
 /// keep a slow link saturated.
 const PROBE_PAUSE_SLOTS: u64 = 5;
+/// The slots between two probes of a degraded worker's handoff with another one.
+const FALLBACK_PROBE_SLOTS: u64 = 5;
 /// A degraded worker returns after this many slots in which its fetches were like the others'.
 const RECOVERY_SLOTS: u64 = 40;
 /// The fetches at each end that a recovery needs. With 5% loss, one is almost surely bad.
@@ -196,8 +198,10 @@ impl HealthMonitor {
         let baseline = self.degrade_outliers(Severity::Intermittent, &candidates, workers);
         let mut probed = self.review_degraded_workers(now, &baseline, workers);
         self.fallback.remove_expired(self.slot, workers);
-        for &worker in &probed {
-            self.probe_fallback_pair(worker, workers);
+        for (worker, _) in workers.iter_degraded() {
+            if (self.slot + u64::from(worker)).is_multiple_of(FALLBACK_PROBE_SLOTS) {
+                self.probe_fallback_pair(worker, workers);
+            }
         }
         probed.extend(&self.suspects);
         self.probe_workers(&probed, workers);
@@ -230,7 +234,8 @@ impl HealthMonitor {
     /// Looks for a handoff that still works for a degraded `worker` whose fetches fail, or confirms the
     /// known one. Its side of a partition is most likely to hold the other degraded workers.
     fn probe_fallback_pair(&mut self, worker: WorkerIndex, workers: &WorkerTable) {
-        let Some(end) = (0..2).find(|&end| HANDOFF_ROLES[end] == workers[worker].role) else {
+        let Some(end) = (0..2).find(|&end| is_active_in_role(workers, worker, HANDOFF_ROLES[end]))
+        else {
             return;
         };
         if (self.summarize_worker(worker, RECOVERY_SLOTS, workers)).failed_count == 0 {
