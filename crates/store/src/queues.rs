@@ -80,6 +80,7 @@ pub(crate) struct QueuePositions {
     /// Set while the extent counts towards a tenant.
     tenant_index: Option<u32>,
     held_bytes: u64,
+    bookkeeping_bytes: u64,
 }
 
 impl Default for QueuePositions {
@@ -89,6 +90,7 @@ impl Default for QueuePositions {
             rank: 0,
             tenant_index: None,
             held_bytes: 0,
+            bookkeeping_bytes: 0,
         }
     }
 }
@@ -101,11 +103,18 @@ struct TenantQueues {
     tenant: Option<TenantId>,
     /// Home and SSD copies, each block counted once.
     held_bytes: u64,
+    /// [`crate::bookkeeping::Bookkeeping::ssd_only_bytes`].
+    bookkeeping_bytes: u64,
     extent_count: u32,
     entries: [BTreeSet<(Timestamp, u32, ExtentId)>; QUEUES.len()],
 }
 
 impl TenantQueues {
+    fn set_bookkeeping_bytes(&mut self, positions: &mut QueuePositions, bytes: u64) {
+        let old_bytes = std::mem::replace(&mut positions.bookkeeping_bytes, bytes);
+        self.bookkeeping_bytes = self.bookkeeping_bytes + bytes - old_bytes;
+    }
+
     fn move_entry(
         &mut self,
         queue: Queue,
@@ -181,6 +190,8 @@ impl Queues {
             self.add_extent(extent.owner.map(|owner| owner.scope.tenant))
         });
         self.set_held_bytes(tenant_index, positions, held_bytes);
+        self.tenants[tenant_index as usize]
+            .set_bookkeeping_bytes(positions, extent.bookkeeping.ssd_only_bytes);
         for queue in QUEUES {
             let get_time = |span| queue.get_time(span, extent, &self.options);
             let time = extent.spans.iter().map(get_time).min();
@@ -200,6 +211,7 @@ impl Queues {
         for queue in QUEUES {
             queues.move_entry(queue, id, positions, NOT_QUEUED);
         }
+        queues.set_bookkeeping_bytes(positions, 0);
         queues.extent_count -= 1;
         if queues.extent_count == 0 {
             let queues = self.tenants.remove(tenant_index as usize);
@@ -209,11 +221,12 @@ impl Queues {
 
     /// Among an extent's equally old spans, evictions take the last and demotions the first.
     pub fn peek<P>(&mut self, table: &mut ExtentTable<P>, queue: Queue) -> Option<Candidate> {
-        let loses_blocks = matches!(queue, Queue::DirtyHome | Queue::Ssd);
+        let loses_blocks = matches!(queue, Queue::DirtyHome | Queue::Ssd | Queue::SsdOnlyValue);
+        let get_protection = self.create_protection_rule(queue);
         loop {
             let fronts = self.tenants.iter().filter_map(|(tenant_index, queues)| {
                 let entry = *queues.entries[queue as usize].first()?;
-                Some((entry, tenant_index, self.get_protection(queues)))
+                Some((entry, tenant_index, get_protection(queues)))
             });
             let ((queued_time, _, id), tenant_index, protection) =
                 fronts.min_by_key(|&((time, rank, _), _, protection)| {
@@ -242,11 +255,22 @@ impl Queues {
         }
     }
 
-    fn get_protection(&self, queues: &TenantQueues) -> Duration {
-        let is_within_share =
-            u128::from(queues.held_bytes) * u128::from(self.held_bytes) < self.squared_held_bytes;
-        match is_within_share {
-            true => self.options.share_protection,
+    /// Shares are of the resource that an eviction from `queue` frees.
+    fn create_protection_rule(&self, queue: Queue) -> impl Fn(&TenantQueues) -> Duration + use<> {
+        let get_bytes = move |queues: &TenantQueues| match queue {
+            Queue::SsdOnlyValue => u128::from(queues.bookkeeping_bytes),
+            _ => u128::from(queues.held_bytes),
+        };
+        let (total_bytes, squared_bytes) = match queue {
+            Queue::SsdOnlyValue => (self.tenants.iter().map(|(_, queues)| get_bytes(queues)))
+                .fold((0, 0), |(sum, squares), bytes| {
+                    (sum + bytes, squares + bytes.pow(2))
+                }),
+            _ => (u128::from(self.held_bytes), self.squared_held_bytes),
+        };
+        let protection = self.options.share_protection;
+        move |queues| match get_bytes(queues) * total_bytes < squared_bytes {
+            true => protection,
             false => Duration::ZERO,
         }
     }

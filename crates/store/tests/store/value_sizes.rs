@@ -249,3 +249,27 @@ fn unsalted_values_of_the_models_block_size_are_charged_their_bookkeeping() {
 fn salted_values_of_the_models_block_size_are_charged_their_bookkeeping() {
     check_bookkeeping_of_model_sized_values(1);
 }
+
+#[test]
+fn excess_bookkeeping_evicts_the_values_of_the_tenant_that_causes_it() {
+    // With the larger size, the protected tenant holds the most bytes.
+    for value_bytes in [256, 20_000] {
+        let directory = tempdir().unwrap();
+        let mut tiers = Tiers::open(directory.path(), create_charged_options(2000, 1 << 20));
+        let tenants = [("a", 5, value_bytes), ("b", 500, 256)];
+        let keys = tenants.map(|(tenant, value_count, byte_count)| {
+            tiers.owner.scope = kvfleet_protocol::CacheScope::new(tenant, None);
+            let keys = extend_chain(&[], tiers.owner.scope.tenant.0, value_count);
+            (keys.iter())
+                .for_each(|&key| tiers.write_values(&[key], &[create_block(key, byte_count)]));
+            tiers.purge();
+            keys
+        });
+        let is_held = |key: &&_| !tiers.store.locate(&[**key], 0..1).is_empty();
+        let counts = keys.map(|keys| keys.iter().filter(is_held).count());
+        assert!(
+            counts[0] == 5 && (1..200).contains(&counts[1]),
+            "{counts:?}"
+        );
+    }
+}
