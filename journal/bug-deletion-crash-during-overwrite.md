@@ -12,7 +12,7 @@ owner's bytes under the valid record of another. Recovery trusted the record, so
 (`store/scrub.rs`). A block that fails its checksum, or whose padding is not zero, is freed. Rounds of deletions still
 erase and save, but only one whose job starts after the scrub confirms. The first second of the scrub runs before the
 worker joins, and the rest as background reads. An orderly stop syncs the files and writes the marker, with a digest of
-their inodes, lengths and change times, so that it is void after a copy or a run of an older release.
+their inodes, lengths, birth times and modification times, so that it is void after a copy or a run of an older release.
 
 **Rejected without a measurement.** Clearing the records before the payloads covers SIGKILL but not a power loss. Adding
 syncs between the three steps covers both, at two syncs for each write. Neither repairs a directory that 0.3.0 left in

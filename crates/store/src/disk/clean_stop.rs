@@ -1,7 +1,8 @@
 //! The marker of a directory whose records all describe the bytes in their slots.
 //!
-//! It holds a digest of the slot files' change times. So it does not vouch for a copy of the
-//! directory, or for files that a release without the marker has written since.
+//! It holds a digest of the slot files' birth and modification times. So it does not vouch for a copy
+//! of the directory, or for files that a release without the marker has written since. It omits
+//! the change times, which Kubernetes sets with `chown` at each mount.
 
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
@@ -19,7 +20,13 @@ const FILE_NAME: &str = "kvfleet-v2.clean";
 fn compute_digest(directory: &Path) -> io::Result<[u8; 8]> {
     let mut hasher = XxHash3_64::default();
     for (_, file) in list_files(directory, |name| parse_file_name(name).is_some())? {
-        (file.ino(), file.len(), file.ctime(), file.ctime_nsec()).hash(&mut hasher);
+        (
+            file.ino(),
+            file.len(),
+            file.created().ok(),
+            file.modified()?,
+        )
+            .hash(&mut hasher);
     }
     Ok(hasher.finish().to_le_bytes())
 }

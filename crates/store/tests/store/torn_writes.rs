@@ -70,10 +70,31 @@ fn a_deletion_erases_its_bytes_wherever_an_overwrite_was_interrupted() {
     }
 }
 
+/// Returns the data file's path once a change would get a later time.
+fn close_before_change(tiers: Tiers, directory: &Path) -> std::path::PathBuf {
+    tiers.disk.close().unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    directory.join(DATA_FILE_NAME)
+}
+
 #[test]
 fn only_a_closed_and_unchanged_disk_confirms_a_deletion_without_a_scrub() {
     type Stop = fn(Tiers, &Path);
-    let stops: [(Stop, bool); 4] = [
+    let stops: [(Stop, bool); 6] = [
+        (
+            |tiers, path| {
+                let path = close_before_change(tiers, path);
+                fs::set_permissions(&path, path.metadata().unwrap().permissions()).unwrap();
+            },
+            true,
+        ),
+        (
+            |tiers, path| {
+                let path = close_before_change(tiers, path);
+                fs::write(&path, fs::read(&path).unwrap()).unwrap();
+            },
+            false,
+        ),
         (|tiers, _| tiers.disk.close().unwrap(), true),
         (|_, _| {}, false),
         (
