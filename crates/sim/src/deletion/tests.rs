@@ -113,5 +113,6 @@ fn a_restarted_gateway_hits_after_a_restore_of_all_other_nodes() {
     }
     run_for_seconds(cluster, 10);
     cluster.restart_node(gateway);
+    run.checker.is_log_lost = true;
     run.check_caching().unwrap();
 }
