@@ -4,6 +4,7 @@
 //! kind: control messages, fetch streams between workers, or a pool client's requests.
 
 mod advertised_address;
+mod authority_file;
 mod block_memory;
 mod buffer;
 mod certificates;
@@ -41,6 +42,7 @@ mod timestamp;
 mod tls;
 mod trimmed_slots;
 
+pub use authority_file::AuthorityFileVerifier;
 pub use block_memory::BlockMemory;
 pub use buffer::{Buffer, BufferPool, MIN_SLOT_BYTES};
 pub use certificates::write_certificates;

@@ -1,18 +1,21 @@
 //! TLS configurations from the files that [`crate::write_certificates`] creates.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use kvfleet_config::Encryption;
 use rustls::client::danger::ServerCertVerifier;
-use rustls::client::{WantsClientCert, WebPkiServerVerifier, verify_server_name};
+use rustls::client::{WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{CipherSuite, ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
+use rustls::{
+    CipherSuite, ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier,
+};
 
+use crate::authority_file::AuthorityFileVerifier;
 use crate::stream::list_protocols;
 
 /// The name in the certificate that all nodes present. Membership is the identity, so nodes can
@@ -53,8 +56,11 @@ fn read_pem_file(path: &Path) -> Result<Vec<u8>, pem::Error> {
 }
 
 fn load_certificates(directory: &Path, stem: &str) -> Result<Vec<CertificateDer<'static>>> {
-    let path = directory.join(format!("{stem}.pem"));
-    let certificates: Vec<_> = read_pem_file(&path)
+    load_certificate_file(&directory.join(format!("{stem}.pem")))
+}
+
+fn load_certificate_file(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let certificates: Vec<_> = read_pem_file(path)
         .and_then(|text| CertificateDer::pem_slice_iter(&text).collect())
         .with_context(|| format!("cannot read the certificate {}", path.display()))?;
     anyhow::ensure!(
@@ -72,15 +78,19 @@ fn load_private_key(directory: &Path, stem: &str) -> Result<PrivateKeyDer<'stati
         .with_context(|| format!("cannot read the private key {}", path.display()))
 }
 
+fn get_authority_path(directory: &Path) -> PathBuf {
+    directory.join(format!("{AUTHORITY_FILE_STEM}.pem"))
+}
+
 fn load_roots(directory: &Path) -> Result<RootCertStore> {
+    load_root_file(&get_authority_path(directory))
+}
+
+pub(crate) fn load_root_file(path: &Path) -> Result<RootCertStore> {
     let mut roots = RootCertStore::empty();
-    for certificate in load_certificates(directory, AUTHORITY_FILE_STEM)? {
-        roots.add(certificate).with_context(|| {
-            format!(
-                "invalid {AUTHORITY_FILE_STEM}.pem in {}",
-                directory.display()
-            )
-        })?;
+    for certificate in load_certificate_file(path)? {
+        (roots.add(certificate))
+            .with_context(|| format!("invalid certificate in {}", path.display()))?;
     }
     Ok(roots)
 }
@@ -161,14 +171,14 @@ fn enable_secret_extraction(mut config: ClientConfig) -> ClientConfig {
     config
 }
 
-fn create_client_builder(directory: &Path) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
+fn create_client_builder() -> Result<ConfigBuilder<ClientConfig, WantsVerifier>> {
     Ok(ClientConfig::builder_with_provider(create_provider())
-        .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_root_certificates(load_roots(directory)?))
+        .with_protocol_versions(&[&rustls::version::TLS13])?)
 }
 
 pub(crate) fn load_node_client_config(directory: &Path) -> Result<ClientConfig> {
-    create_client_builder(directory)?
+    create_client_builder()?
+        .with_root_certificates(load_roots(directory)?)
         .with_client_auth_cert(
             load_certificates(directory, NODE_FILE_STEM)?,
             load_private_key(directory, NODE_FILE_STEM)?,
@@ -179,7 +189,7 @@ pub(crate) fn load_node_client_config(directory: &Path) -> Result<ClientConfig> 
 
 /// Reads only `ca.pem`.
 pub(crate) fn load_pool_client_config(directory: &Path) -> Result<ClientConfig> {
-    Ok(enable_secret_extraction(
-        create_client_builder(directory)?.with_no_client_auth(),
-    ))
+    let verifier = AuthorityFileVerifier::load(&get_authority_path(directory))?;
+    let builder = (create_client_builder()?.dangerous()).with_custom_certificate_verifier(verifier);
+    Ok(enable_secret_extraction(builder.with_no_client_auth()))
 }

@@ -187,6 +187,35 @@ async fn an_api_key_selects_the_tenant() {
 }
 
 #[tokio::test]
+async fn a_pool_client_trusts_the_last_valid_content_of_its_authority_file() {
+    let ((old_config, old_directory), (new_config, new_directory)) =
+        (create_tls_config(), create_tls_config());
+    let [old, new] = [&old_directory, &new_directory]
+        .map(|directory| std::fs::read_to_string(directory.path().join("ca.pem")).unwrap());
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("ca.pem");
+    std::fs::write(&path, &old).unwrap();
+    let connector = Connector::for_pool_client(Some(directory.path())).unwrap();
+    for (text, expected) in [
+        (old.clone(), [true, false]),
+        (old + &new, [true, true]),
+        (new, [false, true]),
+        (String::new(), [false, true]),
+    ] {
+        std::fs::write(&path, text).unwrap();
+        for (config, is_trusted) in [&old_config, &new_config].into_iter().zip(expected) {
+            let listener = bind_endpoint(config, Role::Scheduler, &[]).await;
+            let _queries = listener.accept_pool_queries();
+            let handshake = HandshakeRequest::Pool { api_key: None };
+            let error = perform_handshake(&connector, &listener, handshake)
+                .await
+                .err();
+            assert_eq!(error.is_none(), is_trusted, "{expected:?}: {error:?}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn other_versions_and_oversized_handshakes_get_only_the_preamble() {
     let listener = bind_endpoint(&Config::default(), Role::Scheduler, &[]).await;
     let mut preamble = Vec::new();

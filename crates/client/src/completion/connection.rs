@@ -14,8 +14,7 @@ use http::{HeaderValue, Method, Request, Response, Uri, header};
 use hyper::body::{Frame, Incoming};
 use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
@@ -87,15 +86,12 @@ impl hyper::body::Body for Body {
 }
 
 pub(super) fn create_tls_connector(ca_file: &Path, is_http2: bool) -> anyhow::Result<TlsConnector> {
-    let mut roots = rustls::RootCertStore::empty();
-    for certificate in CertificateDer::pem_file_iter(ca_file)? {
-        roots.add(certificate?)?;
-    }
-    anyhow::ensure!(!roots.is_empty(), "the file has no PEM certificate");
+    let verifier = kvfleet_transport::AuthorityFileVerifier::load(ca_file)?;
     let mut config =
         rustls::ClientConfig::builder_with_provider(kvfleet_transport::create_provider())
             .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
+            .dangerous()
+            .with_custom_certificate_verifier(verifier)
             .with_no_client_auth();
     if is_http2 {
         config.alpn_protocols = vec![b"h2".into()];

@@ -298,6 +298,14 @@ async fn tls_trusts_only_the_ca_file() {
     assert!(
         matches!(result, Err(CompletionError::Unreachable { message }) if message.contains("certificate"))
     );
+
+    // A rotation appends an authority while the client exists.
+    let client = CompletionClient::new(&options).unwrap();
+    std::fs::write(&ca_file, other_identity.cert.pem() + &identity.cert.pem()).unwrap();
+    client
+        .complete_prompt(&create_request(), |_| {})
+        .await
+        .unwrap();
 }
 
 #[tokio::test]
