@@ -7,7 +7,7 @@
 **Cause.** Each address has a dialer, and a peer has one connection.
 
 **Fix.** A dialer claims the process before it confirms the connection. The second dialer logs a warning, and the
-scheduler counts once in the list.
+scheduler counts once in the list, unless that would remove a member (`bug-ops-reused-address-removes-scheduler.md`).
 
 **Test.** `crates/transport/tests/reload.rs`: `a_scheduler_at_two_listed_addresses_gets_one_connection_and_counts_once`.
 Fails with the fix removed.

@@ -54,6 +54,11 @@ pub(crate) enum ControlEvent {
     Closed(NodeId, ConnectionId),
     /// A reload has replaced the list of schedulers.
     SchedulersChanged,
+    /// The dialer's name no longer resolves to the address of its connection to `peer`.
+    SchedulerMoved {
+        peer: NodeId,
+        dialer_id: u32,
+    },
 }
 
 /// What the tasks of one endpoint share.

@@ -6,12 +6,15 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use kvfleet_protocol::{NodeId, NodeInfo, RedialSchedule, Role};
+#[cfg(not(test))]
 use tokio::net::lookup_host;
-use tokio::sync::{Mutex, oneshot};
+use tokio::sync::{Mutex, Notify, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::control::{ControlContext, Origin, spawn_control_task};
+use crate::control::{ControlContext, ControlEvent, Origin, spawn_control_task};
 use crate::handshake::{Connector, HandshakeRequest, is_mismatch};
+#[cfg(test)]
+use crate::stale_dns_tests::lookup_host;
 
 /// The timer's resolution makes the actual spacing 1 to 2 ms.
 const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(1);
@@ -32,11 +35,19 @@ impl DialPacer {
     }
 }
 
+/// The process that a dialer is connected to.
+struct PeerClaim {
+    peer: NodeInfo,
+    address: SocketAddr,
+    /// Signals that `address` may be from a stale DNS record.
+    resolution_request: Notify,
+}
+
 /// Keeps two dialers from connecting to one scheduler process, which would close the older
 /// connection each time. A dialer holds an `Arc`, so its claim also ends when its task is aborted.
 #[derive(Default)]
 pub(crate) struct SchedulerClaims {
-    connected: Mutex<Vec<Weak<NodeInfo>>>,
+    connected: parking_lot::Mutex<Vec<Weak<PeerClaim>>>,
     /// Each dialer whose last claim has failed holds a clone.
     duplicate_marker: Arc<()>,
 }
@@ -46,29 +57,38 @@ impl SchedulerClaims {
         Arc::strong_count(&self.duplicate_marker) - 1
     }
 
-    async fn claim_scheduler(
+    /// Has every connected dialer resolve its name again.
+    pub fn request_resolution(&self) {
+        for claim in self.connected.lock().iter().filter_map(Weak::upgrade) {
+            claim.resolution_request.notify_one();
+        }
+    }
+
+    fn claim_scheduler(
         &self,
-        peer: &Arc<NodeInfo>,
+        claim: &Arc<PeerClaim>,
         marker: &mut Option<Arc<()>>,
     ) -> io::Result<()> {
-        let mut connected = self.connected.lock().await;
+        let peer = &claim.peer;
+        let mut connected = self.connected.lock();
         connected.retain(|claim| claim.strong_count() > 0);
-        let is_duplicate = connected
-            .iter()
-            .any(|claim| claim.upgrade().as_ref() == Some(peer));
+        let earlier_claim =
+            (connected.iter().filter_map(Weak::upgrade)).find(|claim| claim.peer == *peer);
+        let is_duplicate = earlier_claim.is_some();
         *marker = is_duplicate.then(|| {
             marker
                 .take()
                 .unwrap_or_else(|| self.duplicate_marker.clone())
         });
-        if is_duplicate {
+        if let Some(earlier_claim) = earlier_claim {
+            earlier_claim.resolution_request.notify_one();
             let message = format!(
                 "{} is already connected at another listed address",
                 peer.name
             );
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
-        connected.push(Arc::downgrade(peer));
+        connected.push(Arc::downgrade(claim));
         Ok(())
     }
 }
@@ -108,9 +128,12 @@ pub(crate) async fn run_dialer(target: Target, shared: Arc<DialerContext>) {
         ))
         .await
         {
-            Ok((end, _claim)) => {
+            Ok((end, claim)) => {
                 logged_error_kind = None;
-                let _ = end.await;
+                tokio::select! {
+                    _ = end => {}
+                    () = Box::pin(close_stale_connection(&target, &claim, &shared)) => {}
+                }
                 schedule.record_connection(start_time.elapsed());
             }
             Err(error) => {
@@ -132,13 +155,32 @@ pub(crate) async fn run_dialer(target: Target, shared: Arc<DialerContext>) {
     }
 }
 
+/// At each request, closes the connection if the target's name now has only other addresses. A failed
+/// lookup keeps it. Never returns, because the claim must last until the connection ends.
+async fn close_stale_connection(target: &Target, claim: &PeerClaim, shared: &DialerContext) {
+    loop {
+        claim.resolution_request.notified().await;
+        if let Target::Scheduler { dialer_id, address } = target
+            && (lookup_host(address).await)
+                .is_ok_and(|mut addresses| addresses.all(|current| current != claim.address))
+        {
+            tracing::info!(%address, previous = %claim.address, "a scheduler's name has a new address");
+            let event = ControlEvent::SchedulerMoved {
+                peer: claim.peer.id,
+                dialer_id: *dialer_id,
+            };
+            let _ = shared.control.events.send(event).await;
+        }
+    }
+}
+
 /// Returns the connection's end, and the claim on its peer.
 async fn open_connection(
     target: &Target,
     attempt_index: usize,
     shared: &DialerContext,
     duplicate_marker: &mut Option<Arc<()>>,
-) -> io::Result<(oneshot::Receiver<()>, Arc<NodeInfo>)> {
+) -> io::Result<(oneshot::Receiver<()>, Arc<PeerClaim>)> {
     let (address, origin) = match target {
         Target::Node(node) => (node.to_address(), Origin::Dialed),
         Target::Scheduler { dialer_id, address } => {
@@ -162,11 +204,13 @@ async fn open_connection(
     };
     let (mut connection, peer) = timeout(RedialSchedule::ATTEMPT_TIMEOUT, handshake).await??;
     check_identity(target, &peer)?;
-    let claim = Arc::new(peer.clone());
+    let claim = Arc::new(PeerClaim {
+        peer: peer.clone(),
+        address,
+        resolution_request: Notify::new(),
+    });
     if let Target::Scheduler { .. } = target {
-        (shared.scheduler_claims)
-            .claim_scheduler(&claim, duplicate_marker)
-            .await?;
+        (shared.scheduler_claims).claim_scheduler(&claim, duplicate_marker)?;
     }
     connection.queue_frame(&())?;
     Ok((

@@ -276,7 +276,12 @@ impl Endpoint {
     /// A scheduler that has answered at several listed addresses counts once.
     pub fn count_schedulers(&self) -> usize {
         let duplicate_count = self.dialer_context.scheduler_claims.count_duplicates();
-        (self.scheduler_addresses.borrow().len()).saturating_sub(duplicate_count)
+        self.count_scheduler_addresses()
+            .saturating_sub(duplicate_count)
+    }
+
+    pub fn count_scheduler_addresses(&self) -> usize {
+        self.scheduler_addresses.borrow().len()
     }
 
     /// Returns the addresses of the schedulers in rank order, each with its peer if connected.
@@ -423,6 +428,15 @@ impl Endpoint {
                 self.close_connection(peer);
             }
             ControlEvent::SchedulersChanged => self.update_schedulers(),
+            ControlEvent::SchedulerMoved { peer, dialer_id } => {
+                let origin = self
+                    .connections
+                    .get(&peer)
+                    .map(|connection| connection.origin);
+                if origin == Some(Origin::Scheduler { dialer_id }) {
+                    self.close_connection(peer);
+                }
+            }
             ControlEvent::Received(..) | ControlEvent::Closed(..) => {}
         }
         None
@@ -441,7 +455,11 @@ impl Endpoint {
         (self.schedulers).set_addresses(addresses, &self.dialer_context, &self.runtime);
         for (peer, dialer_id, old_rank) in connected {
             match self.schedulers.find_rank(dialer_id) {
-                None => self.close_connection(peer),
+                None => {
+                    self.close_connection(peer);
+                    // With stale DNS records, two dialers may have reached each other's scheduler.
+                    self.dialer_context.scheduler_claims.request_resolution();
+                }
                 Some(rank) if Some(rank) != old_rank => self.changed_ranks.push((peer, rank)),
                 Some(_) => {}
             }

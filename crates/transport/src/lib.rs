@@ -37,6 +37,8 @@ mod socket;
 mod socket_owner;
 mod splice;
 mod stack;
+#[cfg(test)]
+mod stale_dns_tests;
 mod stream;
 mod timestamp;
 mod tls;

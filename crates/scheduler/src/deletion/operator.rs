@@ -113,6 +113,12 @@ impl DeletionService {
         }
     }
 
+    /// Sets the number of listed addresses. It exceeds that of [`Self::set_scheduler_count`] while
+    /// several lead to one scheduler.
+    pub fn set_address_count(&mut self, address_count: usize) {
+        self.replica.set_address_count(address_count);
+    }
+
     /// Returns the names that are only those of decommissioned workers.
     pub fn list_decommissioned_names(&self) -> BTreeSet<&str> {
         let entries = || self.replica.storage.get_state().roster.values();

@@ -46,9 +46,13 @@ pub(super) struct Replica {
     /// Without a disk there are no peers, and every round is complete at once.
     has_disk: bool,
     peers: BTreeMap<NodeId, Peer>,
+    /// The witness of a stop without connections: the vouched peer that has answered last.
+    disconnected_peer: Option<Peer>,
     /// The connected schedulers of the configured list, this one included.
     listed_peers: BTreeMap<NodeId, Arc<str>>,
     listed_count: usize,
+    /// Exceeds `listed_count` while several listed addresses lead to one scheduler.
+    address_count: usize,
     is_vouched: bool,
     incarnations: PeerIncarnations,
     is_writing: bool,
@@ -80,8 +84,10 @@ impl Replica {
             incarnation,
             has_disk,
             peers: BTreeMap::new(),
+            disconnected_peer: None,
             listed_peers: BTreeMap::new(),
             listed_count: 0,
+            address_count: 0,
             is_vouched: false,
             incarnations: PeerIncarnations::default(),
             is_writing: false,
@@ -120,6 +126,10 @@ impl Replica {
         self.listed_count = listed_count;
     }
 
+    pub fn set_address_count(&mut self, address_count: usize) {
+        self.address_count = address_count;
+    }
+
     pub fn add_peer(&mut self, info: &NodeInfo, is_listed: bool) {
         let name: Arc<str> = info.name.as_str().into();
         let is_self = name == self.name && info.incarnation == self.incarnation;
@@ -144,7 +154,10 @@ impl Replica {
     }
 
     pub fn remove_peer(&mut self, id: NodeId) {
-        self.peers.remove(&id);
+        let peer = (self.peers.remove(&id))
+            .filter(|peer| peer.progress.is_vouched && peer.name != self.name);
+        let candidates = self.disconnected_peer.take().into_iter().chain(peer);
+        self.disconnected_peer = candidates.max_by_key(|peer| peer.progress.answered_round);
         self.listed_peers.remove(&id);
     }
 
@@ -272,10 +285,12 @@ impl Replica {
         let membership = (self.get_only_membership()).filter(|entry| {
             self.is_vouched && !self.is_writing && entry.names.contains(&self.name)
         })?;
+        let is_member =
+            |peer: &&Peer| peer.name != self.name && membership.names.contains(&peer.name);
         // The connection of a dead peer can stay open, but its answers fall behind.
-        let witness = (self.peers.values())
-            .filter(|peer| peer.name != self.name && membership.names.contains(&peer.name))
-            .max_by_key(|peer| (peer.progress.is_vouched, peer.progress.answered_round))?;
+        let witness = (self.peers.values().filter(is_member))
+            .max_by_key(|peer| (peer.progress.is_vouched, peer.progress.answered_round))
+            .or(self.disconnected_peer.as_ref().filter(is_member))?;
         let clean_stop = CleanStop {
             incarnation: self.incarnation,
             membership: membership.clone(),
@@ -473,7 +488,11 @@ impl Replica {
 
     fn find_listed_names(&self) -> Option<SchedulerNames> {
         let names: SchedulerNames = self.listed_peers.values().cloned().collect();
-        (!names.is_empty() && names.len() == self.listed_count).then_some(names)
+        // A duplicate may be a member's stale DNS record, so it never justifies a removal.
+        let mut memberships = self.storage.get_state().memberships.iter();
+        let may_hide_member = self.listed_count < self.address_count
+            && memberships.any(|entry| !entry.names.is_subset(&names));
+        (!names.is_empty() && names.len() == self.listed_count && !may_hide_member).then_some(names)
     }
 
     /// Returns the listed schedulers if they include this one, all have that list, and all have

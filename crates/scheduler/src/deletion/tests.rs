@@ -1,5 +1,6 @@
 //! Orders of messages that are too rare for the simulator's seeds.
 
+mod connections;
 mod epochs;
 mod released;
 mod restarts;

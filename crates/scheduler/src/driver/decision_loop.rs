@@ -224,8 +224,9 @@ impl DecisionLoop {
         if now >= self.state.next_overview_at {
             self.state.next_overview_at = now + OVERVIEW_INTERVAL;
             self.overview.send_replace(self.scheduler.get_overview());
-            (self.scheduler.get_deletions_mut())
-                .set_scheduler_count(self.gateways.count_schedulers());
+            let deletions = self.scheduler.get_deletions_mut();
+            deletions.set_scheduler_count(self.gateways.count_schedulers());
+            deletions.set_address_count(self.gateways.count_scheduler_addresses());
         }
         let slice_end = now + TIMEOUT_SLICE;
         while now < slice_end {

@@ -10,7 +10,7 @@ static PROCESS_MUTEX: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
 
 impl Schedulers {
     /// Returns the disk of a scheduler after SIGTERM.
-    fn stop_scheduler(&mut self, node: usize) -> SavedLog<SchedulerMetadata> {
+    pub(super) fn stop_scheduler(&mut self, node: usize) -> SavedLog<SchedulerMetadata> {
         let write = self.services[node].take_final_write().unwrap();
         self.disks[node].apply_write(&write);
         self.disconnect_scheduler(node);
@@ -18,7 +18,11 @@ impl Schedulers {
     }
 
     /// Restarts scheduler 1, lets it reach only `peers`, and returns whether it accepts deletions.
-    fn restart_with_peers(&mut self, disk: SavedLog<SchedulerMetadata>, peers: &[usize]) -> bool {
+    pub(super) fn restart_with_peers(
+        &mut self,
+        disk: SavedLog<SchedulerMetadata>,
+        peers: &[usize],
+    ) -> bool {
         self.disconnect_scheduler(1);
         (self.messages).retain(|&(sender, receiver), _| sender != 1 && receiver != 1);
         self.restart_scheduler(1, disk);

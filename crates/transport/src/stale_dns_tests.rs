@@ -1,0 +1,84 @@
+//! Dialers with a resolver whose records a test changes.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use kvfleet_config::{Config, NodeOptions};
+use kvfleet_protocol::Role;
+use parking_lot::Mutex;
+
+use crate::Endpoint;
+
+static DNS_RECORDS: Mutex<BTreeMap<&str, SocketAddr>> = Mutex::new(BTreeMap::new());
+
+pub(crate) async fn lookup_host(name: &str) -> io::Result<std::iter::Once<SocketAddr>> {
+    let address = DNS_RECORDS.lock().get(name).copied();
+    Ok(std::iter::once(address.ok_or(io::ErrorKind::NotFound)?))
+}
+
+fn set_record(name: &'static str, scheduler: &Endpoint) {
+    (DNS_RECORDS.lock()).insert(name, scheduler.get_listen_address());
+}
+
+async fn bind_node(role: Role, scheduler_names: &[&str]) -> (Endpoint, NodeOptions) {
+    let address = SocketAddr::from(([127, 0, 0, 1], 0));
+    let options = NodeOptions {
+        schedulers: scheduler_names.iter().map(ToString::to_string).collect(),
+        listen: Some(address),
+        admin_listen: address,
+        advertise: None,
+        name: None,
+        reloader: Default::default(),
+    };
+    let endpoint = Endpoint::bind(&Config::default(), &options, role).await;
+    (endpoint.unwrap(), options)
+}
+
+/// Waits until the worker's connections, in rank order, are to `expected`.
+async fn wait_for_peers(worker: &mut Endpoint, expected: &[&Endpoint]) {
+    let expected_ids = || expected.iter().map(|scheduler| scheduler.info().id);
+    let receive_events = async {
+        while (worker.list_schedulers().into_iter())
+            .filter_map(|(_, peer)| peer)
+            .ne(expected_ids())
+        {
+            worker.receive().await;
+        }
+    };
+    let result = tokio::time::timeout(Duration::from_secs(30), receive_events).await;
+    assert!(result.is_ok(), "{:?}", worker.list_schedulers());
+}
+
+#[tokio::test]
+async fn a_dialer_releases_a_scheduler_that_has_reused_its_stale_address() {
+    let (first, _) = bind_node(Role::Scheduler, &[]).await;
+    let (second, _) = bind_node(Role::Scheduler, &[]).await;
+    let names = ["reused-first:1", "reused-second:1"];
+    set_record(names[1], &first);
+    let (mut worker, _) = bind_node(Role::Decode, &names).await;
+    wait_for_peers(&mut worker, &[&first]).await;
+    set_record(names[0], &first);
+    set_record(names[1], &second);
+    wait_for_peers(&mut worker, &[&first, &second]).await;
+}
+
+#[tokio::test]
+async fn a_reload_removes_the_named_scheduler_of_two_that_have_swapped_addresses() {
+    let (kept, _) = bind_node(Role::Scheduler, &[]).await;
+    let (removed, _) = bind_node(Role::Scheduler, &[]).await;
+    let names = ["swapped-kept:1", "swapped-removed:1"];
+    set_record(names[0], &removed);
+    set_record(names[1], &kept);
+    let (mut worker, options) = bind_node(Role::Decode, &names).await;
+    wait_for_peers(&mut worker, &[&removed, &kept]).await;
+    set_record(names[0], &kept);
+    let mut config = Config::default();
+    config.scheduler.addresses = vec![names[0].to_owned()];
+    (options
+        .reloader
+        .reload_config(&Config::default(), Ok(config)))
+    .unwrap();
+    wait_for_peers(&mut worker, &[&kept]).await;
+}
