@@ -217,6 +217,25 @@ fn keys_rotate_under_load_and_an_invalid_file_changes_nothing() {
 }
 
 #[test]
+fn a_worker_labels_a_tenant_that_a_reload_adds_with_its_name() {
+    let (cluster, mut client) =
+        start_cluster(&[r#"security.api_keys=[{key = "a", tenant = "a"}]"#]);
+    edit_config(&cluster, |config| {
+        config.security.api_keys[0].tenant = "added".into()
+    });
+    reload_nodes(&cluster, &NODES, "applied");
+    client.headers = vec![("authorization", "Bearer a".to_owned())];
+    let body = json!({"prompt": vec![1; 2000], "max_tokens": 1});
+    client.post(COMPLETIONS, &body).read_json(200);
+    wait_until("a worker exports the tenant's name", || {
+        ["prefill-0", "decode-0"].into_iter().find(|name| {
+            fetch_admin_page(&cluster, name, "/metrics")
+                .contains("kvfleet_tenant_cache_bytes{tenant=\"added\"}")
+        })
+    });
+}
+
+#[test]
 fn the_admin_token_is_reloaded() {
     let (cluster, _) = start_cluster(&[]);
     edit_config(&cluster, |config| {

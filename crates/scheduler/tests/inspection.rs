@@ -312,3 +312,34 @@ fn a_failed_engine_is_a_fault_and_a_drain_is_not() {
         assert_eq!(statuses.map(|status| status.workers[0].condition), expected);
     }
 }
+
+#[test]
+fn a_node_that_returns_at_another_address_is_listed_once() {
+    for is_old_connection_open in [false, true] {
+        let mut harness = start_fleet(2);
+        for (old_port, new_port, role) in [(1, 3, Role::Prefill), (GATEWAY, 4, Role::Gateway)] {
+            if !is_old_connection_open {
+                harness.disconnect(old_port);
+            }
+            (harness.node_names).insert(new_port, format!("{}-{old_port}", role.as_str()));
+            match role {
+                Role::Gateway => harness.connect(new_port, role, 1),
+                _ => harness.start_worker(new_port, role),
+            }
+            if is_old_connection_open {
+                harness.disconnect(old_port);
+            }
+        }
+        let list_ports = |harness: &Harness| {
+            let status = harness.scheduler.get_status(harness.now);
+            let workers = status.workers.iter().map(|node| node.address.port());
+            let gateways = status.gateways.iter().map(|node| node.address.port());
+            std::collections::BTreeSet::from_iter(workers.chain(gateways))
+        };
+        harness.advance_time(Duration::from_millis(300));
+        assert_eq!(list_ports(&harness), [2, 3, 4].into());
+        harness.advance_time(2 * harness.config.scheduler.worker_removal_timeout);
+        harness.disconnect(3);
+        assert_eq!(list_ports(&harness), [2, 3, 4].into());
+    }
+}

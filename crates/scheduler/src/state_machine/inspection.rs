@@ -1,6 +1,7 @@
 //! What the admin port and the checks read from the scheduler, and ask of it.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use kvfleet_protocol::{
     LookupBody, LookupFinding, RequestId, Role, SchedulerState, Tier, Timestamp,
@@ -150,14 +151,23 @@ impl Scheduler {
             recent_traffic.first_token_p50_seconds = None;
             recent_traffic.first_token_p99_seconds = None;
         }
-        let workers = (self.fleet.get_workers().iter())
-            .map(|(index, _)| get_worker_status(now, &self.fleet, index));
-        let decommissioned_names = self.deletions.list_decommissioned_names();
-        let workers = workers
+        let mut workers: Vec<_> = (self.fleet.get_workers().iter())
+            .map(|(index, _)| get_worker_status(now, &self.fleet, index))
             .chain(self.telemetry.departures.iter_workers(now))
-            .filter(|worker| {
-                worker.condition.is_available() || !decommissioned_names.contains(&*worker.name)
-            });
+            .collect();
+        let decommissioned_names = self.deletions.list_decommissioned_names();
+        let available_names: BTreeSet<_> = (workers.iter())
+            .filter(|worker| worker.condition.is_available())
+            .map(|worker| worker.name.clone())
+            .collect();
+        workers.retain(
+            |WorkerStatus {
+                 name, condition, ..
+             }| {
+                condition.is_available()
+                    || !(decommissioned_names.contains(&**name) || available_names.contains(name))
+            },
+        );
         let connected = self.telemetry.gateway_monitor.iter_connected();
         let requests = &self.config.requests;
         let mut status = SchedulerStatus {
@@ -176,7 +186,7 @@ impl Scheduler {
             refusals: count_refusals(&gateways, &refusal_rates),
             gateways,
             other_schedulers: self.telemetry.gateway_monitor.list_schedulers(now),
-            workers: workers.collect(),
+            workers,
             role_switches: self.telemetry.switch_log.list_switches(now),
             hot_prefixes: self.find_hot_prefixes(now),
             recent_traffic,

@@ -460,8 +460,13 @@ impl Scheduler {
             tracing::info!(worker = ?status.name, "removing a worker");
             // If the worker still runs, it reconnects and starts a new stream.
             (self.outputs).push_back(NetworkCommand::Reset(self.fleet.get_workers()[worker].id));
-            self.telemetry.departures.record_removal(now, status);
             self.remove_worker(worker);
+            // The worker may have returned at another address before its old entry timed out.
+            let has_returned = (self.fleet.get_workers().iter())
+                .any(|(other, _)| self.fleet.get_session(other).name == status.name);
+            if !has_returned {
+                self.telemetry.departures.record_removal(now, status);
+            }
         }
         (self.handovers).decline_lost_offers(self.fleet.get_workers(), &mut self.outputs);
         let (fleet, readiness) = (&self.fleet, &mut self.readiness);

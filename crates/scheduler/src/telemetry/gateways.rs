@@ -87,11 +87,15 @@ impl GatewayMonitor {
             .get_mut(&peer)
             .filter(|gateway| gateway.is_connected)?;
         gateway.is_connected = false;
-        let report = gateway
-            .report
-            .as_ref()
-            .filter(|report| !report.is_draining)?;
-        Some(report.active_request_count)
+        let request_count = (gateway.report.as_ref())
+            .filter(|report| !report.is_draining)
+            .map(|report| report.active_request_count);
+        // The gateway may have returned at another address before this connection timed out.
+        let name = &self.gateways[&peer].name;
+        if self.iter_connected().any(|(_, other)| other == name) {
+            self.gateways.remove(&peer);
+        }
+        request_count
     }
 
     pub fn has_current_report(&self, now: Timestamp) -> bool {

@@ -110,6 +110,18 @@ fn find_deletion_problems(status: &DeletionStatus) -> Vec<String> {
     problems.into_iter().flatten().collect()
 }
 
+/// Covers what gateways do not report: a partition among the schedulers, and a cluster without gateways.
+fn find_missing_members(status: &SchedulerStatus) -> Option<String> {
+    let is_reported = |name: &str| {
+        (status.other_schedulers.iter())
+            .any(|node| node.name == name && node.condition == SchedulerCondition::Lost)
+    };
+    let members = (status.deletions.missing_members.iter())
+        .filter(|name| !is_reported(name))
+        .map(|name| (name.as_str(), "not connected to this scheduler"));
+    describe_nodes("The deletion log cannot be saved on", members)
+}
+
 fn find_node_problems(status: &SchedulerStatus) -> Vec<String> {
     use {GatewayCondition as Gateway, WorkerCondition as Worker};
     let gateways = (status.gateways.iter())
@@ -156,7 +168,8 @@ fn find_node_problems(status: &SchedulerStatus) -> Vec<String> {
 pub(crate) fn compute_verdict(status: &SchedulerStatus) -> Verdict {
     let (outages, missed_target) = (find_outages(status), find_missed_target(status));
     let node_problems = find_node_problems(status);
-    let deletion_problems = find_deletion_problems(&status.deletions);
+    let mut deletion_problems = find_deletion_problems(&status.deletions);
+    deletion_problems.extend(find_missing_members(status));
     let (severity, summary) = if !outages.is_empty() {
         (Severity::Critical, "Not serving")
     } else if missed_target.is_some() {
@@ -183,5 +196,34 @@ pub(crate) fn compute_verdict(status: &SchedulerStatus) -> Verdict {
             .chain(node_problems)
             .chain(deletion_problems)
             .collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kvfleet_config::Config;
+    use kvfleet_protocol::Timestamp;
+
+    use super::*;
+    use crate::Scheduler;
+    use crate::status::PeerSchedulerStatus;
+
+    #[test]
+    fn a_disconnected_member_is_one_problem_whether_or_not_gateways_reach_it() {
+        use SchedulerCondition::{Lost, Ready};
+        let scheduler = Scheduler::new(&Config::default(), 1, Timestamp::ZERO, None);
+        for condition in [None, Some(Ready), Some(Lost)] {
+            let mut status = scheduler.get_status(Timestamp::ZERO);
+            status.deletions.missing_members = vec!["scheduler-1".to_owned()];
+            (status.other_schedulers).extend(condition.map(|condition| PeerSchedulerStatus {
+                name: "scheduler-1".to_owned(),
+                address: String::new(),
+                condition,
+                absent_seconds: None,
+                active_worker_count: None,
+            }));
+            let text = compute_verdict(&status).problems.concat();
+            assert_eq!(text.matches("scheduler-1").count(), 1, "{text}");
+        }
     }
 }

@@ -39,6 +39,8 @@ pub struct FakeWorker {
 
 pub struct Harness {
     pub config: Config,
+    /// By port, the names that replace `ROLE-PORT`.
+    pub node_names: BTreeMap<u16, String>,
     pub scheduler: Scheduler,
     pub now: Timestamp,
     pub outputs: Vec<NetworkCommand>,
@@ -65,6 +67,7 @@ impl Harness {
             workers: BTreeMap::new(),
             next_report_at: now,
             incarnation_count: 0,
+            node_names: BTreeMap::new(),
         };
         harness.connect(GATEWAY, Role::Gateway, 0);
         harness
@@ -80,7 +83,8 @@ impl Harness {
     }
 
     pub fn connect(&mut self, port: u16, role: Role, incarnation: u64) {
-        let name = format!("{}-{port}", role.as_str());
+        let name = (self.node_names.get(&port).cloned())
+            .unwrap_or_else(|| format!("{}-{port}", role.as_str()));
         let peer = Box::new(NodeInfo {
             id: get_node_id(port),
             role,

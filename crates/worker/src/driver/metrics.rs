@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use kvfleet_config::{Config, MAX_TENANT_LABELS, OTHER_TENANTS_LABEL};
+use kvfleet_config::{Config, MAX_TENANT_LABELS, OTHER_TENANTS_LABEL, Reloader};
 use kvfleet_protocol::TenantId;
+use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
@@ -19,28 +20,38 @@ use super::node::Node;
 
 pub(super) fn register_metrics(
     config: &Config,
+    reloader: &Reloader,
     node: &Arc<Node<impl ProcessEngine>>,
     registry: &mut Registry,
-) {
+) -> anyhow::Result<()> {
     registry.register(
         "kvfleet_fetch_duration_seconds",
         "Time from opening a fetch stream to its last block",
         node.fetch_durations.clone(),
     );
-    let api_keys = &config.security.api_keys;
-    let names = api_keys.iter().map(|entry| entry.tenant.as_str());
-    let names = names.chain(kvfleet_transport::find_tenant(api_keys, None));
+    let tenant_names = Arc::new(Mutex::new(collect_tenant_names(config)));
     registry.register_collector(Box::new(WorkerCollector {
         node: node.clone(),
-        tenant_names: names
-            .map(|name| (TenantId::from_name(name), name.to_owned()))
-            .collect(),
+        tenant_names: tenant_names.clone(),
     }));
+    // A removed tenant keeps its name, because its blocks stay.
+    reloader.add_hook(move |config| {
+        let (tenant_names, added_names) = (tenant_names.clone(), collect_tenant_names(config));
+        Ok(Box::new(move || tenant_names.lock().extend(added_names)))
+    })
+}
+
+fn collect_tenant_names(config: &Config) -> BTreeMap<TenantId, String> {
+    let api_keys = &config.security.api_keys;
+    (api_keys.iter().map(|entry| entry.tenant.as_str()))
+        .chain(kvfleet_transport::find_tenant(api_keys, None))
+        .map(|name| (TenantId::from_name(name), name.to_owned()))
+        .collect()
 }
 
 struct WorkerCollector<E: ProcessEngine> {
     node: Arc<Node<E>>,
-    tenant_names: BTreeMap<TenantId, String>,
+    tenant_names: Arc<Mutex<BTreeMap<TenantId, String>>>,
 }
 
 impl<E: ProcessEngine> fmt::Debug for WorkerCollector<E> {
@@ -150,8 +161,8 @@ impl<E: ProcessEngine> Collector for WorkerCollector<E> {
 }
 
 impl<E: ProcessEngine> WorkerCollector<E> {
-    /// The tenants that hold the most get their own label: the name, or its hash if the
-    /// configuration at the start did not list it.
+    /// The tenants that hold the most get their own label: the name, or its hash if no
+    /// configuration of this process has listed it.
     fn sum_tenant_bytes(&self) -> BTreeMap<String, u64> {
         let mut tenants: Vec<_> = (self.node)
             .inspect_worker(|worker, _| worker.get_store().list_tenant_bytes().collect());
@@ -159,7 +170,7 @@ impl<E: ProcessEngine> WorkerCollector<E> {
         let mut bytes_by_label = BTreeMap::new();
         for (rank, (tenant, byte_count)) in tenants.into_iter().enumerate() {
             let label = match tenant.filter(|_| rank < MAX_TENANT_LABELS) {
-                Some(tenant) => (self.tenant_names.get(&tenant).cloned())
+                Some(tenant) => (self.tenant_names.lock().get(&tenant).cloned())
                     .unwrap_or_else(|| format!("{:016x}", tenant.0)),
                 None => OTHER_TENANTS_LABEL.to_owned(),
             };

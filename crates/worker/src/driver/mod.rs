@@ -130,7 +130,7 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
         node.clone(),
     )));
     let _memory_task = AbortOnDropHandle::new(tokio::spawn(memory::maintain_memory(node.clone())));
-    metrics::register_metrics(&config, &node, &mut registry);
+    metrics::register_metrics(&config, &node_options.reloader, &node, &mut registry)?;
     let (health_node, state_node) = (node.clone(), node.clone());
     let get_state = async move || Json(state_node.inspect_worker(|worker, _| worker.get_state()));
     let _admin_task = AbortOnDropHandle::new(tokio::spawn(admin.serve(
