@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Block, BlockRange, Chain, NodeId, Payload, Tier};
+use crate::{Block, BlockOwner, BlockRange, Chain, NodeId, Payload, Tier};
 
 /// The largest probe.
 pub const MAX_PROBE_BYTES: u32 = 256 << 10;
@@ -32,6 +32,9 @@ pub struct FetchRequest {
     /// Without it the reader sends no grants, and only TCP paces the holder.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub flow: Option<Box<FlowOpening>>,
+    /// The owner of the reader's request, which a holder of blocks in SSD format 1 does not know.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<BlockOwner>,
 }
 
 /// Names a flow among those of all workers. Each reader counts up from a random value.

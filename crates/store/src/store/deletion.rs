@@ -203,6 +203,20 @@ impl<P: Payload> Store<P> {
         }
     }
 
+    /// Gives the blocks of `chain` that have no owner, because they are from SSD format 1, to the
+    /// `owner` of a request with those keys. Covered blocks stay covered.
+    pub fn resolve_unknown_owner(&mut self, chain: &[BlockKey], owner: Option<BlockOwner>) {
+        if owner.is_some() && self.coverage.has_scope(None) {
+            for extent_range in self.table.find_extent_ranges(chain, u32::MAX) {
+                let extent = self.table.get(extent_range.id);
+                if extent.owner.is_none() && !extent.is_covered {
+                    self.set_owner(extent_range.id, owner);
+                    self.normalize_extent(extent_range.id);
+                }
+            }
+        }
+    }
+
     /// Replaces an unknown or ambiguous owner. A key determines it, so a use by a request reveals it.
     pub(super) fn set_owner(&mut self, id: ExtentId, owner: Option<BlockOwner>) {
         let extent = self.table.get_mut(id);

@@ -121,6 +121,7 @@ impl Acquisition {
         let mut on_ssd = RangeSet::default();
         if !blocks.is_empty() {
             store.resolve_ambiguous_owner(chain, self.options.owner);
+            store.resolve_unknown_owner(chain, self.options.owner);
             for location in store.pin(self.options.get_use_time(now), chain, blocks, &mut self.pin)
             {
                 match location.tier {

@@ -183,6 +183,7 @@ impl<P: Payload> InboundStreams<P> {
                 due_after: options.priority.get_due_after(now),
                 probe_bytes: None,
                 flow: Some(Box::new(opening)),
+                owner: options.owner,
             };
             self.commands.push_back(BlockCommand::OpenFetch {
                 fetch,

@@ -123,6 +123,7 @@ impl<P: Payload> OutboundStreams<P> {
             is_partial,
             probe_bytes,
             flow,
+            owner,
         } = request;
         let priority = match probe_bytes {
             Some(byte_count)
@@ -162,7 +163,9 @@ impl<P: Payload> OutboundStreams<P> {
             self.streams[id].read_priority = Priority::new(now, due_after);
             // A pool client's get has no flow, and a copy or a handover is in the background.
             if self.streams[id].flow.is_some() && due_after.is_some() {
-                storage.store.resolve_fetched_owner(&self.streams[id].chain);
+                let chain = &self.streams[id].chain;
+                storage.store.resolve_fetched_owner(chain);
+                storage.store.resolve_unknown_owner(chain, owner);
             }
             self.streams[id].on_ssd = self.locate_blocks(now, settings, storage, id, blocks);
         } else {

@@ -168,21 +168,23 @@ fn a_worker_pulls_from_a_gateway_the_record_that_its_scheduler_lacks() {
 
 /// Offers worker 2 the first run of worker 0.
 fn offer_first_run(cluster: &mut Cluster, is_salt_recorded: bool) {
+    offer_modified_run(cluster, |run| run.is_salt_recorded = is_salt_recorded);
+}
+
+fn offer_modified_run(cluster: &mut Cluster, modify_run: impl FnOnce(&mut HomeRun)) {
     cluster.run_for(milliseconds(1000));
-    let (run, _) = cluster.nodes[0]
+    let (mut run, _) = cluster.nodes[0]
         .worker
         .get_store()
         .list_home_runs(64)
         .remove(0);
+    modify_run(&mut run);
     let offer = HandoverMessage::Offer(HandoverOffer {
         source: to_node_id(0),
         offer_id: 0,
         attempt_index: 0,
         requires_room: true,
-        run: HomeRun {
-            is_salt_recorded,
-            ..run
-        },
+        run,
         idle_for: milliseconds(0),
     });
     cluster.send_message(SCHEDULER, 2, Message::Handover(offer.into()));
@@ -282,5 +284,26 @@ fn only_the_fetch_of_a_request_exempts_a_holders_blocks_of_release_0_3_0() {
         send_log(&mut cluster, SCHEDULER, &log);
         cluster.run_for(milliseconds(1000));
         assert_eq!(has_extents(&cluster, 2), is_exempt);
+    }
+}
+
+#[test]
+fn a_fetch_gives_a_holders_ownerless_blocks_to_the_requests_owner() {
+    // Salt 0 deletes the whole tenant.
+    for (is_requested, salt, is_kept) in [(true, 1, true), (true, 0, false), (false, 1, false)] {
+        let mut cluster = Cluster::new(Config::default(), 2, 2);
+        let mut log = DeletionLog::default();
+        send_log(&mut cluster, SCHEDULER, &log);
+        cluster.complete_request(Request::new(create_tokens(1, 2000), 0, &[], 3));
+        offer_modified_run(&mut cluster, |run| run.owner = None);
+        assert!(has_extents(&cluster, 2));
+        if is_requested {
+            cluster.complete_request(Request::new(create_tokens(1, 2000), 1, &[(0..3, &[2])], 3));
+        }
+        let tenant = CacheScope::default().tenant;
+        log.append(create_issuer(1), CacheScope { tenant, salt });
+        send_log(&mut cluster, SCHEDULER, &log);
+        cluster.run_for(milliseconds(1000));
+        assert_eq!(has_extents(&cluster, 2), is_kept, "{is_requested}, {salt}");
     }
 }
