@@ -25,6 +25,8 @@ with a miss, so one deletion would have ended the caching of long prompts.
 
 **Open.** With `assume_fixed_weights` and LMCache's own connector, a request that waits in vLLM's queue during the deletion stores its
 prompt, and the local caches keep hitting. No code of kvfleet need be in such an engine, and all that reaches the adapter is the key.
+Two partial fixes were rejected by reading. Emptying L1 at each deletion leaves vLLM's prefix cache, which hits first and never asks the server. The plugin could replace
+the connector with `KvfleetLMCacheConnector`, but only where the package is installed, and there the operator can select it with two settings.
 `test_a_deletion_reaches_the_stock_lmcache_connector` in `tests/engines/test_vllm_steps.py` is expected to fail.
 
 **Test.** `test_a_deletion_covers_every_earlier_request` in `tests/engines/test_sglang_server.py`, with SGLang's radix cache but no

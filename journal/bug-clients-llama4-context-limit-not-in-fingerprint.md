@@ -8,12 +8,12 @@ Two engines of a small random Llama 4 without QK norm had `--max-model-len` on e
 **Cause.** vLLM turns on `attn_temperature_tuning` by the context limit or the generation config, in the rank's process.
 The fingerprint ignores both.
 
-**Fix.** The fingerprint and LMCache's model name have the effective value. A search of vLLM 0.33's models for the two
+**Fix.** The weights' digest and LMCache's model name have the effective value. A search of vLLM 0.33's models for the two
 settings found more candidates, which now include the limit: five models that pass it to dynamic RoPE, and dots3's video
 processor. None of those was run.
 
 **Rejected.** Including the limit for every model would change the fingerprint of every existing cluster.
 
-**Test.** `test_the_fingerprint_covers_the_attention_temperature_of_llama_4` in `tests/engines/test_vllm_configuration.py`.
+**Test.** `test_only_the_digest_covers_the_attention_temperature_of_llama_4` in `tests/engines/test_vllm_configuration.py`.
 
-**Cost.** These models get new fingerprints.
+**Cost.** These models get new keys.

@@ -14,7 +14,7 @@ file server's slow clock, and a parent that is renamed and then gains an entry, 
 package has a vLLM plugin that wraps the loaders. Code and settings do not pass through those, so the plugin also hashes the
 `.json` and `.py` files before vLLM reads any, and an engine whose files differ afterwards shares nothing. No clock is involved.
 
-The first part of lead L13 is fixed here too: on ROCm, the layout's description has the shuffle setting and the fp8
+The first part of lead L13 is fixed here too: on ROCm, the weights' digest has the shuffle setting and the fp8
 encoding. That was tested with a mocked platform only.
 
 **Rejected.**
@@ -26,9 +26,9 @@ encoding. That was tested with a mocked platform only.
   the new key `model.weights_digest`, which workers check and keys cover. For the same reason the files are still hashed.
 
 **Test.** `tests/engines/test_vllm_weights.py`, whose first test renames the parent of a real engine's model after the loading,
-and `test_the_layout_covers_the_variants_of_rocm` in `tests/engines/test_vllm_requests.py`. The loaders `runai_streamer` and
+and `test_only_the_digest_covers_the_variants_of_rocm` in `tests/engines/test_vllm_configuration.py`. The loaders `runai_streamer` and
 `sharded_state`, and TorchAO's tensors, were not run.
 
 **Cost.** Each rank of a local model hashes the whole checkpoint. On five cores of a busy machine, three runs took 0.30 to 0.38 s
 for SmolLM2-135M (269 MB), and reached 2.8 to 3.5 GB/s on tensors of 117 MB. Hub models cost nothing. An engine with a local model
-does not start if `VLLM_PLUGINS` excludes `kvfleet`. Fingerprints change on ROCm. Others are those of 0.3.0.
+does not start if `VLLM_PLUGINS` excludes `kvfleet`. Fingerprints are those of 0.3.0.

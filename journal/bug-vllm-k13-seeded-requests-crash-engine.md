@@ -21,4 +21,9 @@ The worker cannot either: vLLM ends every request of a dead engine with the same
 alone prove anything, because a kill or a device fault looks the same. Only the second crash distinguishes the two, so a limit of one
 engine contradicts the promise that a request survives an engine's crash.
 
+A plugin in the engine could tell an exception from a kill, and blame a request that was alone in the failed step. That was rejected by reading, without code:
+an exhausted or faulty device, or state that an earlier request corrupted, raises there too, so it would fail valid requests. It also never applies to a step with several requests.
+
+**Cost.** None.
+
 **Open.** `test_a_request_crashes_at_most_one_engine` is expected to fail.

@@ -5,7 +5,9 @@ import shutil
 import threading
 import time
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 import torch
@@ -170,10 +172,22 @@ def test_the_fingerprint_covers_the_settings_that_shape_blocks(
     assert (get_fingerprint(config) != original) == is_covered
 
 
-def test_the_fingerprint_covers_the_attention_temperature_of_llama_4(
+def identify_engine(config: VllmConfig) -> tuple[str, str | None]:
+    """Return the fingerprint and the weights' digest after a handshake."""
+    scheduler = KvfleetWorkerConnector(
+        config, KVConnectorRole.SCHEDULER, build_cache_config()
+    )
+    rank = SimpleNamespace(_layout="layout", cache=SimpleNamespace(block_bytes=8))
+    scheduler.set_xfer_handshake_metadata(
+        {0: KvfleetWorkerConnector.get_handshake_metadata(rank)}
+    )
+    return scheduler.fingerprint, scheduler.weights_digest
+
+
+def test_only_the_digest_covers_the_attention_temperature_of_llama_4(
     config: VllmConfig,
 ) -> None:
-    model, fingerprints = config.model_config, []
+    model, identities = config.model_config, []
     model.hf_config = Llama4TextConfig()
     model.hf_config.save_pretrained(model.model)
     for limit, overrides in [
@@ -183,8 +197,26 @@ def test_the_fingerprint_covers_the_attention_temperature_of_llama_4(
         (32768, {"attn_temperature_tuning": True}),
     ]:
         model.max_model_len, model.override_generation_config = limit, overrides
-        fingerprints.append(get_fingerprint(config))
-    assert fingerprints[0] != fingerprints[1] == fingerprints[2] == fingerprints[3]
+        identities.append(identify_engine(config))
+    assert identities[0] != identities[1] == identities[2] == identities[3]
+    assert len({fingerprint for fingerprint, _ in identities}) == 1
+
+
+def test_only_the_digest_covers_the_variants_of_rocm(
+    config: VllmConfig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    identities = {identify_engine(config)}
+    monkeypatch.setattr("kvfleet.vllm.fingerprint.current_platform", platform := Mock())
+    for shuffle, dtype in [
+        ("0", torch.float8_e4m3fn),
+        ("1", torch.float8_e4m3fn),
+        ("1", torch.float8_e4m3fnuz),
+    ]:
+        monkeypatch.setenv("VLLM_ROCM_SHUFFLE_KV_CACHE_LAYOUT", shuffle)
+        platform.fp8_dtype.return_value = dtype
+        identities.add(identify_engine(config))
+    assert len(identities) == 4
+    assert len({fingerprint for fingerprint, _ in identities}) == 1
 
 
 def test_the_fingerprint_covers_the_context_limit_with_longrope(

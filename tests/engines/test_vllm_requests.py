@@ -17,7 +17,7 @@ from kvfleet._paged_cache import HostCache
 from kvfleet._scopes import EpochSelector
 from kvfleet._vllm_plugin import register_hooks
 from kvfleet.lmcache import KvfleetL2Adapter
-from kvfleet.vllm import KvfleetPoolConnector, connector, fingerprint
+from kvfleet.vllm import KvfleetPoolConnector, connector
 from kvfleet.vllm.connector import RankLayout, StepTransfers, Transfer
 from kvfleet.vllm.lmcache import (
     KvfleetLMCacheConnector,
@@ -31,7 +31,6 @@ from vllm import PoolingParams, SamplingParams
 from vllm.config import MultiModalConfig, VllmConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
-from vllm.platforms import current_platform
 from vllm.utils.hashing import sha256
 from vllm.v1.core.kv_cache_utils import get_request_block_hasher, init_none_hash
 from vllm.v1.core.sched.output import SchedulerOutput
@@ -329,22 +328,6 @@ def test_lmcache_keys_cover_the_settings(pool_config: VllmConfig) -> None:
     digests.append(hash_model())
     pool_config.cache_config.cache_dtype = "fp8"
     assert len({*digests, hash_model()}) == 4
-
-
-def test_the_layout_covers_the_variants_of_rocm(
-    pool_config: VllmConfig, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    def describe_layout() -> str:
-        return fingerprint.describe_layout(pool_config, {"layer": torch.zeros(1, 1)})
-
-    monkeypatch.setattr(fingerprint, "get_current_attn_backends", lambda _: [])
-    layouts = {describe_layout()}
-    monkeypatch.setattr(current_platform, "is_rocm", lambda: True)
-    layouts.add(describe_layout())
-    monkeypatch.setenv("VLLM_ROCM_SHUFFLE_KV_CACHE_LAYOUT", "1")
-    layouts.add(describe_layout())
-    monkeypatch.setattr(current_platform, "fp8_dtype", lambda: torch.float8_e4m3fnuz)
-    assert len({*layouts, describe_layout()}) == 4
 
 
 @pytest.mark.parametrize("has_error", [False, True])

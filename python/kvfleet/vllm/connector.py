@@ -31,7 +31,12 @@ from kvfleet import PoolError
 from kvfleet._paged_cache import BlockView, GpuCache, HostCache, MoveBlocks, view_pages
 from kvfleet._threads import TransferExecutor, reset_affinity
 from kvfleet.vllm.delay import RequestDelayer
-from kvfleet.vllm.fingerprint import compute_fingerprint, describe_layout
+from kvfleet.vllm.fingerprint import (
+    compute_fingerprint,
+    describe_layout,
+    describe_platform,
+    extend_weights_digest,
+)
 from kvfleet.vllm.support import require_supported
 from kvfleet.vllm.weights import get_weights_digest
 
@@ -82,6 +87,7 @@ class StepTransfers(KVConnectorMetadata):  # type: ignore[misc]
 class RankLayout(KVConnectorHandshakeMetadata):  # type: ignore[misc]
     description: str
     block_bytes: int
+    platform: str = ""
 
 
 @dataclass
@@ -172,6 +178,11 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
             self._vllm_config,
             self._kv_cache_config.kv_cache_layout,
             [layout.description for layout in self.rank_layouts],
+        )
+        self.weights_digest = extend_weights_digest(
+            self.weights_digest,
+            self._vllm_config.model_config,
+            [layout.platform for layout in self.rank_layouts],
         )
         logger.info("The fingerprint of this engine's blocks is %s", self.fingerprint)
 
@@ -267,7 +278,7 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
         self._layout = describe_layout(self._vllm_config, kv_caches)
 
     def get_handshake_metadata(self) -> RankLayout:
-        return RankLayout(self._layout, self.cache.block_bytes)
+        return RankLayout(self._layout, self.cache.block_bytes, describe_platform())
 
     def handle_preemptions(self, kv_connector_metadata: StepTransfers) -> None:
         """End the saves that read blocks which this step may overwrite."""

@@ -55,15 +55,26 @@ def describe_layout(config: VllmConfig, layers: dict[str, torch.Tensor]) -> str:
         platform.machine(),
         torch.cpu._is_amx_tile_supported(),
     )
-    device: object = layer.device.type
-    # PyTorch calls a ROCm device `cuda` too, but it may arrange pages and encode fp8 differently.
-    if current_platform.is_rocm():
-        device = (
-            "rocm",
-            envs.VLLM_ROCM_SHUFFLE_KV_CACHE_LAYOUT,
-            current_platform.fp8_dtype(),
-        )
-    return repr((backends, instruction_set, device, layer.dtype, layer.shape[1:]))
+    return repr(
+        (backends, instruction_set, layer.device.type, layer.dtype, layer.shape[1:])
+    )
+
+
+def describe_platform() -> str:
+    """PyTorch calls a ROCm device `cuda` too, but it may arrange pages and encode fp8 differently."""
+    if not current_platform.is_rocm():
+        return ""
+    return repr(
+        ("rocm", envs.VLLM_ROCM_SHUFFLE_KV_CACHE_LAYOUT, current_platform.fp8_dtype())
+    )
+
+
+def extend_weights_digest(
+    digest: str | None, model: ModelConfig, platforms: list[str]
+) -> str | None:
+    """Add the factors that the fingerprint lacks, since a rolling upgrade needs that of release 0.3.0."""
+    factors = [describe_derived_settings(model), *platforms]
+    return hash_factors([digest, *factors]) if any(factors) else digest
 
 
 def compute_fingerprint(
@@ -113,7 +124,8 @@ def _describe_architecture(model: ModelConfig) -> object:
         for key, value in model.hf_config.to_dict().items()
         if key not in INSTALLATION_KEYS
     }
-    return architecture, describe_derived_settings(model)
+    # LongRoPE selects its rotation frequencies by the engine's context limit.
+    return architecture, "longrope" in str(architecture) and model.max_model_len
 
 
 def describe_derived_settings(model: ModelConfig) -> object:
