@@ -13,6 +13,9 @@ the gateway decides on an estimate: the tokens so far, extrapolated to the decla
 neither `max_tokens` nor a salt, and so no keys. Credit admits it; without credit, a scheduler plans it as uncached. A refusal ends the decoding. An
 admitted estimate is replaced by the request, or expires after 700 ms, so that a stalled upload holds nothing.
 
+At first, an estimate that credit admitted was not booked. In two of four runs of the control of `other-promises/gateway-estimate-admits-too-much.py`,
+the scheduler then admitted one document too many, and 16 of another tenant's 32 requests were refused. With the booking, none was in five runs.
+
 Not built:
 
 - Always asking the scheduler. An idle cluster would refuse a cached prompt whose deadline is shorter than a cold prefill.
@@ -32,7 +35,7 @@ Not built:
 
 The last two rows do not reach the new code. The cached prompt, with a salt after it and a deadline of 10 s, is still served in 0.1 s.
 
-**Tests.** `large_bodies_are_refused_at_their_cutoff_without_decoding_the_rest`, `an_estimate_without_keys_asks_a_scheduler_only_without_credit` and
+**Tests.** `large_bodies_are_refused_at_their_cutoff_without_decoding_the_rest`, `an_estimate_without_keys_is_admitted_on_credit_and_then_booked` and
 `a_request_whose_estimate_was_admitted_is_not_refused_after_its_cutoff`. Each failed with its part of the fix turned off.
 
 **Cost.** Such a request can be admitted with a deadline that it cannot meet, and then gets a 504 in place of a late 429. Without credit, it can be refused

@@ -17,7 +17,8 @@ const ESTIMATE_RENEWAL_INTERVAL: Duration = Duration::from_millis(750);
 impl<C> RequestManager<C> {
     pub(super) fn open_request(&mut self, now: Timestamp, mut request: Request<C>) {
         let arrived_at = request.submission.arrived_at;
-        request.cutoff_at = arrived_at + self.round_trip.get_refusal_cutoff();
+        let scheduler_cutoff = self.schedulers.find_refusal_cutoff(now).unwrap_or_default();
+        request.cutoff_at = arrived_at + self.round_trip.get_refusal_cutoff().max(scheduler_cutoff);
         if now - arrived_at > REFUSAL_CUTOFF * 2 / 3 {
             request.refusal = Refusal::GatewayOverload;
         }
@@ -31,9 +32,6 @@ impl<C> RequestManager<C> {
         if mode == AdmissionMode::Admitted {
             self.admit_request(now, slot);
             self.request_plan(now, slot);
-        } else if mode == AdmissionMode::CreditFirst && self.charge_credit(now, slot) {
-            self.admit_request(now, slot);
-            self.hold_estimate(now, slot);
         } else if is_deadline_too_short {
             self.refuse_request(
                 now,
@@ -83,6 +81,20 @@ impl<C> RequestManager<C> {
         self.credit.can_admit(now, submission.scope.tenant)
             && now + targets.first_token_target + decode_time <= request.get_failure_time()
             && self.is_ready()
+    }
+
+    /// Admits an estimate without keys on credit, although its deadline is too short for an uncached
+    /// prompt. Returns whether it did.
+    pub(super) fn admit_as_cached(&mut self, now: Timestamp, slot: usize) -> bool {
+        let is_admitted = self.requests[slot].submission.admission_mode
+            == AdmissionMode::WithoutKeys
+            && self.charge_credit(now, slot);
+        if is_admitted {
+            self.abandon_attempt(now, slot);
+            self.admit_request(now, slot);
+            self.hold_estimate(now, slot);
+        }
+        is_admitted
     }
 
     /// Returns whether the credit covers the request.

@@ -41,8 +41,8 @@ pub enum AdmissionMode {
     /// A plan or, at the cutoff, credit.
     #[default]
     PlanFirst,
-    /// Credit or else a plan. For an estimate without keys, which a scheduler counts as uncached.
-    CreditFirst,
+    /// Also credit if the deadline is too short, because the prompt of this estimate may be cached.
+    WithoutKeys,
     /// An estimate of the request has been admitted.
     Admitted,
 }

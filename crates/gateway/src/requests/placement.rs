@@ -17,6 +17,8 @@ use super::{Refusal, RequestManager};
 const EXCLUSION_RETRY_DELAY: Duration = Duration::from_millis(6);
 /// Attempts that follow each other without a backoff, which is also the limit before admission.
 const MAX_IMMEDIATE_ATTEMPTS: u32 = 4;
+/// The backoffs that double the wait for reservations. It then exceeds the default `worker_timeout`.
+const MAX_TIMEOUT_DOUBLINGS: u32 = 2;
 /// The least time-to-first-token budget of an admitted request that is planned again.
 const RESUMED_FIRST_TOKEN_BUDGET: Duration = Duration::from_millis(500);
 /// An overdue plan may use this share of the first-token budget. Its scheduler did not know how long
@@ -144,6 +146,7 @@ impl<C> RequestManager<C> {
         placement.booking_schedulers.retain(|id| *id != scheduler);
         let budget = placement.plan_request.first_token_budget;
         let narrow_fits = budget.mul_f64(OVERDUE_PLAN_BUDGET_SHARE)..budget;
+        let is_admitted = request.is_admitted;
         match reply.result {
             Ok(plan)
                 if is_overdue
@@ -174,6 +177,8 @@ impl<C> RequestManager<C> {
                 self.abandon_attempt(now, slot);
                 self.request_plan(now, slot);
             }
+            Err(RefusalReason::DeadlineTooShort)
+                if !is_admitted && self.admit_as_cached(now, slot) => {}
             Err(reason) => self.handle_refusal(now, slot, Refusal::Scheduler(reason)),
         }
     }
@@ -207,7 +212,9 @@ impl<C> RequestManager<C> {
             is_admitted: request.is_admitted,
         };
         let timeout_at = if request.is_admitted {
-            now + self.round_trip.get_admitted_reply_timeout()
+            // Only a reply within the timeout lets the estimate follow a long round trip.
+            let factor = 1 << request.backoff_count.min(MAX_TIMEOUT_DOUBLINGS);
+            now + self.round_trip.get_admitted_reply_timeout() * factor
         } else {
             now + self.round_trip.get_reply_timeout()
         };

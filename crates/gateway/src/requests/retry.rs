@@ -6,7 +6,7 @@ use kvfleet_protocol::RequestId;
 
 /// Speculative attempts, as a share of new requests; and requests that resume at a time, as a
 /// share of the open ones.
-const RETRY_SHARE: f64 = 0.2;
+pub(super) const RETRY_SHARE: f64 = 0.2;
 /// The speculative attempts that a gateway can save up for one fault.
 const MAX_SPECULATION_BALANCE: f64 = 50.0;
 /// This many requests may always resume at a time, which covers the streams of a full decode worker.

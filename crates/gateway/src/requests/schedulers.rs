@@ -5,10 +5,14 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfleet_protocol::{Message, NetworkCommand, NodeId, Plan, SchedulerHeartbeat, Timestamp};
+use kvfleet_protocol::{
+    AttemptId, Message, NetworkCommand, NodeId, Plan, SchedulerHeartbeat, Timestamp,
+};
 
 use super::CommandQueue;
 use super::request::Placement;
+use super::retry::RETRY_SHARE;
+use super::round_trip::RoundTripEstimate;
 
 /// The time without any message after which a scheduler counts as silent.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -20,6 +24,10 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// The least time between two batches of shared plans. A packet for each plan would cost the gateway
 /// and each standby more than booking it. See `journal/gateway-cpu-and-memory.md`.
 const SHARE_INTERVAL: Duration = Duration::from_millis(20);
+/// The share of all plan requests that one scheduler may answer late. Hedges can cover twice as many.
+const MAX_OVERDUE_SHARE: f64 = RETRY_SHARE / 2.0;
+/// A scheduler with this many late replies beyond that share is asked after the others.
+const MAX_EXCESS_OVERDUE_COUNT: f64 = 10.0;
 
 struct SchedulerLink {
     id: NodeId,
@@ -30,6 +38,12 @@ struct SchedulerLink {
     /// When a plan request timed out, if no reply has come since. Heartbeats do not clear this,
     /// because they still arrive through a one-way partition.
     reply_overdue_since: Option<Timestamp>,
+    /// Its late replies beyond [`MAX_OVERDUE_SHARE`].
+    excess_overdue_count: f64,
+    /// Includes the replies for which no request waits any more.
+    round_trip: RoundTripEstimate,
+    /// The plan request that gives the next sample of `round_trip`, and its time.
+    sampled_request: Option<(AttemptId, Timestamp)>,
     /// The time of the last plan request on this connection.
     last_asked_at: Timestamp,
     /// The shared plans that wait for the next batch.
@@ -73,6 +87,9 @@ impl SchedulerSet {
             connected_at: now,
             last_received_at: now,
             reply_overdue_since: None,
+            excess_overdue_count: 0.0,
+            round_trip: RoundTripEstimate::default(),
+            sampled_request: None,
             last_asked_at: Timestamp::ZERO,
             unsent_plans: Vec::new(),
         });
@@ -100,6 +117,12 @@ impl SchedulerSet {
             return false;
         };
         link.last_received_at = now;
+        if let Message::PlanReply(reply) = message
+            && let Some((_, asked_at)) =
+                (link.sampled_request).take_if(|(attempt, _)| *attempt == reply.attempt)
+        {
+            link.round_trip.add_sample(now - asked_at);
+        }
         match message {
             Message::SchedulerHeartbeat(heartbeat) => {
                 link.heartbeat = *heartbeat;
@@ -124,7 +147,9 @@ impl SchedulerSet {
     ) {
         for link in &mut self.links {
             if link.connected_at <= asked_at && placement.booking_schedulers.contains(&link.id) {
-                link.reply_overdue_since.get_or_insert(now);
+                let overdue_since = *link.reply_overdue_since.get_or_insert(now);
+                // A long outage must not count against the scheduler after its end.
+                link.excess_overdue_count += f64::from(asked_at < overdue_since);
             }
         }
     }
@@ -149,8 +174,14 @@ impl SchedulerSet {
         })
     }
 
+    /// Returns the refusal cutoff that the round trip to the preferred scheduler needs.
+    pub fn find_refusal_cutoff(&self, now: Timestamp) -> Option<Duration> {
+        let preferred = self.select_link(now, |_| true)?;
+        Some(preferred.round_trip.get_refusal_cutoff())
+    }
+
     /// Preference goes to a ready scheduler that answers, then to one that reaches most of the
-    /// fleet, then to a complete index, then to rank.
+    /// fleet, then to a complete index, then to one that is seldom late, then to rank.
     fn select_link(
         &self,
         now: Timestamp,
@@ -169,6 +200,7 @@ impl SchedulerSet {
                 link.is_silent(now),
                 is_partitioned,
                 !link.heartbeat.is_index_complete,
+                link.excess_overdue_count > MAX_EXCESS_OVERDUE_COUNT,
                 link.rank,
             )
         })
@@ -183,6 +215,12 @@ impl SchedulerSet {
         can_wait: bool,
         commands: &mut CommandQueue,
     ) -> bool {
+        if placement.asked_schedulers.is_empty() {
+            for link in &mut self.links {
+                link.excess_overdue_count =
+                    (link.excess_overdue_count - MAX_OVERDUE_SHARE).max(0.0);
+            }
+        }
         let is_candidate = |link: &SchedulerLink| {
             !placement.asked_schedulers.contains(&link.id)
                 && (can_wait || link.should_receive_requests(now))
@@ -192,6 +230,9 @@ impl SchedulerSet {
             return false;
         };
         link.last_asked_at = now;
+        if (link.sampled_request).is_none_or(|(_, asked_at)| now - asked_at > HEARTBEAT_TIMEOUT) {
+            link.sampled_request = Some((placement.plan_request.attempt, now));
+        }
         placement.asked_schedulers.push(link.id);
         placement.booking_schedulers.push(link.id);
         link.send_unsent_plans(commands);

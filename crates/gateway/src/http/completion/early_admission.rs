@@ -86,7 +86,7 @@ impl<'a> EarlyAdmission<'a> {
             timeout: self.timeout.unwrap_or(longest_timeout),
             is_streaming: false,
             resumption: None,
-            admission_mode: AdmissionMode::CreditFirst,
+            admission_mode: AdmissionMode::WithoutKeys,
         };
         self.handler.metrics.estimated_requests.inc();
         let token_count = token_count.min(context_limit - 1);

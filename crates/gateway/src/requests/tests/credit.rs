@@ -163,17 +163,23 @@ fn a_paused_gateway_without_credit_refuses_nothing_after_50_milliseconds() {
 }
 
 #[test]
-fn an_estimate_without_keys_asks_a_scheduler_only_without_credit() {
-    let mut harness = Harness::new();
-    grant_credit(&mut harness, 0, 1, &[]);
-    for (id, expected_count) in [(RequestId(8), 0), (REQUEST, 1)] {
-        let mut submission = harness.create_submission(id);
-        submission.admission_mode = AdmissionMode::CreditFirst;
+fn credit_admits_an_estimate_without_keys_despite_its_deadline_but_not_in_overload() {
+    for (reason, credit_count, is_admitted) in [
+        (RefusalReason::DeadlineTooShort, 1, true),
+        (RefusalReason::DeadlineTooShort, 0, false),
+        (RefusalReason::PrefillOverload, 1, false),
+    ] {
+        let mut harness = Harness::new();
+        grant_credit(&mut harness, 0, credit_count, &[]);
+        let mut submission = harness.create_submission(REQUEST);
+        submission.admission_mode = AdmissionMode::WithoutKeys;
         (harness.manager).submit_estimate(harness.now, submission, PROMPT_TOKENS, ());
-        harness.collect_outputs();
-        assert_eq!(harness.events, [Observed::Admitted]);
-        let asked = harness.find_recipients(|message| matches!(message, Message::PlanRequest(_)));
-        assert_eq!(asked.len(), expected_count);
+        harness.receive_refusal(0, get_attempt(1), reason);
+        let expected = match is_admitted {
+            true => Observed::Admitted,
+            false => Observed::Refused(Refusal::Scheduler(reason)),
+        };
+        assert_eq!(harness.events, [expected]);
     }
 }
 

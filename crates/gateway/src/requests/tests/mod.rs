@@ -8,6 +8,7 @@ mod estimates;
 mod migration;
 mod playout;
 mod silence;
+mod slow_peers;
 
 use std::net::SocketAddr;
 

@@ -1,0 +1,73 @@
+//! Schedulers and workers whose replies all arrive, but late.
+
+use super::*;
+
+/// Submits a request every `interval` ms, and returns how many of the last 100 of 300 start. Each
+/// scheduler, and every worker, replies after its delay in ms.
+fn count_started_requests(interval: u32, scheduler_delays: [u32; 3], worker_delay: u32) -> usize {
+    let mut harness = Harness::new();
+    let (mut replies, mut started_count) = (Vec::new(), 0);
+    for time in 0..300 * interval + 5000 {
+        if time % 100 == 0 {
+            (0..3).for_each(|rank| harness.receive_heartbeat(rank, true));
+        }
+        if time % interval == 0 && time / interval < 300 {
+            harness.submit(RequestId((time / interval).into()));
+        }
+        for command in std::mem::take(&mut harness.commands) {
+            let NetworkCommand::Send(peer, message) = command else {
+                continue;
+            };
+            let rank = (0..3).find(|&rank| get_scheduler(rank) == peer);
+            let due_at = time + rank.map_or(worker_delay, |rank| scheduler_delays[rank as usize]);
+            match message {
+                Message::PlanRequest(request) => {
+                    replies.push((due_at, peer, rank, request.attempt))
+                }
+                Message::Reserve(request) => replies.push((due_at, peer, rank, request.attempt)),
+                Message::Start(attempt) if [get_decode(0), get_decode(1)].contains(&peer) => {
+                    started_count += usize::from(attempt.request.0 >= 200);
+                    harness.manager.cancel(harness.now, attempt.request);
+                }
+                _ => {}
+            }
+        }
+        for (_, peer, rank, attempt) in replies.extract_if(.., |reply| reply.0 <= time) {
+            let workers = &harness.manager.workers;
+            let usable_index = (0..2).find(|&index| workers.is_usable(get_decode(index)));
+            match (rank, usable_index) {
+                (Some(rank), Some(index)) => harness.receive_plan(rank, attempt, index),
+                (Some(rank), None) => {
+                    harness.receive_refusal(rank, attempt, RefusalReason::Unavailable)
+                }
+                (None, _) => harness.receive(peer, Message::ReserveReply(attempt, Ok(()))),
+            }
+        }
+        harness.advance_milliseconds(1);
+    }
+    let failure = (harness.events.iter()).find(|event| matches!(event, Observed::Failed(_)));
+    assert_eq!(failure, None);
+    started_count
+}
+
+#[test]
+fn standbys_take_over_from_a_scheduler_that_replies_after_the_cutoff() {
+    for (interval, delay) in [(2, 40), (40, 40), (200, 95), (3000, 40)] {
+        let started_count = count_started_requests(interval, [delay, 0, 0], 0);
+        assert_eq!(started_count, 100, "every {interval} ms");
+    }
+}
+
+#[test]
+fn the_cutoff_grows_although_no_request_waits_for_its_plan() {
+    for delays in [[32; 3], [36, 100_000, 100_000]] {
+        assert_eq!(count_started_requests(100, delays, 32), 100, "{delays:?}");
+    }
+}
+
+#[test]
+fn admitted_requests_start_on_distant_workers() {
+    assert_eq!(count_started_requests(200, [0; 3], 110), 100);
+    // New requests are refused while every worker has an overdue reply, but none fails.
+    assert!(count_started_requests(200, [0; 3], 300) > 50);
+}
