@@ -120,4 +120,33 @@ It was read while idle after each phase. In MB:
 | Decode worker | 2.99 | 2.89 | 3.05 | 7.9 | 8.2 | 8.4 |
 
 The active scheduler's live heap moved between 34.9 and 36.0 MB without a trend, so the growth is no leak of objects. The gateway's
-resident size levelled off. The active scheduler's still rose by about 1 MB in each phase; where the allocator keeps that was not traced.
+resident size levelled off. The active scheduler's still rose by about 1 MB in each phase.
+
+## The active scheduler's pages (K12)
+
+The release build of bf89039 ran for 40 minutes on 8+12 at load 0.9, with a worker crash every 20 s. From minute 12, a second cluster with
+`scheduler.decision_history = 1000` ran for 30 minutes. Both shared 2 cores with other work, so the first had 193 late refusals among 130,269
+requests. Its 123,032 answers were right. Anonymous memory in MB:
+
+| Minute | 5 | 10 | 15 | 20 | 25 | 30 | 35 | 40 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Active scheduler | 33.5 | 37.8 | 41.5 | 45.2 | 45.8 | 46.3 | 46.8 | 47.3 |
+| With the short history | 32.3 | 34.0 | 35.0 | 35.2 | 35.5 | 35.9 | | |
+| First standby | 12.8 | 13.3 | 13.9 | 14.3 | 14.7 | 15.0 | 15.8 | 16.1 |
+| Gateway | 69.8 | 73.4 | 73.7 | 76.8 | 77.5 | 82.8 | 82.8 | 106.1 |
+| A prefill worker | 6.6 | 6.8 | 7.2 | 7.0 | 7.1 | 7.3 | 7.3 | 7.2 |
+| A decode worker | 7.1 | 7.3 | 7.6 | 7.5 | 7.5 | 7.7 | 7.8 | 7.8 |
+
+`/proc/PID/pagemap` showed which pages became resident, and their contents identified them. The growth is mostly `DecisionLog`, whose three rings are
+allocated at the start and touched as they fill, so the live heap cannot show it. The ring of plan states is no longer written at the start.
+
+| New pages of 4 KiB | Records | Request ids | Plan states | All others |
+| --- | --- | --- | --- | --- |
+| Minutes 7 to 14 | 865 | 46 | 133 | 320 |
+| Minutes 24 to 38 | 0 | 0 | 264 | 76 |
+
+The first two rings end at 10 MB after 65,536 decisions, and the third at 3 MB after 131,072 state changes. Nothing was changed, since touching them early would only make
+every scheduler larger. The other pages grew by 22 kB a minute at the end. The largest earlier ranges held what looked like block keys.
+
+Not traced: a standby gained 1.8 MB in the last 20 minutes. The gateway rose in steps, and the largest came in both clusters in the same two minutes,
+while tests ran on their cores. That fits an allocator that keeps each new peak, as it does in gateways and schedulers.
