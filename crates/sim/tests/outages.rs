@@ -102,3 +102,17 @@ fn a_small_fleet_at_three_times_its_load_serves_its_cached_requests() {
 fn new_requests_are_served_while_resumed_answers_near_their_deadlines() {
     check_seed(5_505_181);
 }
+
+/// Known issue: a fleet with one fixed prefill worker can refuse requests after its faults have ended.
+#[test]
+#[should_panic(expected = "requests completed and 0 failed, against")]
+fn a_small_fixed_fleet_recovers_from_faults_in_overload() {
+    check_seed(7_300_926);
+}
+
+/// Known issue: under `local-cache`, four elastic workers can refuse requests after their faults have ended.
+#[test]
+#[should_panic(expected = "requests completed and 0 failed, against")]
+fn a_small_elastic_fleet_recovers_under_a_baseline() {
+    check_seed(7_301_187);
+}
