@@ -1,6 +1,6 @@
 # Two small fleets recover slowly (fault seeds 7300926 and 7301187, open)
 
-**Found by** the simulator, in fault seeds 7300000..7301500 on bf89039. Neither is traced, and no fix was tried.
+**Found by** the simulator, in fault seeds 7300000..7301500 on bf89039. No fix was tried.
 
 | Seed | Completed after healing | Without faults | Expected failure |
 | --- | --- | --- | --- |
@@ -10,3 +10,8 @@
 The other requests after healing were refused, and none failed.
 
 **Cost.** None.
+
+**Decision traces.** In both, new requests alone exceed the one prefill worker that is available, and the backlog of interrupted answers takes
+none of it in the healed phase. In 7300926, a deletion has emptied the cache, so the last 8 s of arrivals need about 14 s of prefill. Only
+refusing long prompts sooner could raise the count. In 7301187, a decode worker leaves its pool at 13 s, and is in neither pool for the
+remaining 19 s, which looks like a role switch that waits for its answers.

@@ -295,6 +295,13 @@ impl PlanContext<'_> {
         workers.filter(move |&worker| self.is_candidate(worker, role))
     }
 
+    /// Returns the mean step time of the request's certain tokens, if it runs alone on `worker`.
+    pub fn predict_idle_step_seconds(&self, worker: WorkerIndex) -> f64 {
+        let output_tokens = f64::from(get_certain_tokens(self.request.limits));
+        (self.fleet[worker].decode)
+            .predict_step_seconds(f64::from(self.request.prompt_tokens) + output_tokens / 2.0)
+    }
+
     /// Returns the latest first token after which the shortest allowed answer meets the deadline.
     pub fn get_first_token_limit(&self, step_seconds: f64) -> f64 {
         let further_tokens = get_certain_tokens(self.request.limits).saturating_sub(1);

@@ -2,6 +2,7 @@
 
 mod admission;
 mod baselines;
+mod deadlines;
 mod decode_admission;
 mod idle_fleet;
 mod known_issues;

@@ -76,6 +76,20 @@ impl DecodeLoad {
         self.deadline_limit_tokens = self.deadline_limit_tokens.min(max_tokens);
     }
 
+    /// Returns the mean step time over the certain tokens of `new`, during which contexts grow and booked
+    /// sequences start.
+    pub fn predict_mean_step_seconds(&self, new: &BookedSequence) -> f64 {
+        let step_count = f64::from(get_certain_tokens(new.limits).max(1));
+        let mut tokens = f64::from(new.prompt_tokens) + step_count / 2.0;
+        // The forecast keeps ended sequences until it is rebuilt.
+        if self.get_sequence_count() > 0 {
+            let sum = self.forecast.integrate_tokens(0.0);
+            let first_step = f64::from(self.convert_to_step(new.start_time));
+            tokens += (sum(first_step + step_count) - sum(first_step)) / step_count;
+        }
+        self.predict_step_seconds(tokens)
+    }
+
     /// Returns the tenant of each sequence that would not reach `length` by its deadline if `new` ran for `run_steps`.
     pub fn list_delayed_tenants(
         &self,

@@ -31,9 +31,11 @@ pub struct Budget {
 impl Budget {
     /// `prefill` and `decode` stand for their pools. Fails if not even an idle fleet would meet the
     /// deadline. The cached blocks need `supply_seconds` to be read from SSD or finished by other requests.
+    /// `step_seconds` is that of the fastest decode candidate, with no other sequence.
     pub fn compute(
         context: &PlanContext,
         [prefill, decode]: [WorkerIndex; 2],
+        step_seconds: f64,
         cached_blocks: u32,
         supply_seconds: f64,
         can_split: bool,
@@ -53,7 +55,6 @@ impl Budget {
         let speedup = (f64::from(can_split) * segment_count / SPLIT_OVERHEAD).max(1.0);
         let compute_seconds = context.predict_compute_seconds(prefill, cached_blocks) / speedup;
         let decode = &fleet[decode];
-        let step_seconds = (decode.decode).predict_step_seconds(request.prompt_tokens.into());
         let limit_seconds = context.get_first_token_limit(step_seconds);
         if compute_seconds + step_seconds > limit_seconds && !request.is_credited {
             return Err(RefusalReason::DeadlineTooShort);

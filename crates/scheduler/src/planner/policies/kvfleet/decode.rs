@@ -10,7 +10,9 @@ use super::cost::{Device, Prices, price_pins, price_utilization};
 use super::prefill::Segment;
 use crate::WorkerIndex;
 use crate::planner::context::PlanContext;
-use crate::planner::load::{AnswerLength, BookedSequence, HORIZON_STEPS, SAFE_DEVIATIONS};
+use crate::planner::load::{
+    AnswerLength, BookedSequence, HORIZON_STEPS, SAFE_DEVIATIONS, get_certain_tokens,
+};
 
 /// A sequence's memory is checked, and its deadline, up to the length that it exceeds with this
 /// probability.
@@ -58,6 +60,7 @@ pub struct DecodeChoice {
     pub start_time: f64,
     /// The same, or beyond the budget if the worker would start it early and slow its batch.
     pub safe_start_time: f64,
+    /// At its start, or the mean over its certain tokens if that is longer and the deadline is tight.
     pub step_seconds: f64,
     /// From the start to the first token.
     pub first_step_seconds: f64,
@@ -224,9 +227,17 @@ impl DecodePlacer {
             safe_start_time = safe_start_time.max(block_time + 2.0 * context.first_token_target);
         }
         let batch_tokens = decode.predict_batch_tokens(start_time);
-        let step_seconds = decode.predict_step_seconds(batch_tokens + prompt_tokens);
+        let mut step_seconds = decode.predict_step_seconds(batch_tokens + prompt_tokens);
         let first_step_seconds =
             decode.predict_first_step_seconds(request.prompt_tokens, start_time, step_seconds);
+        let misses_deadline = |step_seconds| {
+            start_time + first_step_seconds - context.now
+                > context.get_first_token_limit(step_seconds)
+        };
+        if misses_deadline(decode.predict_step_seconds(decode.memory_tokens)) {
+            step_seconds = step_seconds.max(decode.predict_mean_step_seconds(&started));
+        }
+        let is_infeasible = must_yield || misses_deadline(step_seconds);
         let decode_seconds = sequence.deadline_time - start_time;
         let overrun_share =
             (step_seconds * work.tail_tokens / decode_seconds.max(step_seconds) - 1.0).max(0.0);
@@ -255,12 +266,53 @@ impl DecodePlacer {
                 + memory_cost
                 // A preemption is the last resort, short of a refusal.
                 + f64::from(dominant_tenant.is_some() || delays_others) * prices.price_delay(0.0, 2.0 * context.first_token_target)
-                + f64::from(must_yield) * prices.price_first_token(prices.latest_time.max(context.now) + context.first_token_target)
+                + f64::from(is_infeasible) * prices.price_first_token(prices.latest_time.max(context.now) + context.first_token_target)
                 + overrun_share * context.first_token_target
                 + prices.price_transfer(view, Device::Ingress, received_blocks)
                 + price_pins(context, worker, received_blocks),
         }
     }
+}
+
+/// Adds the least loaded workers whose engines meet the request's deadline, or else the fastest one, if a
+/// candidate is too slow for it. Slow workers get less work, so they would fill the list.
+pub fn add_fast_candidates(
+    candidates: &mut CandidateList,
+    context: &PlanContext,
+    search: Search,
+    prefill_worker: WorkerIndex,
+) {
+    if get_certain_tokens(context.request.limits) <= 1 {
+        return;
+    }
+    let first_token_seconds =
+        context.first_token_target + context.predict_compute_seconds(prefill_worker, 0);
+    let get_limit =
+        |worker| context.get_first_token_limit(context.predict_idle_step_seconds(worker));
+    let is_fast = |worker: &WorkerIndex| get_limit(*worker) >= first_token_seconds;
+    if candidates
+        .iter()
+        .all(|candidate| is_fast(&candidate.worker))
+    {
+        return;
+    }
+    let prompt_tokens = f64::from(context.request.prompt_tokens);
+    let iter_workers = || {
+        (context.iter_least_loaded(Role::Decode))
+            .filter(|&worker| context.fleet[worker].decode.memory_tokens > prompt_tokens)
+    };
+    let mut workers = SmallVec::<[_; 8]>::from_iter(
+        iter_workers()
+            .filter(is_fast)
+            .take(search.get_ranked_count()),
+    );
+    if workers.is_empty() {
+        // Of equally fast workers, `min_by` returns the least loaded.
+        workers.extend(
+            iter_workers().min_by(|&first, &second| get_limit(second).total_cmp(&get_limit(first))),
+        );
+    }
+    extend_candidates(candidates, context, workers);
 }
 
 pub fn is_underused(context: &PlanContext, worker: WorkerIndex) -> bool {

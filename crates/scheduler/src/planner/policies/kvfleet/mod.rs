@@ -145,9 +145,10 @@ impl KvfleetPolicy {
         .map(|(role, device)| self.history.get_slow_link_seconds(role, device));
         let prefill = Candidates::find(context, search, egress_seconds)
             .ok_or(RefusalReason::PrefillOverload)?;
-        let decode = self
+        let mut decode = self
             .decode_placer
             .find_candidates(context, search, ingress_seconds);
+        decode::add_fast_candidates(&mut decode, context, search, prefill.earliest);
         let first = decode.first().ok_or(RefusalReason::DecodeOverload)?;
         // A slow link does not stand for its pool.
         let decode_worker = (decode.iter().map(|candidate| candidate.worker))
@@ -156,9 +157,13 @@ impl KvfleetPolicy {
         let cached_blocks = self.router.divide_chain(context);
         let workers = [prefill.earliest, decode_worker];
         let supply_seconds = self.router.predict_supply_seconds(context);
+        let min_step_seconds = (decode.iter())
+            .map(|candidate| context.predict_idle_step_seconds(candidate.worker))
+            .fold(f64::INFINITY, f64::min);
         let budget = Budget::compute(
             context,
             workers,
+            min_step_seconds,
             cached_blocks,
             supply_seconds,
             self.can_split,
@@ -337,9 +342,13 @@ impl KvfleetPolicy {
             options.work.tail_tokens - f64::from(get_certain_tokens(request.limits));
         let reserve_seconds = transfer_seconds.min(uncertain_tokens * decode.step_seconds);
         let limit_seconds = budget.limit_seconds - reserve_seconds.max(0.0);
-        if first_token_seconds - context.delays.get_total_seconds() > limit_seconds {
+        let work_seconds = first_token_seconds - context.delays.get_total_seconds();
+        // The budget's limit may be that of a faster worker, which has no room.
+        let idle_limit_seconds =
+            context.get_first_token_limit(context.predict_idle_step_seconds(decode.worker));
+        if work_seconds > limit_seconds {
             Err(RefusalReason::DeadlineTooShort)
-        } else if is_too_slow && !is_decode_idle {
+        } else if is_too_slow && !is_decode_idle || work_seconds > idle_limit_seconds {
             Err(RefusalReason::DecodeOverload)
         } else {
             Ok(())
