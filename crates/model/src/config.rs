@@ -27,7 +27,8 @@ pub struct ModelConfig {
     /// A real engine's fingerprint of everything else that shapes a block's bytes, such as the
     /// weights and their type. Blocks of different fingerprints have different keys.
     pub fingerprint: String,
-    /// A real engine's digest of the tensors that it loaded from a local model. Keys cover it too.
+    /// A real engine's digest of the tensors that it loaded from a local model, and of a few
+    /// settings that the fingerprint lacks. Keys cover it too.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub weights_digest: Option<String>,
 }
