@@ -8,6 +8,8 @@ use std::time::Duration;
 use common::harness::{GATEWAY, Harness};
 use common::{create_stored_event, extend_chain};
 use kvfleet_protocol::*;
+use kvfleet_scheduler::Scheduler;
+use kvfleet_scheduler::deletion::DurableLog;
 
 const SCOPE: CacheScope = CacheScope {
     tenant: TenantId(1),
@@ -100,4 +102,35 @@ fn a_worker_holds_no_values_of_a_scope_until_it_has_the_deletion() {
     assert!(is_located(&mut harness, TenantId(2), SCOPE.salt));
     send_state(&mut harness, 2, &log);
     assert!(is_located(&mut harness, SCOPE.tenant, SCOPE.salt));
+}
+
+#[test]
+fn a_scheduler_gives_no_scope_while_it_lacks_a_record_of_a_worker() {
+    let (mut harness, mut log) = (Harness::new(), DeletionLog::default());
+    let durable = DurableLog {
+        name: "scheduler".to_owned(),
+        incarnation: 0,
+        saved: Default::default(),
+    };
+    harness.scheduler = Scheduler::new(&harness.config, 1, harness.now, Some(durable));
+    harness.connect(GATEWAY, Role::Gateway, 0);
+    harness.start_worker(1, Role::Prefill);
+    harness.start_worker(2, Role::Decode);
+    let get_epoch = |harness: &mut Harness| {
+        harness.advance_time(Duration::from_secs(3));
+        Some(harness.scheduler.get_pool_scope(SCOPE)?.epoch)
+    };
+    send_state(&mut harness, 1, &log);
+    assert_eq!(get_epoch(&mut harness), Some(0));
+
+    let sync = ReplicaSync {
+        segments: vec![log.append(1, SCOPE)],
+        ..ReplicaSync::default()
+    };
+    send_state(&mut harness, 1, &log);
+    assert_eq!(get_epoch(&mut harness), None);
+
+    harness.connect(3, Role::Scheduler, 0);
+    harness.receive_message(3, Message::Deletion(DeletionMessage::Sync(sync).into()));
+    assert_eq!(get_epoch(&mut harness), Some(log.get_epoch(SCOPE)));
 }

@@ -1,5 +1,6 @@
 //! A scheduler's data directory.
 
+use std::borrow::Cow;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -61,13 +62,19 @@ impl LogDirectory {
     }
 
     pub fn save_write(&mut self, write: &LogWrite<SchedulerMetadata>) -> io::Result<()> {
-        self.file.append(write)?;
+        let mut write = Cow::Borrowed(write);
+        let restore_id = self.marker.is_none().then(rand::random);
+        // A merged log may have another directory's id.
+        if write.get_metadata().restore_id != restore_id {
+            write.to_mut().get_metadata_mut().restore_id = restore_id;
+        }
+        self.file.append(&write)?;
         self.changes.bounds.advance(write.get_segments());
         (self.changes.roster_version).merge(&write.get_metadata().state.roster_version);
         let change_count = self.changes.count_changes();
         match &mut self.marker {
             Some(marker) => marker.raise_change_count(change_count)?,
-            None => self.marker = Some(Marker::create(&self.path, change_count)?),
+            None => self.marker = Some(Marker::create(&self.path, change_count, restore_id)?),
         }
         Ok(())
     }
@@ -81,7 +88,7 @@ fn check_file_times(directory: &Path) -> io::Result<()> {
     }
     let log = path.symlink_metadata()?;
     // Release 0.3.0 wrote no marker.
-    if Marker::list_markers(directory)?.is_empty() && is_unmodified_copy(&log)?
+    if Marker::list_markers(directory, None)?.is_empty() && is_unmodified_copy(&log)?
         || is_read_and_renamed(directory, &log)?
     {
         Marker::invalidate_directory(directory)?;
@@ -96,7 +103,7 @@ fn check_marker(
     saved: &mut SavedLog<SchedulerMetadata>,
     change_count: u64,
 ) -> io::Result<Option<Marker>> {
-    let mut markers = Marker::list_markers(directory)?;
+    let mut markers = Marker::list_markers(directory, saved.metadata.restore_id)?;
     if markers.len() == 1 && markers[0].is_valid(change_count)? {
         return Ok(markers.pop());
     }
@@ -108,7 +115,7 @@ fn check_marker(
         saved.metadata.has_lost_disk = Some(true);
         return Ok(None);
     }
-    Marker::create(directory, change_count).map(Some)
+    Marker::create(directory, change_count, saved.metadata.restore_id).map(Some)
 }
 
 /// Makes `names` the members of the log of a stopped cluster, if it has other members or a `removed`

@@ -47,6 +47,12 @@ impl DeletionService {
         }
     }
 
+    /// Returns whether the view is known to lack a deletion, which may be of any scope. No worker
+    /// checks a hit in an engine's own cache, so such a scheduler must give no epoch to an engine.
+    pub(crate) fn is_behind_followers(&self) -> bool {
+        self.replica.has_disk() && self.followers.is_any_ahead_of(self.get_log_view())
+    }
+
     /// See [`kvfleet_protocol::ScopeAnswer::deletion_age`].
     pub fn get_deletion_age(&self, now: Timestamp, scope: CacheScope) -> Option<Duration> {
         let log = self.replica.storage.get_log();

@@ -157,6 +157,18 @@ impl Follower {
             .is_some_and(|previous| self.is_verified && is_missing(&previous))
     }
 
+    /// Returns whether the follower has records of `cluster`, or of any if that is `None`, beyond
+    /// `version`. After a restore, a gateway of release 0.3.0 keeps such records for ever, so it does not count.
+    pub fn is_ahead_of(&self, cluster: Option<ClusterId>, version: &LogVersion) -> bool {
+        self.state.as_ref().is_some_and(|state| {
+            (self.is_worker || state.answers_pulls)
+                && cluster
+                    .zip(state.cluster)
+                    .is_none_or(|(own, other)| own == other)
+                && (state.bounds.as_ref()).is_some_and(|bounds| !version.includes(&bounds.end))
+        })
+    }
+
     /// Makes the next batch due even if it is empty, because the follower answers with its state.
     pub fn request_state(&mut self) {
         self.has_first_batch = false;

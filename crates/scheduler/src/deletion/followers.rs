@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    ClusterId, ClusterState, DeletionMessage, FollowerState, LogBatch, LogBounds, NetworkCommand,
-    NodeId, NodeInfo, RosterEntry, Timestamp, WorkerId,
+    ClusterId, ClusterState, DeletionMessage, FollowerState, LogBatch, LogBounds, LogView,
+    NetworkCommand, NodeId, NodeInfo, RosterEntry, Timestamp, WorkerId,
 };
 
 use super::follower::{Follower, Verification};
@@ -32,6 +32,8 @@ pub(super) struct Followers {
     pulled_ids: VecDeque<NodeId>,
     next_pull_at: Timestamp,
     deferred_ids: BTreeSet<NodeId>,
+    /// Includes each follower with records that this scheduler does not know as accepted.
+    ahead_ids: BTreeSet<NodeId>,
     released: ReleasedWorkers,
     /// The followers whose next batch does not wait for the next push to all.
     due_ids: VecDeque<NodeId>,
@@ -52,6 +54,15 @@ impl Followers {
 
     pub fn get_state(&self, id: NodeId) -> Option<&FollowerState> {
         self.followers.get(&id)?.state.as_ref()
+    }
+
+    /// Returns whether a follower has a record that `view` lacks.
+    pub fn is_any_ahead_of(&self, view: LogView<'_>) -> bool {
+        (self
+            .ahead_ids
+            .iter()
+            .filter_map(|id| self.followers.get(id)))
+        .any(|follower| follower.is_ahead_of(view.cluster, view.log.get_version()))
     }
 
     /// Yields the connected workers that have not left the roster.
@@ -115,6 +126,7 @@ impl Followers {
             .is_some_and(|previous| previous.cluster != state.cluster)
             && state.cluster != replica.storage.get_state().get_cluster_id();
         follower.state = Some(state);
+        self.ahead_ids.insert(sender);
         // A namesake usually replaces a dead process. This state shows that both run.
         let has_namesake = std::mem::take(&mut follower.has_later_namesake);
         follower.update_address_id(sender, has_namesake, replica.storage.get_state());
@@ -179,6 +191,12 @@ impl Followers {
 
     pub fn handle_tick(&mut self, replica: &mut Replica, outputs: &mut VecDeque<NetworkCommand>) {
         self.sent_record_count = 0;
+        let cluster = replica.storage.get_state().get_cluster_id();
+        self.ahead_ids.retain(|id| {
+            (self.followers.get(id)).is_some_and(|follower| {
+                follower.is_ahead_of(cluster, replica.storage.get_accepted_version())
+            })
+        });
         if self.checked_revision != replica.storage.get_revision() {
             self.update_roster(&mut replica.storage);
             self.checked_revision = replica.storage.get_revision();

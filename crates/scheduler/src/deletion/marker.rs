@@ -3,6 +3,7 @@
 //! Its name has its own birth time, which no copy keeps, that of its directory, which no hard link
 //! keeps, and the number of changes in the log: joins and deletions. A restore over the existing
 //! files thus creates an earlier marker again, or leaves a later one.
+//! After a restore that number starts lower, so the name also depends on the log's `restore_id`.
 //! A hard link keeps an earlier name, so a marker with several links also has that number as its length.
 //! A change time would not do, because `chown` sets it, which Kubernetes runs at each mount.
 
@@ -21,32 +22,46 @@ pub(super) struct Marker {
     path: PathBuf,
     /// At most the changes that the log has saved.
     change_count: u64,
+    /// That of the log.
+    restore_id: Option<u64>,
 }
 
 impl Marker {
-    pub fn list_markers(directory: &Path) -> io::Result<Vec<Self>> {
+    pub fn list_markers(directory: &Path, restore_id: Option<u64>) -> io::Result<Vec<Self>> {
         let mut markers = Vec::new();
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
             let change_count = (path.file_name().and_then(|name| name.to_str()))
                 .and_then(|name| name.strip_prefix(FILE_PREFIX)?.split_once('.'))
                 .and_then(|(_, digits)| digits.parse().ok());
-            markers.extend(change_count.map(|change_count| Self { path, change_count }));
+            markers.extend(change_count.map(|change_count| Self {
+                path,
+                change_count,
+                restore_id,
+            }));
         }
         Ok(markers)
     }
 
     /// Durably replaces all markers in `directory`.
-    pub fn create(directory: &Path, change_count: u64) -> io::Result<Self> {
-        for marker in Self::list_markers(directory)? {
+    pub fn create(
+        directory: &Path,
+        change_count: u64,
+        restore_id: Option<u64>,
+    ) -> io::Result<Self> {
+        for marker in Self::list_markers(directory, restore_id)? {
             fs::remove_file(marker.path)?;
         }
         let temporary_path = directory.join(TEMPORARY_FILE_NAME);
         open_regular_file(&temporary_path)?.sync_all()?;
-        let path = compute_path(&temporary_path, change_count)?;
+        let path = compute_path(&temporary_path, change_count, restore_id)?;
         fs::rename(temporary_path, &path)?;
         File::open(directory)?.sync_all()?;
-        Ok(Self { path, change_count })
+        Ok(Self {
+            path,
+            change_count,
+            restore_id,
+        })
     }
 
     /// Durably adds a marker that is never valid.
@@ -59,7 +74,7 @@ impl Marker {
     pub fn is_valid(&self, change_count: u64) -> io::Result<bool> {
         Ok(self.change_count <= change_count
             && fs::symlink_metadata(&self.path)?.len() <= change_count
-            && compute_path(&self.path, self.change_count)? == self.path)
+            && compute_path(&self.path, self.change_count, self.restore_id)? == self.path)
     }
 
     /// The log must have saved `change_count` changes, so that a crash leaves a valid marker.
@@ -70,7 +85,11 @@ impl Marker {
             Ok(()) => self.path = path,
             // Like the log, a marker that was removed from a running scheduler is written again.
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                *self = Self::create(&path.with_file_name("."), self.change_count)?;
+                *self = Self::create(
+                    &path.with_file_name("."),
+                    self.change_count,
+                    self.restore_id,
+                )?;
             }
             Err(error) => return Err(error),
         }
@@ -82,8 +101,8 @@ impl Marker {
 }
 
 /// Returns the path that makes the file at `path` a valid marker.
-fn compute_path(path: &Path, change_count: u64) -> io::Result<PathBuf> {
-    let file = read_identity(path)?;
+fn compute_path(path: &Path, change_count: u64, restore_id: Option<u64>) -> io::Result<PathBuf> {
+    let file = read_identity(path)? ^ u128::from(restore_id.unwrap_or(0));
     let directory = read_identity(&path.with_file_name("."))?;
     let name = format!("{FILE_PREFIX}{file:x}-{directory:x}.{change_count}");
     Ok(path.with_file_name(name))

@@ -4,7 +4,7 @@
 //! has sent all that it has itself. So a round that a vouched majority has answered both writes this
 //! log to a majority and reads everything that was accepted before it began.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kvfleet_protocol::{
@@ -55,6 +55,8 @@ pub(super) struct Replica {
     address_count: usize,
     is_vouched: bool,
     incarnations: PeerIncarnations,
+    /// The peers' processes that have sent a message since this scheduler's last namesake left.
+    witnessed_processes: BTreeSet<(Arc<str>, u64)>,
     is_writing: bool,
     is_round_requested: bool,
     rounds: RoundProgress,
@@ -90,6 +92,7 @@ impl Replica {
             address_count: 0,
             is_vouched: false,
             incarnations: PeerIncarnations::default(),
+            witnessed_processes: BTreeSet::new(),
             is_writing: false,
             is_round_requested: true,
             rounds: RoundProgress::default(),
@@ -142,6 +145,9 @@ impl Replica {
         }
         if !is_self {
             (self.incarnations).record_connection(name.clone(), info.incarnation);
+            if name == self.name {
+                self.witnessed_processes.clear();
+            }
             let peer = Peer {
                 name,
                 incarnation: info.incarnation,
@@ -161,10 +167,22 @@ impl Replica {
         self.listed_peers.remove(&id);
     }
 
+    /// A namesake without a connection may still run while the list has an address for it.
+    fn has_namesake_left(&self) -> bool {
+        self.incarnations.has_name(&self.name)
+            && self.peers.values().all(|peer| peer.name != self.name)
+            && (self.get_only_membership())
+                .is_some_and(|entry| entry.names.len() == self.listed_count)
+    }
+
     pub fn handle_sync(&mut self, sender: NodeId, sync: &ReplicaSync) {
+        let has_namesake_left = self.has_namesake_left();
         let Some(peer) = self.peers.get_mut(&sender) else {
             return;
         };
+        if has_namesake_left {
+            (self.witnessed_processes).insert((peer.name.clone(), peer.incarnation));
+        }
         peer.bounds.get_or_insert_default().merge(&sync.bounds);
         self.storage.merge_segments(&sync.segments);
         if let Some(progress) = &sync.progress {
@@ -595,7 +613,11 @@ impl Replica {
                     // A namesake may have answered other processes in this one's place.
                     previous_incarnation: (self.incarnations)
                         .find_predecessor(&peer.name, peer.incarnation)
-                        .filter(|_| !self.incarnations.has_name(&self.name)),
+                        .filter(|&incarnation| {
+                            !self.incarnations.has_name(&self.name)
+                                || (self.witnessed_processes)
+                                    .contains(&(peer.name.clone(), incarnation))
+                        }),
                     listed_names: listed_names.clone(),
                 });
             }

@@ -29,6 +29,9 @@ pub struct SchedulerMetadata {
     /// directories have no [`super::marker::Marker`].
     #[serde(default)]
     pub(super) has_lost_disk: Option<bool>,
+    /// Drawn at the first write after each restore. `None` in a write that leaves it as it is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) restore_id: Option<u64>,
     /// The latest one, which later processes may have outdated.
     #[serde(default)]
     clean_stop: Option<CleanStop>,
@@ -57,6 +60,7 @@ impl LogMetadata for SchedulerMetadata {
             self.checkpoints.clone_from(&change.checkpoints);
         }
         self.has_lost_disk = change.has_lost_disk.or(self.has_lost_disk);
+        self.restore_id = change.restore_id.or(self.restore_id);
         if change.clean_stop.is_some() {
             self.clean_stop.clone_from(&change.clean_stop);
         }
@@ -278,6 +282,7 @@ impl LogStorage {
             accepted_version: self.accepted_version.clone(),
             checkpoints: has_new_checkpoint.then(|| self.checkpoints.clone()),
             has_lost_disk: Some(self.has_lost_disk),
+            restore_id: None,
             clean_stop,
         };
         let write = LogWrite::new(&self.log, &self.written_bounds, metadata);

@@ -242,7 +242,9 @@ impl Scheduler {
     /// Returns the scope of a pool client's request that starts now.
     pub fn get_pool_scope(&self, scope: CacheScope) -> Option<PoolScope> {
         let view = self.deletions.get_log_view();
-        (self.readiness.can_answer_pool_queries).then(|| PoolScope {
+        let can_answer =
+            self.readiness.can_answer_pool_queries && !self.deletions.is_behind_followers();
+        can_answer.then(|| PoolScope {
             salt: scope.salt,
             epoch: view.log.get_epoch(scope),
             position: view.get_position(),

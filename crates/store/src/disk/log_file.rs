@@ -65,6 +65,10 @@ impl<M> LogWrite<M> {
     pub fn get_metadata(&self) -> &M {
         &self.metadata
     }
+
+    pub fn get_metadata_mut(&mut self) -> &mut M {
+        &mut self.metadata
+    }
 }
 
 impl<M: LogMetadata> SavedLog<M> {

@@ -218,3 +218,41 @@ fn a_copied_log_of_release_0_3_0_counts_as_a_lost_disk_until_a_write_saves_that(
         assert_eq!(saved.metadata.has_lost_disk, Some(true));
     }
 }
+
+#[test]
+fn a_second_restore_counts_as_a_lost_disk_whichever_backup_it_uses() {
+    let _guard = PROCESS_MUTEX.lock();
+    let directory = tempfile::TempDir::new().unwrap();
+    let (directory, path) = (directory.path(), directory.path().join("kvfleet-v3.log"));
+    let write = Schedulers::start_confirmed(1).disks.remove(0).into_write();
+    (LogDirectory::open(directory).unwrap().0.save_write(&write)).unwrap();
+    let backups = [(); 2].map(|()| {
+        let backup = std::fs::read(&path).unwrap();
+        save_change(directory, LogStorage::raise_roster_version);
+        backup
+    });
+    for index in [0, 0, 1] {
+        std::fs::write(&path, &backups[index]).unwrap();
+        assert!(save_change(directory, |_| {}), "backup {index}");
+        save_change(directory, LogStorage::clear_lost_disk);
+        assert!(!save_change(directory, |_| {}));
+    }
+}
+
+#[test]
+fn a_moved_scheduler_witnesses_only_the_stops_after_its_namesake_has_left() {
+    for has_left_first in [false, true] {
+        let mut schedulers = Schedulers::start_confirmed(3);
+        let namesake = super::roster::create_namesake(0, Role::Scheduler);
+        schedulers.services[0].replica.add_peer(&namesake, false);
+        if has_left_first {
+            schedulers.apply_event(0, NetworkEvent::Disconnected(namesake.id));
+        }
+        schedulers.disconnect_scheduler(2);
+        schedulers.services[1].start_final_round(Timestamp::ZERO);
+        schedulers.run_ticks();
+        let disk = schedulers.stop_scheduler(1);
+        schedulers.apply_event(0, NetworkEvent::Disconnected(namesake.id));
+        assert_eq!(schedulers.restart_with_peers(disk, &[0]), has_left_first);
+    }
+}

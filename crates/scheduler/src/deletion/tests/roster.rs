@@ -105,7 +105,7 @@ impl Schedulers {
 const DIRECTORY: DataDirectory = DataDirectory::Open(WorkerId(1));
 const NAMESAKE: usize = 200;
 
-fn create_namesake(node: usize, role: Role) -> NodeInfo {
+pub(super) fn create_namesake(node: usize, role: Role) -> NodeInfo {
     NodeInfo {
         id: to_node_id(NAMESAKE),
         role,
