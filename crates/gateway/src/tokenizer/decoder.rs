@@ -1,8 +1,9 @@
-//! Turns generated ids into text, with one table lookup for each token.
+//! Turns generated ids into text. A table gives each token's bytes, which is all that a byte-level
+//! decoder needs. With any other, the library decodes each token after the ones before it.
 
 use std::char::REPLACEMENT_CHARACTER;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 use smallvec::SmallVec;
 use tokenizers::{DecodeOptions, decoders};
 
@@ -15,8 +16,6 @@ const MAX_INCOMPLETE_BYTES: usize = 3;
 
 enum TokenText {
     Whole(Box<str>),
-    /// A space follows the text if another token does.
-    WordEnd(Box<str>),
     Special(Box<str>),
     /// A token of a byte-level vocabulary that holds part of a character.
     Partial(Box<[u8]>),
@@ -31,7 +30,7 @@ impl TokenText {
 
     fn as_bytes(&self) -> &[u8] {
         match self {
-            Self::Whole(text) | Self::WordEnd(text) | Self::Special(text) => text.as_bytes(),
+            Self::Whole(text) | Self::Special(text) => text.as_bytes(),
             Self::Partial(bytes) => bytes,
             Self::FallbackByte(byte) => std::slice::from_ref(byte),
         }
@@ -39,10 +38,10 @@ impl TokenText {
 }
 
 pub(crate) struct Decoder {
-    /// By id.
+    /// By id, as decoded after a token of letters.
     texts: Vec<TokenText>,
-    /// The first token of a text loses its leading space.
-    strips_first_space: bool,
+    /// `None` if a token's text is the same in every context.
+    tokenizer: Option<tokenizers::Tokenizer>,
 }
 
 /// The state of decoding one answer.
@@ -53,8 +52,8 @@ pub(crate) struct DecoderState {
     /// How many of them have no text unless the answer completes them: a real engine's prompt bytes.
     prompt_byte_count: usize,
     fallback_run: FallbackRun,
-    is_after_word_end: bool,
-    strips_next_space: bool,
+    /// [`Decoder::select_context`] of the ids so far. Empty without [`Decoder::tokenizer`].
+    context_ids: Vec<u32>,
 }
 
 /// The latest consecutive `FallbackByte` tokens. The library writes U+FFFD for every byte of a run
@@ -112,10 +111,7 @@ impl DecoderState {
 
 impl Decoder {
     pub(super) fn new(tokenizer: tokenizers::Tokenizer) -> anyhow::Result<Self> {
-        ensure!(
-            !matches!(tokenizer.get_decoder(), Some(decoders::Decoder::CTC(_))),
-            "the CTC decoder is not supported"
-        );
+        tokenizer.get_decoder().map_or(Ok(()), validate_decoder)?;
         let word_suffix = match tokenizer.get_decoder() {
             Some(decoders::Decoder::BPE(decoder)) => Some(decoder.suffix.as_str()),
             _ => None,
@@ -127,15 +123,16 @@ impl Decoder {
             .unwrap_or(0);
         let get_token = |id| tokenizer.id_to_token(id).unwrap_or_default();
         let is_word_end = |id| word_suffix.is_some_and(|suffix| get_token(id).ends_with(suffix));
+        let is_ordinary = |id| {
+            !tokenizer
+                .decode_tokens(&[id], &DecodeOptions::default())
+                .is_empty()
+        };
         // Decoding after an ordinary token keeps the leading space that some tokenizers strip at
         // the start of a text.
         let (anchor_id, anchor_text) = (0..id_count)
             .filter(|&id| parse_fallback_byte(&get_token(id)).is_none() && !is_word_end(id))
-            .filter(|&id| {
-                !tokenizer
-                    .decode_tokens(&[id], &DecodeOptions::default())
-                    .is_empty()
-            })
+            .filter(|&id| is_ordinary(id))
             .filter_map(|id| Some((id, tokenizer.decode(&[id], &DecodeOptions::default()).ok()?)))
             .find(|(_, text)| !text.is_empty() && text.chars().all(char::is_alphabetic))
             .context("the vocabulary has no token that consists of letters")?;
@@ -149,7 +146,7 @@ impl Decoder {
                 get_token(id),
                 decode_continuation(id, DecodeOptions::default()),
             );
-            if text.is_empty() {
+            if text.is_empty() && !is_ordinary(id) {
                 TokenText::Special(decode_continuation(id, DecodeOptions::keep_specials()))
             } else if let Some(byte) = parse_fallback_byte(&token)
                 && !text.contains(&token)
@@ -159,19 +156,17 @@ impl Decoder {
                 && let Some(bytes) = token.chars().map(decode_byte_symbol).collect()
             {
                 TokenText::Partial(bytes)
-            } else if is_word_end(id) {
-                TokenText::WordEnd(text)
             } else {
                 TokenText::Whole(text)
             }
         });
-        let texts: Vec<_> = texts.collect();
-        let first_text = (texts.iter().zip(0..))
-            .find(|(text, _)| matches!(text.as_bytes(), [b' ', next, ..] if next.is_ascii_alphabetic()))
-            .and_then(|(_, id)| tokenizer.decode(&[id], &DecodeOptions::default()).ok());
+        let is_byte_level = matches!(
+            tokenizer.get_decoder(),
+            Some(decoders::Decoder::ByteLevel(_))
+        );
         Ok(Self {
-            strips_first_space: first_text.is_some_and(|text| !text.starts_with(' ')),
-            texts,
+            texts: texts.collect(),
+            tokenizer: (!is_byte_level).then_some(tokenizer),
         })
     }
 
@@ -235,11 +230,10 @@ impl Decoder {
                 Some(TokenText::FallbackByte(_)) => FallbackRun::Valid,
                 _ => FallbackRun::Empty,
             },
-            // With fewer ids than the context has, these are the whole prompt.
-            strips_next_space: self.strips_first_space
-                && (1..PROMPT_CONTEXT_TOKENS).contains(&last_ids.len())
-                && bytes.is_empty(),
-            is_after_word_end: matches!(texts().next_back(), Some(TokenText::WordEnd(_))),
+            context_ids: match self.tokenizer {
+                Some(_) => last_ids.clone(),
+                None => Vec::new(),
+            },
         }
     }
 
@@ -251,23 +245,19 @@ impl Decoder {
         skips_special_tokens: bool,
         output: &mut String,
     ) {
-        let Some(token) = self.texts.get(id as usize) else {
+        let Some(token) = self.find_text(id, skips_special_tokens) else {
             return;
         };
-        let strips_space = std::mem::take(&mut state.strips_next_space);
+        let mut start = output.len();
         match token {
-            _ if token.is_skipped(skips_special_tokens) => state.strips_next_space = strips_space,
-            TokenText::Whole(text) | TokenText::WordEnd(text) | TokenText::Special(text) => {
+            TokenText::Whole(text) | TokenText::Special(text) => {
                 self.flush_pending(state, output);
-                output.extend(state.is_after_word_end.then_some(' '));
-                let stripped_text = text.strip_prefix(' ').filter(|_| strips_space);
-                output.push_str(stripped_text.unwrap_or(text));
-                state.is_after_word_end = matches!(token, TokenText::WordEnd(_));
+                start = output.len();
+                output.push_str(text);
             }
             TokenText::Partial(bytes) => {
                 (bytes.iter()).for_each(|&byte| state.append_byte(byte, output))
             }
-            TokenText::FallbackByte(b' ') if strips_space => {}
             &TokenText::FallbackByte(byte) => {
                 if state.fallback_run == FallbackRun::Empty {
                     state.fallback_run = FallbackRun::Valid;
@@ -275,6 +265,75 @@ impl Decoder {
                 state.append_byte(byte, output);
             }
         }
+        let Some(tokenizer) = &self.tokenizer else {
+            return;
+        };
+        let context_ids = state.context_ids.iter().copied().chain([id]);
+        let ids: SmallVec<[u32; 2 * PROMPT_CONTEXT_TOKENS]> = (context_ids.clone())
+            .filter(|&id| self.find_text(id, skips_special_tokens).is_some())
+            .collect();
+        // With fewer ids than a context has, these are the whole prompt.
+        let is_whole_prompt = (1..PROMPT_CONTEXT_TOKENS).contains(&state.context_ids.len());
+        if (ids.len() > 1 || is_whole_prompt)
+            && let Some(text) = self.decode_last_token(tokenizer, &ids, &output[start..])
+        {
+            output.replace_range(start.., &text);
+        }
+        state.context_ids = self.select_context(context_ids);
+    }
+
+    fn find_text(&self, id: u32, skips_special_tokens: bool) -> Option<&TokenText> {
+        (self.texts.get(id as usize)).filter(|text| !text.is_skipped(skips_special_tokens))
+    }
+
+    /// Returns what the last of `ids` adds to the library's text of the others. `table_text` is what
+    /// it adds by the table, and applies if the result is `None`: the library would change text
+    /// that a stream has sent, as it does to a run of bytes that turns out not to be UTF-8.
+    fn decode_last_token(
+        &self,
+        tokenizer: &tokenizers::Tokenizer,
+        ids: &[u32],
+        table_text: &str,
+    ) -> Option<String> {
+        let get_text = |id: &u32| &self.texts[*id as usize];
+        let (new_id_count, is_whole) = match get_text(ids.last()?) {
+            TokenText::Whole(_) | TokenText::Special(_) => (1, true),
+            _ if table_text.is_empty() || table_text.contains(REPLACEMENT_CHARACTER) => {
+                return None;
+            }
+            TokenText::Partial(_) => (1, false),
+            TokenText::FallbackByte(_) => (table_text.len(), false),
+        };
+        let old_ids = &ids[..ids.len().checked_sub(new_id_count)?];
+        // No decoder's effect reaches across a token with a letter or digit.
+        let word_index = old_ids.iter().rposition(
+            |id| matches!(get_text(id), TokenText::Whole(text) if text.contains(is_word_character)),
+        );
+        // The context may start inside a character.
+        let start = word_index.unwrap_or_else(|| {
+            (old_ids.iter().take(MAX_INCOMPLETE_BYTES))
+                .take_while(|id| {
+                    !is_whole && matches!(get_text(id), TokenText::FallbackByte(0x80..=0xBF))
+                })
+                .count()
+        });
+        let is_partial = matches!(get_text(ids.last()?), TokenText::Partial(_));
+        let decode_ids = |ids: &[u32]| {
+            let mut text = match ids {
+                [] => String::new(),
+                _ => tokenizer
+                    .decode(ids, &DecodeOptions::keep_specials())
+                    .ok()?,
+            };
+            if is_partial {
+                text.truncate(text.trim_end_matches(REPLACEMENT_CHARACTER).len());
+            }
+            Some(text)
+        };
+        let (old_text, text) = (decode_ids(&old_ids[start..])?, decode_ids(&ids[start..])?);
+        (text.strip_prefix(&old_text))
+            .filter(|text| is_whole || !text.contains(REPLACEMENT_CHARACTER))
+            .map(String::from)
     }
 
     /// Appends U+FFFD for an incomplete character.
@@ -282,6 +341,26 @@ impl Decoder {
         state.replace_pending_bytes(output);
         state.fallback_run = FallbackRun::Empty;
     }
+}
+
+fn validate_decoder(decoder: &decoders::Decoder) -> anyhow::Result<()> {
+    match decoder {
+        decoders::Decoder::Sequence(members) => members.iter().try_for_each(validate_decoder),
+        decoders::Decoder::CTC(_) => bail!("the CTC decoder is not supported"),
+        // The library panics on a text that such a decoder strips to nothing.
+        decoders::Decoder::Strip(strip) if strip.stop > 0 => {
+            bail!(
+                "a Strip decoder with stop = {} is not supported",
+                strip.stop
+            )
+        }
+        _ => Ok(()),
+    }
+}
+
+/// A letter such as `Ġ` can stand for a space.
+fn is_word_character(character: char) -> bool {
+    character.is_alphanumeric() && (character.is_ascii() || decode_byte_symbol(character).is_none())
 }
 
 fn is_incomplete_character(bytes: &[u8]) -> bool {

@@ -15,6 +15,8 @@ use crate::answer_text::AnswerText;
 use crate::parsing::TextOptions;
 use crate::preparation::run_steps_while;
 
+mod sequences;
+
 const CHARACTERS: [&str; 7] = ["A", "\n", "é", "日", "\u{FFFD}", "😨", "🦀"];
 const CASE_COUNT: u64 = 300;
 
@@ -92,8 +94,7 @@ fn create_fixture(decoder: Value, words: &[&str]) -> Fixture {
     let mut tokens = Vec::from_iter(["<s>".to_owned()].into_iter().chain(byte_tokens));
     let first_word_id = tokens.len() as u32;
     tokens.extend(["a"].iter().chain(words).map(|&word| word.to_owned()));
-    let mut files = TokenizerFiles::load(None, &Default::default()).unwrap();
-    files.tokenizer = json!({
+    let tokenizer = json!({
         "version": "1.0",
         "added_tokens": [{"id": 0, "content": "<s>", "special": true, "single_word": false,
                           "lstrip": false, "rstrip": false, "normalized": false}],
@@ -102,6 +103,10 @@ fn create_fixture(decoder: Value, words: &[&str]) -> Fixture {
                   "vocab": Value::from_iter(tokens.iter().zip(0..))},
     })
     .to_string();
+    let files = TokenizerFiles {
+        tokenizer,
+        ..Default::default()
+    };
     Fixture::new(&files, |_| {
         let characters = (CHARACTERS.iter().filter(|_| has_byte_fallback))
             .map(|text| text.bytes().map(|byte| u32::from(byte) + 1).collect());
