@@ -160,3 +160,27 @@ fn a_stop_token_ends_a_stream_while_it_is_in_the_playout_buffer() {
     // The worker sends several tokens at once, and the last chunk takes all that are held back.
     assert!(chunks.len() < 40, "{} chunks", chunks.len());
 }
+
+#[test]
+fn a_text_that_was_admitted_on_an_estimate_stops_at_the_space_after_its_last_word() {
+    let directory = tempfile::tempdir().unwrap();
+    let tokenizer = json!({
+        "version": "1.0",
+        "pre_tokenizer": {"type": "WhitespaceSplit"},
+        "decoder": {"type": "BPEDecoder", "suffix": "</w>"},
+        "model": {"type": "BPE", "end_of_word_suffix": "</w>", "merges": [],
+                  "vocab": {"a</w>": 0, "b</w>": 1, "a": 2, "b": 3}},
+    });
+    std::fs::write(
+        directory.path().join("tokenizer.json"),
+        tokenizer.to_string(),
+    )
+    .unwrap();
+    let setting = format!("gateway.tokenizer={}", directory.path().display());
+    let (_cluster, client) = start_cluster(&[&setting, "model.vocab_size=4"]);
+    // The vocabulary lacks digits, so the text takes long to tokenize and has few tokens.
+    let prompt = String::from_iter((0..400_000).map(|number| format!("{number} "))) + "ab";
+    let request = json!({"prompt": prompt, "stop": " ", "max_tokens": 20, "ignore_eos": true});
+    let reply = client.post(COMPLETIONS, &request);
+    assert_eq!(reply.read_json(200)["usage"]["completion_tokens"], 1);
+}

@@ -81,10 +81,26 @@ struct StopFilter {
     delivered_count: usize,
 }
 
+impl StopFilter {
+    fn new(text: AnswerText) -> Box<Self> {
+        Box::new(Self {
+            text,
+            checked_count: 0,
+            delivered_count: 0,
+        })
+    }
+}
+
 enum Command {
     /// With a token count, the prompt is a placeholder until `ProvidePrompt`.
     Submit(Submission, Option<u32>, RequestContext),
-    ProvidePrompt(RequestId, Arc<Prompt>, OutputLimits, Duration),
+    ProvidePrompt(
+        RequestId,
+        Arc<Prompt>,
+        OutputLimits,
+        Duration,
+        Option<Box<StopFilter>>,
+    ),
     Cancel(RequestId),
     Delete(TenantId, DeletionRequest, oneshot::Sender<DeletionOutcome>),
 }
@@ -134,13 +150,7 @@ impl Submitter {
             RequestContext {
                 destination: Destination::Progress(request.progress.clone()),
                 deltas,
-                stop_filter: stop_text.map(|text| {
-                    Box::new(StopFilter {
-                        text,
-                        checked_count: 0,
-                        delivered_count: 0,
-                    })
-                }),
+                stop_filter: stop_text.map(StopFilter::new),
             },
         ));
         request
@@ -160,8 +170,22 @@ impl OpenRequest {
         let _ = self.commands.send(command);
     }
 
-    pub fn provide_prompt(&self, prompt: Arc<Prompt>, limits: OutputLimits, timeout: Duration) {
-        self.send(Command::ProvidePrompt(self.id, prompt, limits, timeout));
+    /// `stop_text` replaces that of the estimate, which lacks the end of the prompt.
+    pub fn provide_prompt(
+        &self,
+        prompt: Arc<Prompt>,
+        limits: OutputLimits,
+        timeout: Duration,
+        stop_text: Option<AnswerText>,
+    ) {
+        let stop_filter = stop_text.map(StopFilter::new);
+        self.send(Command::ProvidePrompt(
+            self.id,
+            prompt,
+            limits,
+            timeout,
+            stop_filter,
+        ));
     }
 
     /// Sends later tokens and the outcome to `address`. Its reader passes what it does not write
@@ -471,9 +495,13 @@ impl Driver {
                 self.manager
                     .submit_estimate(now, submission, token_count, context);
             }
-            Command::ProvidePrompt(id, prompt, limits, timeout) => self
-                .manager
-                .provide_prompt(now, id, prompt, limits, timeout),
+            Command::ProvidePrompt(id, prompt, limits, timeout, stop_filter) => {
+                if let Some(context) = self.manager.find_context_mut(id) {
+                    context.stop_filter = stop_filter;
+                }
+                self.manager
+                    .provide_prompt(now, id, prompt, limits, timeout);
+            }
             Command::Cancel(id) => self.manager.cancel(now, id),
             Command::Delete(tenant, request, sender) => {
                 let id = self.deletions.insert(sender) as u64;

@@ -176,6 +176,12 @@ impl<C> RequestManager<C> {
         }
     }
 
+    /// Returns the context with which an open request was submitted.
+    pub fn find_context_mut(&mut self, id: RequestId) -> Option<&mut C> {
+        let slot = self.requests.find_slot(id)?;
+        Some(&mut self.requests[slot].context)
+    }
+
     /// Stops a request whose client has gone. No further event is returned for it.
     pub fn cancel(&mut self, now: Timestamp, id: RequestId) {
         if let Some(slot) = self.requests.find_slot(id) {

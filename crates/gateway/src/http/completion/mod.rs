@@ -167,6 +167,10 @@ impl CompletionHandler {
             let default_timeout = config.requests.get_default_timeout(limits.max_tokens);
             timeout.unwrap_or(default_timeout)
         };
+        let create_stop_text = |options: &RequestOptions| {
+            (options.text.has_stop_condition() && !options.is_engine_formatted)
+                .then(|| AnswerText::new(self.tokenizer.clone(), options.text.clone()))
+        };
         let submit = |options: &RequestOptions,
                       limits: OutputLimits,
                       prompt: Arc<Prompt>,
@@ -189,8 +193,7 @@ impl CompletionHandler {
                     false => AdmissionMode::PlanFirst,
                 },
             };
-            let stop_text = (options.text.has_stop_condition() && !options.is_engine_formatted)
-                .then(|| AnswerText::new(self.tokenizer.clone(), options.text.clone()));
+            let stop_text = create_stop_text(options);
             // The scheduler gets the plan request directly after this cancellation.
             drop(early_placeholder.lock().take());
             self.submitter
@@ -268,7 +271,8 @@ impl CompletionHandler {
         let writer = tokio::select! {
             result = preparation => {
                 let (prepared, charge) = unwrap_preparation(result)?;
-                request.provide_prompt(prepared.prompt.clone(), prepared.limits, get_timeout(prepared.limits));
+                let (timeout, stop_text) = (get_timeout(prepared.limits), create_stop_text(&prepared.options));
+                request.provide_prompt(prepared.prompt.clone(), prepared.limits, timeout, stop_text);
                 Some(create_writer(prepared, charge))
             }
             // Without its prompt, a request can only be refused or fail.
