@@ -329,3 +329,27 @@ fn a_secret_is_recognized_after_any_character() {
         assert!(get_error(path).contains(path));
     }
 }
+
+#[test]
+fn a_secret_is_recognized_by_a_misspelled_key() {
+    for key in [
+        "security.admin-token",
+        "security.adminToken",
+        "security.api_key",
+        "security.token",
+        "apiKeys",
+        "\n[security]\ntoken ",
+    ] {
+        let assignment = format!("hardware.dram_capacity=1GB,{key}=7654321");
+        for flag in ["--set", "--config"] {
+            let output = Command::new(BINARY)
+                .args(["simulate", flag, &assignment])
+                .output();
+            let error = String::from_utf8(output.unwrap().stderr).unwrap();
+            assert!(
+                error.contains("argument 3") && !error.contains("7654321"),
+                "{error}"
+            );
+        }
+    }
+}

@@ -1,9 +1,18 @@
 //! Recognizes a secret by the key, variable or flag that sets it, whatever text precedes that.
 
-/// In lowercase. A value follows after `=`.
-const ASSIGNED_NAMES: [&str; 3] = ["admin_token", "api_keys", "kvfleet_api_key"];
+/// In lowercase, with their misspellings. A value follows after the rest of the key and `=`.
+const ASSIGNED_NAMES: [&str; 7] = [
+    "security.",
+    "admin_token",
+    "admin-token",
+    "admintoken",
+    "api_key",
+    "api-key",
+    "apikey",
+];
 /// A value follows after any character that does not continue a file's name.
-const QUALIFIED_NAMES: [&str; 4] = [
+const QUALIFIED_NAMES: [&str; 5] = [
+    "[security]",
     "security.admin_token",
     "security.api_keys",
     "--admin-token",
@@ -32,8 +41,13 @@ pub(crate) fn redact_error(error: anyhow::Error) -> anyhow::Error {
 }
 
 fn find_assignments(text: &str) -> impl Iterator<Item = usize> {
-    let is_assigned =
-        |rest: &str| (rest.trim_start_matches([' ', '\t', '"', '\'', '\\'])).starts_with('=');
+    let is_assigned = |rest: &str| {
+        rest.trim_start_matches(|character: char| {
+            character.is_ascii_alphanumeric() || "_-".contains(character)
+        })
+        .trim_start_matches([' ', '\t', '"', '\'', '\\'])
+        .starts_with('=')
+    };
     find_names(text, &ASSIGNED_NAMES, is_assigned)
         .map(|index| text[..index].trim_end_matches("security.").len())
 }
