@@ -15,3 +15,8 @@ The other requests after healing were refused, and none failed.
 none of it in the healed phase. In 7300926, a deletion has emptied the cache, so the last 8 s of arrivals need about 14 s of prefill. Only
 refusing long prompts sooner could raise the count. In 7301187, a decode worker leaves its pool at 13 s, and is in neither pool for the
 remaining 19 s, which looks like a role switch that waits for its answers.
+
+**A third seed.** Of the fresh seeds 9500000..9510000, 9,998 passed. 9503662 exceeded 60 s on a busy machine, and passes alone. 9505044 fails, on
+bf89039 too: 60 of 88 requests complete after healing. A partition leaves one prefill worker among eight elastic ones. Three decode workers then leave
+their pool, and none joins the other before the run ends; `roles.migrate_after` is 60 s. No fix was tried.
+`an_elastic_fleet_regains_its_prefill_workers_after_a_partition` is expected to fail.

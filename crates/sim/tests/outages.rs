@@ -116,3 +116,10 @@ fn a_small_fixed_fleet_recovers_from_faults_in_overload() {
 fn a_small_elastic_fleet_recovers_under_a_baseline() {
     check_seed(7_301_187);
 }
+
+/// Known issue: a partition can leave one prefill worker, and role switches then wait for running answers.
+#[test]
+#[should_panic(expected = "requests completed and 0 failed, against")]
+fn an_elastic_fleet_regains_its_prefill_workers_after_a_partition() {
+    check_seed(9_505_044);
+}
