@@ -229,11 +229,21 @@ def read_metric(url: str, name: str, label: str = "") -> float:
     return sum(float(value) for labels, value in samples if label in labels)
 
 
+def is_stopped(process_id: int) -> bool:
+    """The other threads run until one of them is scheduled to handle SIGSTOP."""
+    # A thread may exit during the listing.
+    with suppress(FileNotFoundError, ProcessLookupError):
+        paths = Path(f"/proc/{process_id}/task").glob("*/status")
+        return all(re.search(r"State:\s+[TZ]", path.read_text()) for path in paths)
+    return False
+
+
 @contextmanager
 def pause_processes(process_ids: Sequence[int]) -> Iterator[None]:
     for process_id in process_ids:
         os.kill(process_id, signal.SIGSTOP)
     try:
+        wait_until("the processes stop", lambda: all(map(is_stopped, process_ids)))
         yield
     finally:
         for process_id in process_ids:
