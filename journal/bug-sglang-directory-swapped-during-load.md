@@ -14,7 +14,8 @@ plugin saw no tensor of a local model, keys cover every rank's exact parameters.
 **Rejected by reading.** The change times of the directories on the path also change when a sibling is created, which would disable sharing.
 
 **Test.** `test_keys_cover_a_directory_that_was_swapped_only_during_the_load` and `test_ranks_with_equal_pages_identify_the_order_of_elements`
-in `tests/engines/test_sglang_server.py`.
+in `tests/engines/test_sglang_server.py`. A real server with a small DeepSeek-V3, whose launcher swapped the directories around the load, logged the original's
+digest before the fix, and another one after it. Servers with one and with two ranks still log equal digests.
 
 **Cost.** With the package installed, each rank of a server with a hierarchical cache hashes a local checkpoint once more at start. That was not measured on
 a large model. With other loaders, or without the plugin, only servers with equal parallelism share a local model's pages.

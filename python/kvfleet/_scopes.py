@@ -35,6 +35,12 @@ def hash_salt_factors(salt: str | None, factors: Sequence[object]) -> str:
     return hashlib.sha256(json.dumps([salt or None, *factors]).encode()).hexdigest()
 
 
+def parse_owner(scope: str) -> tuple[int | None, str]:
+    """Return the cluster's id and the tenant, whose deletions the epoch covers."""
+    fields = json.loads(scope)
+    return fields["position"]["cluster"], fields["tenant"]
+
+
 def parse_rollback_count(scope: str) -> int:
     """`scope` is a result of `RollbackDetector.open_scope`."""
     return int(json.loads(scope)["rollback_count"])
@@ -43,14 +49,15 @@ def parse_rollback_count(scope: str) -> int:
 class RollbackDetector:
     """Counts the answers that lack a deletion of an earlier one, and so may repeat an earlier epoch.
 
-    Their scheduler may be behind, or the log may be new or restored. Rejecting them would disable the
-    cache for ever in the latter cases.
+    Their scheduler may be behind, the log may be new or restored, or they may be for another tenant.
+    Rejecting them would disable the cache for ever in the latter cases.
     """
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._rollback_count = 0
         self._cluster: int | None = None
+        self._tenant: str | None = None
         # The number of records of each issuer.
         self._version = Counter[str]()
 
@@ -62,14 +69,16 @@ class RollbackDetector:
         position = fields["position"]
         cluster, version = position["cluster"], Counter[str](position["bounds"]["end"])
         with self._lock:
-            if {known_cluster, self._cluster} <= {
-                None,
-                cluster,
-            } and version >= known_version:
+            if (
+                {known_cluster, self._cluster} <= {None, cluster}
+                and version >= known_version
+                and self._tenant in (None, fields["tenant"])
+            ):
                 version |= self._version
             else:
                 self._rollback_count += 1
             self._cluster, self._version = cluster, version
+            self._tenant = fields["tenant"]
             return json.dumps(fields | {"rollback_count": self._rollback_count})
 
 

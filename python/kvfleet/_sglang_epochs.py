@@ -15,7 +15,7 @@ from typing import Any
 
 from kvfleet import PoolError
 from kvfleet._lazy_client import LazyClient
-from kvfleet._scopes import EpochSelector, hash_salt_factors, parse_log_start
+from kvfleet._scopes import EpochSelector, hash_salt_factors, parse_owner
 from kvfleet._sglang_keys import is_joined_salt, join_salts
 
 logger = logging.getLogger(__name__)
@@ -47,8 +47,8 @@ class EpochQueue:
         self._messages: deque[_QueuedMessage] = deque()
         self._executor = futures.ThreadPoolExecutor(_CONCURRENT_CALLS, "kvfleet-scope")
         self._epoch_selector = EpochSelector()
-        # The cluster id of the latest request, and the time at which it replaced another one.
-        self._latest_cluster: tuple[int | None, float] = (None, 0.0)
+        # The `parse_owner` of the latest request, and the time at which it replaced another one.
+        self._latest_owner: tuple[object, float] = (None, 0.0)
 
     def add_message(self, message: Any, requests: tuple[Any, ...]) -> None:
         def open_scope(pool: LazyClient, salt: str | None) -> str:
@@ -90,13 +90,9 @@ class EpochQueue:
         except (PoolError, TimeoutError, ValueError) as error:
             call.cancel()
             logger.warning("Request %s runs without the pool: %r", request.rid, error)
-        cluster = parse_log_start(scope)[0] if scope else None
-        previous_cluster, _ = self._latest_cluster
-        if cluster not in (None, previous_cluster):
-            self._latest_cluster = (
-                cluster,
-                time.monotonic() if previous_cluster else 0.0,
-            )
+        previous_owner, _ = self._latest_owner
+        if scope and (owner := parse_owner(scope))[0] and owner != previous_owner:
+            self._latest_owner = (owner, time.monotonic() if previous_owner else 0.0)
         salt = _get_salt(request)
         digest = self._epoch_selector.derive_salt(salt, scope)
         # A client's salt that resembles a joined one must not select the pool keys of another salt.
@@ -105,11 +101,11 @@ class EpochQueue:
             pool_salt = hash_salt_factors(salt, [epoch]) if epoch else salt
             _set_salt(request, join_salts(digest or "", pool_salt))
 
-    def has_cluster_changed(self, start_time: float, scope: str) -> bool:
-        """Return whether a request of `start_time` was bound to another cluster than that of `scope`."""
-        cluster, change_time = self._latest_cluster
-        return cluster is not None and (
-            start_time < change_time or parse_log_start(scope)[0] != cluster
+    def has_owner_changed(self, start_time: float, scope: str) -> bool:
+        """Return whether a request of `start_time` had another cluster or tenant than `scope`."""
+        owner, change_time = self._latest_owner
+        return owner is not None and (
+            start_time < change_time or parse_owner(scope) != owner
         )
 
 

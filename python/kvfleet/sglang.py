@@ -239,9 +239,9 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         if start_time < WEIGHT_UPDATES.last_time:
             raise ValueError("their request precedes an update of the weights")
         scope = self._open_scope(start_time)
-        if EPOCH_QUEUE.has_cluster_changed(start_time, scope):
+        if EPOCH_QUEUE.has_owner_changed(start_time, scope):
             raise ValueError(
-                "their request precedes the pool's cluster id, so a lost deletion may cover them"
+                "their request had another cluster id or tenant, whose deletions may cover them"
             )
         return scope
 

@@ -158,7 +158,9 @@ impl PoolClient {
             start_time.map_or(Ok(Instant::now()), |time| convert_start_time(python, time))?;
         let scope =
             (python.detach(|| client.open_scope_since(salt, start_time))).map_err(convert_error)?;
-        Ok(serde_json::to_string(&scope).expect("a scope consists of integers"))
+        let mut fields = serde_json::to_value(scope).expect("a scope consists of integers");
+        fields["tenant"] = client.get_tenant().into();
+        Ok(fields.to_string())
     }
 
     fn with_scope(&self, scope: &str) -> PyResult<Self> {

@@ -147,3 +147,18 @@ def test_answers_to_concurrent_queries_are_no_rollback(pool: Cluster) -> None:
 
     client, selector = PoolClient(pool.get_schedulers(), timeout=60), EpochSelector()
     assert selector.derive_salt(None, selector.open_scope(open_delayed_scope)) is None
+
+
+def test_another_tenant_restores_no_local_blocks(tmp_path) -> None:
+    def derive_salt(api_key: str) -> str | None:
+        client = PoolClient(pool.get_schedulers(), api_key=api_key, timeout=60)
+        return selector.derive_salt(
+            None, selector.open_scope(lambda: client.open_scope(None))
+        )
+
+    selector = EpochSelector()
+    setting = 'security.api_keys=[{key = "a", tenant = "first"}, {key = "b", tenant = "second"}]'
+    with start_pool(tmp_path, "64MiB", "--set", setting) as pool:
+        salts = list(map(derive_salt, "aabba"))
+    assert salts[:2] == [None, None] and salts[2] == salts[3]
+    assert len(set(salts)) == 3

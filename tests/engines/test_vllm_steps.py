@@ -31,6 +31,7 @@ from vllm.outputs import CompletionOutput, RequestOutput
 from vllm.sampling_params import BeamSearchParams
 from vllm.v1.engine import EngineCoreRequest
 from vllm.v1.engine.input_processor import InputProcessor
+from vllm.v1.outputs import KVConnectorOutput
 from vllm.v1.request import Request
 from vllm.v1.serial_utils import MsgpackDecoder, MsgpackEncoder
 
@@ -283,6 +284,33 @@ def test_requests_without_a_scope_share_no_lmcache_objects(lmcache_scheduler) ->
     )
     assert earlier.cache_salt != later.cache_salt
     assert earlier.max_offload_tokens == 0
+
+
+@pytest.mark.parametrize("has_load_ended", [False, True])
+def test_lmcache_reports_an_aborted_request_once(
+    lmcache_scheduler, monkeypatch: pytest.MonkeyPatch, has_load_ended: bool
+) -> None:
+    request = build_request()
+    request_ids = {request.request_id}
+    load = Mock(request_id=request.request_id, direction="RETRIEVE")
+    steps = [SimpleNamespace(requests=[load]), SimpleNamespace(requests=[])]
+    monkeypatch.setattr(
+        LMCacheMPConnector, "build_connector_meta", Mock(side_effect=steps)
+    )
+    monkeypatch.setattr(LMCacheMPConnector, "_can_store", True, raising=False)
+    lmcache_scheduler.build_connector_meta(MagicMock())
+    if has_load_ended:
+        lmcache_scheduler.update_connector_output(
+            KVConnectorOutput(finished_recving=request_ids)
+        )
+    assert lmcache_scheduler.request_finished(request, [])[0] == has_load_ended
+
+    rank = object.__new__(KvfleetLMCacheConnector)
+    rank.lazy_offload = False
+    rank.worker_adapter = Mock(get_finished=lambda finished_ids: (finished_ids, set()))
+    rank._connector_metadata = lmcache_scheduler.build_connector_meta(MagicMock())
+    sent_ids, _ = rank.get_finished(request_ids)
+    assert sent_ids == (request_ids if has_load_ended else set())
 
 
 def test_a_request_that_reads_no_cache_waits_for_its_lmcache_keys(

@@ -77,6 +77,9 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         # The requests whose eager prefetch has not been started, in the order of their arrival.
         self._new_requests: deque[Request] = deque()
         self._delayer = RequestDelayer()
+        self._loading_ids: set[str] = set()
+        # The requests that were aborted during their loads since the last step.
+        self._aborted_load_ids: set[str] = set()
         if role == KVConnectorRole.SCHEDULER:
             adapter = self.scheduler_adapter
             adapter.model_name = self._model_prefix + adapter.model_name
@@ -161,7 +164,23 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             # LMCache may need the tracker of a request that was aborted while it waited for its scope.
             self._get_or_create_request_tracker(request)
             del self._scoped_requests[request.request_id]
-        return super().request_finished(request, block_ids)
+        awaits_stores, parameters = super().request_finished(request, block_ids)
+        if request.request_id not in self._loading_ids:
+            return awaits_stores, parameters
+        self._aborted_load_ids.add(request.request_id)
+        return False, parameters
+
+    def update_connector_output(self, connector_output: Any) -> None:
+        self._loading_ids.difference_update(connector_output.finished_recving or ())
+        super().update_connector_output(connector_output)
+
+    def get_finished(self, finished_req_ids: set[str]) -> Any:
+        """vLLM frees an aborted request at its first report, so that must be the end of its load.
+
+        LMCache would also report each of `finished_req_ids` as sent.
+        """
+        aborted_ids = self._get_connector_metadata().aborted_load_ids
+        return super().get_finished(finished_req_ids - aborted_ids)
 
     def _get_or_create_request_tracker(self, request: Request) -> Any:
         previous_tracker = self.request_trackers.get(request.request_id)
@@ -198,6 +217,12 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         step = super().build_connector_meta(scheduler_output)
         self._start_prefetches()
         self._delayer.restore_flags()
+        step.aborted_load_ids, self._aborted_load_ids = self._aborted_load_ids, set()
+        self._loading_ids.update(
+            transfer.request_id
+            for transfer in step.requests
+            if transfer.direction == "RETRIEVE"
+        )
         request_ids = {
             *scheduler_output.num_scheduled_tokens,
             *(transfer.request_id for transfer in step.requests),

@@ -57,6 +57,11 @@ impl PoolClient {
         }
     }
 
+    /// Returns the tenant of the latest answer. A reload can assign the API key to another one.
+    pub fn get_tenant(&self) -> String {
+        self.directory.get_tenant()
+    }
+
     /// Returns a client for the values of the salt of `scope`, which shares this one's threads and
     /// connections. A deletion of that salt erases the values, and fails later puts in `scope`.
     pub fn with_scope(&self, scope: PoolScope) -> Self {
