@@ -53,6 +53,35 @@ fn credit_does_not_admit_an_overload() {
     assert!(report.wasted_prefill_share.unwrap() <= 0.005);
 }
 
+/// Every plan arrives after the refusal cutoff.
+fn run_on_slow_network(load: f64) -> Report {
+    run_faults(&[], |scenario| {
+        scenario.workload.load = load;
+        scenario.network.latency = Duration::from_millis(25);
+    })
+}
+
+/// Known issue: credit cannot prefer cached prompts, so the hit ratio falls in overload.
+#[test]
+#[should_panic(expected = "overload lowers goodput")]
+fn overload_costs_no_goodput_where_only_credit_admits() {
+    let [rated, overloaded] =
+        [1.0, 3.0].map(|load| run_on_slow_network(load).good_requests_per_second);
+    assert!(
+        overloaded > 0.9 * rated,
+        "overload lowers goodput from {rated} to {overloaded}"
+    );
+}
+
+#[test]
+fn overload_keeps_the_workers_busy_where_only_credit_admits() {
+    let report = run_on_slow_network(2.0);
+    let goodput = report.good_requests_per_second;
+    // Busy prefill workers compute 20 of these prompts a second without any hit.
+    assert!(goodput > 20.0, "{goodput} requests/s");
+    assert_eq!(report.total.counts.get_failed_count(), 0);
+}
+
 #[test]
 fn dead_schedulers_fail_at_most_half_a_second_of_arrivals() {
     let report = run_faults(&["5s:power-loss:schedulers:15s"], |_| {});

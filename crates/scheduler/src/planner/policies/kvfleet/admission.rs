@@ -19,6 +19,9 @@ const BURST_REQUESTS: f64 = 8.0;
 /// In sustained overload, a queue is held at this share of the first-token target, plus
 /// `BURST_REQUESTS` halves of a typical request.
 const OVERLOAD_QUEUE_SHARE: f64 = 0.2;
+/// A tenant over its share has credit while a queue is below this share of the first-token target.
+/// By default that lasts for two grants, and leaves most of the credit to other tenants.
+const CREDIT_QUEUE_SHARE: f64 = 0.1;
 /// In sustained overload, this share of the decode memory stays available, plus a typical prompt.
 const OVERLOAD_FREE_MEMORY_SHARE: f64 = 0.02;
 /// Past demand for decode memory sheds nothing while this share of it is available.
@@ -165,9 +168,12 @@ impl Admission {
         self.admission_deficits[0][class] <= MAX_DEFICIT_WITH_SHARE
     }
 
+    /// Returns the tenants that may not use credit. Demand includes refused requests, so a resource
+    /// can be overloaded and idle at once, as where every plan is late and only credit admits.
     pub fn list_shed_tenants(&self, now: f64, fleet: &Fleet) -> Vec<TenantId> {
-        let overloaded =
-            (Resource::ALL.into_iter()).filter(|&resource| self.is_overloaded(now, resource));
+        let overloaded = (Resource::ALL.into_iter()).filter(|&resource| {
+            self.is_overloaded(now, resource) && !self.has_spare_capacity(now, fleet, resource)
+        });
         let tenants = overloaded.flat_map(|resource| {
             (self.demand).iter_tenants_over_share(resource, self.get_capacity(now, fleet, resource))
         });
@@ -175,6 +181,23 @@ impl Admission {
         tenants.sort_unstable_by_key(|tenant| tenant.0);
         tenants.dedup();
         tenants
+    }
+
+    /// Returns whether `resource` has room for credited requests beyond what protects other tenants.
+    fn has_spare_capacity(&self, now: f64, fleet: &Fleet, resource: Resource) -> bool {
+        let (role, seconds) = (get_role(resource), self.target * CREDIT_QUEUE_SHARE);
+        match resource {
+            Resource::PrefillTime => fleet.predict_idle_prefill_tokens(now, seconds) >= 1.0,
+            Resource::DecodeMemory => {
+                let reserve_tokens = fleet.totals.decode_capacity_tokens * MAX_MEMORY_RESERVE_SHARE;
+                fleet.totals.decode_available_tokens > 2.0 * reserve_tokens
+            }
+            Resource::PrefillIngress | Resource::DecodeIngress => {
+                let backlogs = (fleet.get_ranking(role).iter())
+                    .map(|worker| fleet[worker].ingress.get_backlog_seconds(now));
+                backlogs.sum::<f64>() < seconds * fleet.count_workers(role)
+            }
+        }
     }
 
     /// Counts a new request. Refuses it if the demand that outranks it fills an overloaded resource.
