@@ -4,6 +4,7 @@ The trees of all ranks must stay equal. The rank that receives a request therefo
 salt, before it sends the request to the other ranks.
 """
 
+import copy
 import functools
 import logging
 import sys
@@ -27,6 +28,8 @@ _SCOPE_TIMEOUT_SECONDS = 4.0
 _IDLE_WAIT_SECONDS = 0.02
 # In the `custom_params` of an embedding request, which has no `cache_salt`.
 _SALT_PARAMETER = "kvfleet_cache_salt"
+# Carries the `time.time` of a request's arrival, and whether its `custom_params` were None, to all ranks.
+_ARRIVAL_PARAMETER = "kvfleet_arrival"
 
 
 @dataclass
@@ -49,6 +52,7 @@ class EpochQueue:
         self._epoch_selector = EpochSelector()
         # The `parse_owner` of the latest request, and the time at which it replaced another one.
         self._latest_owner: tuple[object, float] = (None, 0.0)
+        self._last_arrival_time = 0.0
 
     def add_message(self, message: Any, requests: tuple[Any, ...]) -> None:
         def open_scope(pool: LazyClient, salt: str | None) -> str:
@@ -62,6 +66,7 @@ class EpochQueue:
             for request in requests:
                 factors = [self.detachment_count]
                 _set_salt(request, hash_salt_factors(_get_salt(request), factors))
+                _set_arrival_time(request, arrival_time)
             requests = ()
         scopes = {
             salt: self._executor.submit(open_scope, self.pools[-1], salt)
@@ -79,12 +84,13 @@ class EpochQueue:
             if pending and age < _SCOPE_TIMEOUT_SECONDS:
                 break
             for request in entry.requests:
-                self._bind_request(request, entry.scopes_by_salt[_get_salt(request)])
+                self._bind_request(request, entry)
+                _set_arrival_time(request, entry.arrival_time)
             messages.append(self._messages.popleft().message)
         return messages
 
-    def _bind_request(self, request: Any, call: futures.Future[str]) -> None:
-        scope = None
+    def _bind_request(self, request: Any, entry: _QueuedMessage) -> None:
+        call, scope = entry.scopes_by_salt[_get_salt(request)], None
         try:
             scope = call.result(0)
         except (PoolError, TimeoutError, ValueError) as error:
@@ -92,7 +98,10 @@ class EpochQueue:
             logger.warning("Request %s runs without the pool: %r", request.rid, error)
         previous_owner, _ = self._latest_owner
         if scope and (owner := parse_owner(scope))[0] and owner != previous_owner:
-            self._latest_owner = (owner, time.monotonic() if previous_owner else 0.0)
+            # The midpoint tolerates the conversion of arrival times between clocks.
+            change_time = (self._last_arrival_time + entry.arrival_time) / 2
+            self._latest_owner = (owner, change_time if previous_owner else 0.0)
+        self._last_arrival_time = entry.arrival_time
         salt = _get_salt(request)
         digest = self._epoch_selector.derive_salt(salt, scope)
         # A client's salt that resembles a joined one must not select the pool keys of another salt.
@@ -107,6 +116,26 @@ class EpochQueue:
         return owner is not None and (
             start_time < change_time or parse_owner(scope) != owner
         )
+
+
+def _set_arrival_time(request: Any, arrival_time: float) -> None:
+    # The requests of a batch may share their parameters.
+    parameters = request.sampling_params = copy.copy(request.sampling_params)
+    wall_time = time.time() - (time.monotonic() - arrival_time)
+    parameters.custom_params = (parameters.custom_params or {}) | {
+        _ARRIVAL_PARAMETER: [wall_time, parameters.custom_params is None]
+    }
+
+
+def _take_arrival_time(parameters: Any) -> float:
+    """Undo `_set_arrival_time`. A request that SGLang creates itself arrives now."""
+    custom_parameters = getattr(parameters, "custom_params", None) or {}
+    match custom_parameters.pop(_ARRIVAL_PARAMETER, None):
+        case [float(wall_time), was_none]:
+            if was_none and not custom_parameters:
+                parameters.custom_params = None
+            return wall_time
+    return time.time()
 
 
 def _set_salt(request: Any, salt: str) -> None:
@@ -157,7 +186,10 @@ def _observe_receiver(receiver_class: Any) -> None:
         if "cache_salt" not in kwargs and len(args) == 4:
             parameters = getattr(args[3], "custom_params", None) or {}
             kwargs["cache_salt"] = parameters.get(_SALT_PARAMETER)
+        sampling = args[3] if len(args) > 3 else kwargs.get("sampling_params")
+        arrival_time = _take_arrival_time(sampling)
         initialize_request(request, *args, **kwargs)
+        request.kvfleet_queue_seconds = max(0, time.time() - arrival_time)
 
     receiver_class._pull_raw_reqs = pull_bound_messages
     Req.__init__ = initialize_with_salt

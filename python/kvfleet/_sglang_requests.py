@@ -25,6 +25,7 @@ def observe_requests() -> None:
 
 def _record_pages(request: Any, keys: list[str]) -> None:
     age = time.perf_counter() - request.time_stats.scheduler_recv_time
+    age += getattr(request, "kvfleet_queue_seconds", 0)
     REQUEST_START_TIMES.record_value(keys, time.monotonic() - age)
 
 

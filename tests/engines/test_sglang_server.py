@@ -19,7 +19,7 @@ from test_sglang import PAGE_TOKENS, create_backend, get_token_indices
 
 # isort: split
 # These need the mocks of `test_sglang`.
-from kvfleet._sglang_epochs import EpochQueue
+from kvfleet._sglang_epochs import EpochQueue, _observe_receiver
 from kvfleet._sglang_model import hash_model
 from kvfleet._sglang_plugin import (
     LOADED_TENSOR_HASHES,
@@ -69,8 +69,8 @@ def radix_cache():
         yield cache
 
 
-def create_request(salt: str) -> Req:
-    request = Req(salt, "", TOKENS, SamplingParams(), cache_salt=salt)
+def create_request(salt: str, parameters: SamplingParams | None = None) -> Req:
+    request = Req(salt, "", TOKENS, parameters or SamplingParams(), cache_salt=salt)
     request.full_untruncated_fill_ids = TOKENS
     return request
 
@@ -272,12 +272,35 @@ def connect_pool(pool: Cluster) -> LazyClient:
     return LazyClient(options, logging.getLogger(__name__))
 
 
-def receive_request(queue: EpochQueue, pool: Cluster, salt: str | None) -> Req:
+def receive_request(
+    queue: EpochQueue, pool: Cluster, salt: str | None, run_during_wait=lambda: None
+) -> Req:
     queue.pools = [connect_pool(pool)]
-    message = SimpleNamespace(rid="request", cache_salt=salt)
+    message = SimpleNamespace(
+        rid="request", cache_salt=salt, sampling_params=SamplingParams()
+    )
     queue.add_message(message, (message,))
+    run_during_wait()
     wait_until("the request has a scope", lambda: queue.take_messages(True))
-    return create_request(message.cache_salt)
+    return create_request(message.cache_salt, message.sampling_params)
+
+
+def test_a_deletion_covers_a_request_that_waits_for_its_scope(
+    pool: Cluster, radix_cache
+) -> None:
+    def delete_and_wait() -> None:
+        delete_salt(pool, "waiting")
+        time.sleep(0.5)
+
+    _observe_receiver(type("MockReceiver", (), {"_pull_raw_reqs": None}))
+    (backend, _), queue = create_backend(pool, timeout=60), EpochQueue()
+    earlier_request = receive_request(queue, pool, "waiting", delete_and_wait)
+    for request in [earlier_request, receive_request(queue, pool, "waiting")]:
+        assert request.sampling_params.custom_params is None
+        results = backend.batch_set_v1(
+            offload_pages(None, request), get_token_indices(0, 1)
+        )
+        assert results == [request is not earlier_request] * 2
 
 
 @pytest.mark.parametrize("compute_pages", [insert_pages, offload_pages])

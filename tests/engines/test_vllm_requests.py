@@ -326,8 +326,10 @@ def test_lmcache_keys_cover_the_settings(pool_config: VllmConfig) -> None:
     assert hash_model() == digests[0]
     pool_config.model_config.hf_config.rms_norm_eps = 0.5
     digests.append(hash_model())
+    pool_config.model_config.quantization_config = {"linear": "fp8_per_block"}
+    digests.append(hash_model())
     pool_config.cache_config.cache_dtype = "fp8"
-    assert len({*digests, hash_model()}) == 4
+    assert len({*digests, hash_model()}) == 5
 
 
 @pytest.mark.parametrize("has_error", [False, True])
