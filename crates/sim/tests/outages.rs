@@ -105,21 +105,19 @@ fn new_requests_are_served_while_resumed_answers_near_their_deadlines() {
 
 /// Known issue: a fleet with one fixed prefill worker can refuse requests after its faults have ended.
 #[test]
-#[should_panic(expected = "requests completed and 0 failed, against")]
+#[should_panic(expected = "24 of 31 requests completed and 0 failed, against 31 completed")]
 fn a_small_fixed_fleet_recovers_from_faults_in_overload() {
     check_seed(7_300_926);
 }
 
-/// Known issue: under `local-cache`, four elastic workers can refuse requests after their faults have ended.
+/// The prefill pool refuses requests until a decode worker with a few long answers has joined it.
 #[test]
-#[should_panic(expected = "requests completed and 0 failed, against")]
 fn a_small_elastic_fleet_recovers_under_a_baseline() {
     check_seed(7_301_187);
 }
 
-/// Known issue: a partition can leave one prefill worker, and role switches then wait for running answers.
+/// A partition leaves one prefill worker, so role switches must not wait for running answers.
 #[test]
-#[should_panic(expected = "requests completed and 0 failed, against")]
 fn an_elastic_fleet_regains_its_prefill_workers_after_a_partition() {
     check_seed(9_505_044);
 }

@@ -41,6 +41,8 @@ pub(crate) enum SwitchAction {
 
 pub(crate) enum ProposalOutcome {
     Ignored,
+    /// The present switch continues with the same status. Its sequences may migrate sooner.
+    Repeated,
     /// A new worker has its first role, at once.
     Assigned(Role),
     /// A switch has started, or was replaced or cancelled.
@@ -165,12 +167,17 @@ impl RoleState {
             && self.get_engine_target().is_none()
             && (now >= self.accepts_at || proposal.is_pool_empty)
             && matches!(proposal.role, Role::Prefill | Role::Decode)
-            && match self.switch {
-                None => proposal.role != self.role,
-                Some(_) => proposal.role == self.role || proposal.is_pool_empty,
-            };
+            && (self.switch.is_some() || proposal.role != self.role);
         if !is_acceptable {
             return ProposalOutcome::Ignored;
+        }
+        let migrate_at = now + proposal.migrate_after;
+        if let Some(switch) = &mut self.switch
+            && proposal.role == switch.status.target
+            && !proposal.is_pool_empty
+        {
+            switch.migrate_at = switch.migrate_at.min(migrate_at);
+            return ProposalOutcome::Repeated;
         }
         tracing::info!(role = proposal.role.as_str(), reason = ?proposal.reason, "accepted a role");
         self.epoch += 1;
@@ -178,7 +185,6 @@ impl RoleState {
             self.role = proposal.role;
             return ProposalOutcome::Assigned(self.role);
         }
-        let migrate_at = now + proposal.migrate_after;
         self.accepts_at = now;
         self.switch = (proposal.role != self.role).then(|| Switch {
             status: RoleSwitch {

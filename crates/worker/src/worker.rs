@@ -517,7 +517,7 @@ impl<E: Engine> Worker<E> {
             Message::PoolOrder(order) => self.blocks.handle_pool_order(now, *order),
             Message::ProposeRole(proposal) if self.lifecycle.is_accepting() => {
                 match self.role.handle_proposal(now, scheduler, *proposal) {
-                    ProposalOutcome::Ignored => {}
+                    ProposalOutcome::Ignored | ProposalOutcome::Repeated => {}
                     ProposalOutcome::Assigned(role) => self.apply_role(now, role),
                     ProposalOutcome::SwitchChanged => self.send_reports(now, ALL_STREAMS),
                 }

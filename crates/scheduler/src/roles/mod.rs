@@ -7,6 +7,7 @@ mod balance;
 mod controller;
 mod decode_memory;
 mod demand;
+mod early_migration;
 mod estimator;
 mod feedback;
 mod forecast;
@@ -30,6 +31,7 @@ pub use controller::Observation;
 use controller::{DemandEstimate, POOLS, PerPool};
 use decode_memory::{START_MARGIN, count_removable_workers, predict_memory_wait_seconds};
 pub use demand::{DecodeUsage, DemandMeter};
+use early_migration::EarlyMigration;
 use estimator::DemandEstimator;
 pub use log::SwitchLog;
 
@@ -89,6 +91,7 @@ pub struct RoleManager {
     estimator: DemandEstimator,
     estimate: Option<DemandEstimate>,
     migrate_after: Duration,
+    early_migration: EarlyMigration,
     switch_time: Duration,
     hold_time: Duration,
     last_observed_at: Timestamp,
@@ -122,6 +125,7 @@ impl RoleManager {
             estimator: DemandEstimator::new(config),
             estimate: None,
             migrate_after: config.roles.migrate_after,
+            early_migration: EarlyMigration::new(config),
             switch_time,
             hold_time: switch_time
                 .mul_f64(HOLD_SWITCH_TIME_SHARE)
@@ -148,6 +152,9 @@ impl RoleManager {
         // A resumed request asks again until it is placed, and is no recurring demand.
         if !request.is_resumed() {
             self.estimator.counts.record_decision(refusal);
+            if refusal == Some(RefusalReason::PrefillOverload) {
+                self.early_migration.record_refusal();
+            }
         }
     }
 
@@ -202,6 +209,7 @@ impl RoleManager {
         self.max_worker_count = self.max_worker_count.max(members.len());
         proposals.extend(self.refill_empty_pool(now, members, has_grown));
         proposals.extend(self.retain_decode_workers(now, members));
+        proposals.extend(self.propose_early_migrations(now, members));
         let counts = self.predict_counts(now, members);
         if self.summary.switching_worker_count > 0 {
             // Those refusals have been acted on.
@@ -405,6 +413,34 @@ impl RoleManager {
         (workers[count..leaving_count].iter())
             .filter(|member| member.status.switch.is_some())
             .map(|member| self.create_proposal(now, member, &shortage))
+            .collect()
+    }
+
+    /// Repeats the proposals of the switches that should no longer wait, with a `migrate_after` of zero.
+    /// A repetition keeps the worker's epoch and has no answer, so it is not recorded in `proposals`.
+    fn propose_early_migrations(
+        &mut self,
+        now: Timestamp,
+        members: &[PoolMember],
+    ) -> Vec<(NodeId, RoleProposal)> {
+        let (mut leaving, remaining) = self.partition_decode_workers(now, members);
+        // If both pools are overloaded, an earlier switch admits no more, and can no longer be cancelled.
+        let has_decode_capacity = (self.estimate)
+            .is_some_and(|estimate| estimate.busy_workers[1] <= remaining.len() as f64);
+        // An unanswered proposal starts or cancels the switch.
+        leaving.retain(|member| has_decode_capacity && self.find_proposal(member).is_none());
+        (self.early_migration.select_workers(leaving).into_iter())
+            .filter_map(|member| {
+                let switch = member.status.switch.as_ref()?;
+                let proposal = RoleProposal {
+                    epoch: member.status.epoch,
+                    role: switch.target,
+                    migrate_after: Duration::ZERO,
+                    is_pool_empty: false,
+                    reason: switch.reason.clone(),
+                };
+                Some((member.id, proposal))
+            })
             .collect()
     }
 

@@ -293,6 +293,44 @@ fn sequences_migrate_at_once_only_for_a_critical_shortage() {
 }
 
 #[test]
+fn sequences_migrate_early_once_refusals_outnumber_them() {
+    // The leaving worker has 10 sequences, and 3 requests are refused in each of the first 6 seconds.
+    for (slack_seconds, decode_demand, expected_seconds) in [
+        (60.0, 1.5, vec![4, 5, 6]),
+        // A deadline allows no pause.
+        (5.0, 1.5, vec![]),
+        // The two remaining decode workers are overloaded too.
+        (60.0, 2.5, vec![]),
+    ] {
+        let mut fleet = TestFleet::new(RoleControllerName::Forecast, &[(3, Role::Decode, true)]);
+        fleet.workers[0].0.switch = Some(RoleSwitch {
+            target: Role::Prefill,
+            is_empty: false,
+            reason: String::new(),
+        });
+        let occupancy = DecodeOccupancy {
+            deadline_slack_seconds: slack_seconds,
+            ..create_occupancy(10)
+        };
+        let members = create_members(&fleet.workers, occupancy);
+        let manager = &mut fleet.manager;
+        manager.estimate = Some(DemandEstimate {
+            busy_workers: [2.0, decode_demand],
+            share_tolerance: 0.0,
+            is_drifting: false,
+        });
+        let seconds = (1..10).filter(|&second| {
+            if second <= 6 {
+                (0..3).for_each(|_| manager.early_migration.record_refusal());
+            }
+            let now = Timestamp::ZERO + CONTROL_INTERVAL * second;
+            !manager.propose_early_migrations(now, &members).is_empty()
+        });
+        assert_eq!(Vec::from_iter(seconds), expected_seconds);
+    }
+}
+
+#[test]
 fn a_standby_that_plans_hedged_requests_gives_no_advice() {
     let mut fleet = TestFleet::create_elastic(RoleControllerName::Forecast);
     fleet.shared_plan_count = 1000.0;

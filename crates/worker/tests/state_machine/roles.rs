@@ -155,6 +155,23 @@ fn migration_is_paced_and_leaves_large_sequences_to_finish() {
 }
 
 #[test]
+fn repeated_proposal_can_only_shorten_the_wait_and_keeps_the_epoch() {
+    for waits in [[NEVER, milliseconds(500)], [milliseconds(500), NEVER]] {
+        let mut cluster = Cluster::new(Config::default(), 1, 1);
+        let attempt = cluster.submit_request(create_reader(0, &[], 1).with_max_tokens(5000));
+        cluster.run_for(milliseconds(1000));
+        let started_at = cluster.now;
+        for (epoch, wait) in (0..).zip(waits) {
+            propose_role(&mut cluster, (SCHEDULER, 1), epoch, Role::Prefill, wait);
+        }
+        let abort = cluster.wait_for_outcome(attempt).abort;
+        assert_eq!(abort, Some(AbortReason::Draining));
+        assert_milliseconds(cluster.now - started_at, 500..600);
+        assert_eq!(get_status(&cluster, 1).epoch, 1);
+    }
+}
+
+#[test]
 fn proposal_needs_the_epoch_and_the_minimum_time_in_the_role() {
     let mut cluster = Cluster::new(Config::default(), 1, 0);
     let count_accepted = |cluster: &mut Cluster, epoch, role| {
