@@ -28,7 +28,7 @@ made no decision of `unavailable`, but 23 plan requests expired in its queue, an
 was no credit: the documented refusal for a stalled scheduler. In a further run under this load without the uploads, pauses of 0.8 s gave the same 503 in two of four
 pauses of the scheduler, one of four of the prefill workers and none of four of the gateway. Nothing was changed.
 
-After `bug-slow-body-refused-late.md`, all inputs ran for 45 s again, on 2 cores of a busy machine. The gateway survived both runs. The other tenant's
+With the since reverted estimate of `bug-slow-body-refused-late.md`, all inputs ran for 45 s again, on 2 cores of a busy machine. The gateway survived both runs. The other tenant's
 remaining requests all got 429.
 
 | `RLIMIT_DATA` | Peak resident size | The other tenant's requests served |

@@ -7,9 +7,10 @@ Found by an independent tester (a model) of the gateway. Script: `other-promises
 **Cause.** The end of the body waited in the socket while the gateway inflated and scanned its start. That wait counted
 toward the cutoff of 30 ms.
 
-**Fix.** Such a request is decided on an estimate while its body is decoded; see `bug-slow-body-refused-late.md`. The first fix
-moved the cutoff by the decoding time, which made refusals late.
+**Fix.** The gateway measures the time that it spends on a request's own body, and moves the cutoff by that time once
+the request is over 15 ms old. The deadline and `x-refused-after-ms` still count from the last byte.
 
 **Test.** `a_gzip_body_that_takes_longer_than_the_cutoff_to_decode_reaches_a_scheduler`.
 
-**Cost.** See that file.
+**Cost.** A refusal of such a body comes up to 15 ms after its decoding, which can itself take over 50 ms.
+`x-admitted-after-ms` omits the extension. See `bug-slow-body-refused-late.md`.

@@ -25,6 +25,6 @@ Each cell has the late refusals, and the slowest in ms. Figures in parentheses a
 Open: in each cell with late refusals, the gateway used 61 to 97% of its core while the client wrote the burst. Over HTTP/1.1, the slowest `x-refused-after-ms` was within
 6 ms of the client's figure, also for bodies of 5.8 MB. Over HTTP/2 it was up to 29 ms lower, probably because requests also wait in the client's socket.
 
-`bug-slow-body-refused-late.md` later shortened the last row, and has the expected failure for the rest.
+`bug-slow-body-refused-late.md` describes a reverted attempt to shorten the last row, and has the expected failures.
 
 Test: `a_typical_gzip_body_ends_before_the_next_one_starts`, which fails with turns of 32 KiB.

@@ -8,42 +8,32 @@ client's last write. The promise had been reworded to allow that.
 **Cause.** A request could be decided only after its whole body was decoded, and `bug-gateway-gzip-refused-when-idle.md` moved the cutoff
 by the decoding time. Over HTTP/1.1, the time for inflating the last frame was not counted at all.
 
-**Fix.** The cutoff no longer moves. Once a body's input is 25 ms old, and over 1 MiB was decoded since the gateway last kept up with it,
-the gateway decides on an estimate: the tokens so far, extrapolated to the declared length. The options may follow the prompt, so the estimate has
-neither `max_tokens` nor a salt, and so no keys. A scheduler plans it as uncached. If the deadline is too short for that, credit admits it. A refusal ends the decoding. An
-admitted estimate is replaced by the request, or expires after 700 ms, so that a stalled upload holds nothing.
+**Status: open.** P3 keeps its wording. One part is fixed: `x-refused-after-ms` and the deadline include the time for inflating the last frame.
 
-The first version took credit before it asked a scheduler, and booked nothing. In two of four runs of the control of `other-promises/gateway-estimate-admits-too-much.py`,
-it admitted one document too many, and 16 of another tenant's 32 requests were refused.
+**Tried and reverted.** Once a body's input was 25 ms old, with over 1 MiB decoded, the gateway submitted an estimate: an uncached prompt of the
+extrapolated length, with one output token. A refusal ended the decoding, and an admission stood for the request. The refusal above then took 0 to 25 ms,
+and the late refusals in bursts of 12 bodies of 5.8 MB fell from 30 to 10. But the estimate caused worse bugs:
+
+- It counted as demand, which moved workers and refused other requests (`bug-refill-gzip-estimate-inflates-prefill-demand.md`).
+- An idle cluster refused feasible deadlines, and answered infeasible ones with 504 (`bug-refill-gzip-deadline-misjudged.md`).
+- It held a booking for a body that proved invalid. Under the inputs of `bug-gateway-combined-inputs-memory.md` for 25 s, another
+  tenant got 8 and 13 `prefill_overload` in about 155 requests, against 1 and 0 without it. That load was not repeated after the revert.
+  `an_invalid_gzip_body_submits_no_estimate` fails with the estimate.
+- By reading, a busy fleet refused a cached prompt, and the estimate had neither the request's priority nor its resumption.
 
 Not built:
 
-- Only asking the scheduler. An idle cluster would refuse a cached prompt whose deadline is shorter than a cold prefill.
+- Keys for the decoded part. `cache_salt`, `max_tokens` and `priority` may follow the prompt, and a cached start says nothing of the rest.
+  The deadline would still be misjudged.
+- An estimate that books nothing. A first version took credit only. In two of four runs of the control of
+  `other-promises/gateway-estimate-admits-too-much.py`, it admitted one document too many, and 16 of another tenant's 32 requests were refused.
 - Always admitting after the cutoff. Padding a body would bypass admission.
 - A smaller receive buffer. The wait would only move to the client's socket.
 
-**Measured** on a busy machine, with the release build of bf89039 and an optimized debug build of the fix. Bursts were run as in
-`bug-gzip-burst-refused-late.md`, three of each kind.
+**Body memory.** A body that exhausts `gateway.body_memory_limit` gets its 429 only when the decoded bytes reach the limit. A gzip body does not
+declare that size in advance. Reserving `gateway.max_body_size` for each would refuse ordinary concurrent requests.
 
-| Case | Before | After |
-| --- | --- | --- |
-| The request above, 4 times | 70 to 84 ms | 0 to 25 ms |
-| 12 bodies of 5.8 MB over HTTP/1.1: late refusals, slowest | 30, 119 ms | 10, 78 ms |
-| The same with TLS | 26, 107 ms | 0, 15 ms |
-| 100 of 350 KB in gzip over HTTP/1.1 | 14, 56 ms | 13, 61 ms |
-| 300 of 350 KB over HTTP/2 | 41, 58 ms | 63, 79 ms |
+**Tests**, all expected to fail: `large_bodies_are_refused_at_their_cutoff_without_decoding_the_rest`, `the_decoding_of_a_burst_after_its_cutoff_is_bounded`
+and `a_body_that_exhausts_the_body_memory_is_refused_within_50_milliseconds`.
 
-The last two rows do not reach the new code. The cached prompt, with a salt after it and a deadline of 10 s, is still served in 0.2 s.
-
-**Tests.** `large_bodies_are_refused_at_their_cutoff_without_decoding_the_rest`, `credit_admits_an_estimate_without_keys_despite_its_deadline_but_not_in_overload` and
-`a_request_whose_estimate_was_admitted_is_not_refused_after_its_cutoff`. Each failed with its part of the fix turned off.
-
-**Cost.** Such a request can be admitted with a deadline that it cannot meet, and then gets a 504 in place of a late 429. On a busy fleet, it can be refused
-although its prompt is cached. `status --request` does not show the scheduler's decision on the estimate, which has another id, and `x-admitted-after-ms` is the
-time at which the request replaced it. Each frame of a body takes one more uncontended lock.
-An estimate holds its booking while the body is decoded, even if the prompt proves too long. Under the inputs of `bug-gateway-combined-inputs-memory.md` for 25 s, another
-tenant got 8 and 13 refusals for `prefill_overload` in about 155 requests, against 1 and 0 before.
-
-**Open.** Each body whose headers were accepted is decoded for up to 1 MiB beyond its cutoff, so many smaller ones still end late. A lower threshold would decide
-ordinary prompts without their keys after every short stall. `the_decoding_of_a_burst_after_its_cutoff_is_bounded` counts that work, and is expected to fail.
-By reading, a body that exhausts `gateway.body_memory_limit` while it is decoded gets its 429 only then, even after its estimate was admitted.
+**Cost.** The revert brings the late refusals back. Each frame of a body takes one more uncontended lock for its arrival time.

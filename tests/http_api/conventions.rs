@@ -11,7 +11,7 @@ use crate::client::*;
 use crate::common::wait_until;
 use crate::start_cluster;
 
-fn compress_text(text: &str) -> Vec<u8> {
+pub fn compress_text(text: &str) -> Vec<u8> {
     let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::default());
     encoder.write_all(text.as_bytes()).unwrap();
     encoder.finish().unwrap()

@@ -17,6 +17,7 @@ mod reload;
 mod resumption;
 mod retention;
 mod security;
+mod slow_bodies;
 mod stop;
 mod tenant_shares;
 

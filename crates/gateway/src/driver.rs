@@ -52,7 +52,6 @@ pub(crate) struct Progress {
     is_streaming: bool,
     is_finished: bool,
     waker: Option<Waker>,
-    admission_waker: Option<Waker>,
     /// Set by the HTTP task, and taken by the driver before its next update.
     address: Option<MailboxAddress>,
 }
@@ -202,20 +201,6 @@ impl OpenRequest {
         std::mem::take(&mut self.progress.lock().tokens)
     }
 
-    /// Is ready once the request is admitted or refused.
-    pub fn poll_admission(&self, context: &mut Context<'_>) -> Poll<Result<(), ApiError>> {
-        let mut progress = self.progress.lock();
-        if progress.admitted_after.is_some() {
-            return Poll::Ready(Ok(()));
-        }
-        if let Some(Err(error)) = &progress.outcome {
-            return Poll::Ready(Err(error.clone()));
-        }
-        progress.waker = Some(context.waker().clone());
-        progress.admission_waker = Some(context.waker().clone());
-        Poll::Pending
-    }
-
     /// Once there is an outcome, or a token for a stream, returns the result of `read`.
     pub fn poll_progress<T>(
         &self,
@@ -269,11 +254,7 @@ impl RequestContext {
         let (tokens, outcome) = match event {
             RequestEvent::Admitted { after } => {
                 if let Destination::Progress(progress) = &self.destination {
-                    let mut progress = progress.lock();
-                    progress.admitted_after = Some(after);
-                    if let Some(waker) = progress.admission_waker.take() {
-                        waker.wake();
-                    }
+                    progress.lock().admitted_after = Some(after);
                 }
                 return false;
             }

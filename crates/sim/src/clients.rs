@@ -404,7 +404,6 @@ impl Clients {
             has_stop_condition: false,
             is_streaming: true,
             resumption: None,
-            admission_mode: Default::default(),
         });
         let mut send = |delay, input| {
             self.actions.push_back(ClientAction::Send(

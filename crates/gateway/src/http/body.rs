@@ -44,8 +44,6 @@ pub(super) struct RequestBody {
     pub share: Option<ReadShare>,
     /// When the input of the last frame arrived.
     pub arrived_at: Instant,
-    /// The bytes taken from `encoded`.
-    encoded_bytes: u64,
 }
 
 impl RequestBody {
@@ -53,7 +51,6 @@ impl RequestBody {
         let now = Instant::now();
         Self {
             arrived_at: now - connection.socket.get_wait(now),
-            encoded_bytes: 0,
             encoded,
             connection,
             gzip: None,
@@ -89,13 +86,6 @@ impl RequestBody {
         self.gzip.as_ref().map_or(0, |_| DECODER_BYTES)
     }
 
-    /// Returns the decoded part of the declared length or, without one, of the input so far.
-    pub fn get_decoded_fraction(&self) -> f64 {
-        let pending_bytes = self.gzip.as_ref().map_or(0, |gzip| gzip.get_input_bytes());
-        let total_bytes = self.encoded_bytes + self.encoded.size_hint().lower();
-        (self.encoded_bytes - pending_bytes as u64) as f64 / total_bytes as f64
-    }
-
     /// Call it after a frame of `byte_count`. See [`ReadShare::wait_for_turn`].
     pub async fn wait_for_turn(&mut self, byte_count: usize) -> Duration {
         let is_end_stream = self.is_end_stream();
@@ -126,7 +116,6 @@ impl RequestBody {
                 let output = self.gzip.take().map(|gzip| gzip.finish());
                 return Poll::Ready(output.transpose().map_err(reject_gzip));
             };
-            self.encoded_bytes += data.len() as u64;
             let Some(gzip) = &mut self.gzip else {
                 return Poll::Ready(Ok(Some(data)));
             };

@@ -28,10 +28,6 @@ impl GzipDecoder {
         !self.input.is_empty()
     }
 
-    pub fn get_input_bytes(&self) -> usize {
-        self.input.len()
-    }
-
     /// Requires that the earlier input is consumed.
     pub fn set_input(&mut self, input: Bytes) {
         self.input = input;

@@ -176,7 +176,12 @@ impl Router {
         );
         let socket = &connection.socket;
         match self.check_head(api, headers, &mut incoming, connection, &mut record) {
-            Ok(head) => self.completions.serve_request(head, incoming, record).await,
+            Ok(head) => {
+                (self
+                    .completions
+                    .serve_request(head, incoming, socket, record))
+                .await
+            }
             Err(error) => {
                 discard_body(incoming, &self.config.gateway).await;
                 let now = Instant::now();

@@ -11,7 +11,7 @@ use kvfleet_model::ModelConfig;
 use super::bulk::BulkStrings;
 use super::token_ids::{TokenIdParser, TokenIds, is_json_whitespace};
 use crate::error::ApiError;
-use crate::tokenizer::{Decoder, TYPICAL_BYTES_PER_TOKEN};
+use crate::tokenizer::Decoder;
 
 pub(super) const MAX_DEPTH: usize = 64;
 /// Token ids in `prompt` do not count.
@@ -146,12 +146,6 @@ impl<'a> BodyScanner<'a> {
 
     pub fn get_text_bytes(&self) -> usize {
         self.body.get_text_bytes()
-    }
-
-    /// Predicts the tokens of the part of the prompt that was scanned.
-    pub fn estimate_token_count(&self) -> usize {
-        let id_count = (self.body.token_ids.as_ref()).map_or(0, |ids| ids.hasher.get_token_count());
-        id_count + self.body.get_total_bytes() / TYPICAL_BYTES_PER_TOKEN
     }
 
     /// Predicts the memory that the parsed structure takes beyond its text.

@@ -8,7 +8,7 @@ use kvfleet_protocol::{RefusalReason, Timestamp};
 use super::request::{Phase, Request};
 use super::round_trip::MIN_PLACEMENT_TIME;
 use super::table::QueuedEvent;
-use super::{AdmissionMode, REFUSAL_CUTOFF, Refusal, RequestManager};
+use super::{REFUSAL_CUTOFF, Refusal, RequestManager};
 
 /// An estimate is planned again after this time. Workers and schedulers drop an attempt that has not
 /// started after 1 s.
@@ -25,14 +25,10 @@ impl<C> RequestManager<C> {
         let earliest_admission = now + MIN_PLACEMENT_TIME;
         let is_deadline_too_short = earliest_admission > request.get_failure_time();
         let is_past_cutoff = earliest_admission > request.get_expiry_time();
-        let mode = request.submission.admission_mode;
         let slot = self.requests.insert(request);
         self.assign_epoch(slot);
         self.retry_budget.record_new_request();
-        if mode == AdmissionMode::Admitted {
-            self.admit_request(now, slot);
-            self.request_plan(now, slot);
-        } else if is_deadline_too_short {
+        if is_deadline_too_short {
             self.refuse_request(
                 now,
                 slot,
@@ -81,20 +77,6 @@ impl<C> RequestManager<C> {
         self.credit.can_admit(now, submission.scope.tenant)
             && now + targets.first_token_target + decode_time <= request.get_failure_time()
             && self.is_ready()
-    }
-
-    /// Admits an estimate without keys on credit, although its deadline is too short for an uncached
-    /// prompt. Returns whether it did.
-    pub(super) fn admit_as_cached(&mut self, now: Timestamp, slot: usize) -> bool {
-        let is_admitted = self.requests[slot].submission.admission_mode
-            == AdmissionMode::WithoutKeys
-            && self.charge_credit(now, slot);
-        if is_admitted {
-            self.abandon_attempt(now, slot);
-            self.admit_request(now, slot);
-            self.hold_estimate(now, slot);
-        }
-        is_admitted
     }
 
     /// Returns whether the credit covers the request.

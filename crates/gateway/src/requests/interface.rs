@@ -32,19 +32,6 @@ pub struct Submission {
     pub is_streaming: bool,
     /// Present if the request continues one that another gateway may have admitted.
     pub resumption: Option<Resumption>,
-    pub admission_mode: AdmissionMode,
-}
-
-/// What admits a submitted request.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum AdmissionMode {
-    /// A plan or, at the cutoff, credit.
-    #[default]
-    PlanFirst,
-    /// Also credit if the deadline is too short, because the prompt of this estimate may be cached.
-    WithoutKeys,
-    /// An estimate of the request has been admitted.
-    Admitted,
 }
 
 /// What a client knows of the first attempt of a request.

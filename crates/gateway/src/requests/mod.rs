@@ -47,7 +47,6 @@ pub use deletions::{DeletedScopes, DeletionOutcome};
 pub use interface::*;
 use playout::Playout;
 use readiness::Readiness;
-pub(crate) use request::MAX_DELIVERY_MARGIN;
 use request::{Phase, Request};
 use retry::RetryBudget;
 use round_trip::RoundTripEstimate;

@@ -146,7 +146,6 @@ impl<C> RequestManager<C> {
         placement.booking_schedulers.retain(|id| *id != scheduler);
         let budget = placement.plan_request.first_token_budget;
         let narrow_fits = budget.mul_f64(OVERDUE_PLAN_BUDGET_SHARE)..budget;
-        let is_admitted = request.is_admitted;
         match reply.result {
             Ok(plan)
                 if is_overdue
@@ -177,8 +176,6 @@ impl<C> RequestManager<C> {
                 self.abandon_attempt(now, slot);
                 self.request_plan(now, slot);
             }
-            Err(RefusalReason::DeadlineTooShort)
-                if !is_admitted && self.admit_as_cached(now, slot) => {}
             Err(reason) => self.handle_refusal(now, slot, Refusal::Scheduler(reason)),
         }
     }

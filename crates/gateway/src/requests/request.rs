@@ -12,7 +12,7 @@ use super::{Refusal, Submission};
 /// The least time left for the final error to reach the client, which is 1% of the timeout.
 const MIN_DELIVERY_MARGIN: Duration = Duration::from_millis(25);
 /// The most time left for the final error to reach the client.
-pub(crate) const MAX_DELIVERY_MARGIN: Duration = Duration::from_millis(100);
+const MAX_DELIVERY_MARGIN: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {

@@ -119,7 +119,6 @@ impl Requests {
             has_stop_condition: false,
             is_streaming: true,
             resumption: None,
-            admission_mode: Default::default(),
         };
         self.0.push(Request {
             document,

@@ -1,7 +1,6 @@
 //! One completion request, from its body to the status line of its response.
 
 mod answer;
-mod early_admission;
 mod inline_budget;
 mod memory;
 mod stream;
@@ -17,12 +16,10 @@ use http_body_util::{Either, Full};
 use kvfleet_config::Config;
 use kvfleet_model::build_prompt;
 use kvfleet_protocol::{Namespace, OutputLimits, Prompt, TenantId};
-use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep_until;
 
 use self::answer::AnswerWriter;
-use self::early_admission::EarlyAdmission;
 pub(super) use self::inline_budget::{has_inline_budget, is_light_tenant, record_inline_step};
 pub(super) use self::memory::{BodyMemory, MemoryCharge};
 pub(super) use self::stream::EventStream;
@@ -32,6 +29,7 @@ use super::body::{RequestBody, discard_body};
 use super::record::RequestRecord;
 use super::response::{ADMITTED_AFTER_HEADER, build_json_response, insert_duration_header};
 use super::resumption::insert_resumption_headers;
+use super::socket::SocketActivity;
 use crate::answer_deltas::DeltaQueue;
 use crate::answer_text::AnswerText;
 use crate::cpu_pool::{CpuPool, Job};
@@ -40,9 +38,7 @@ use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::parsing::{Api, RequestOptions};
 use crate::preparation::{Estimate, PreparedRequest, Preparer, Stage};
-use crate::requests::{
-    AdmissionMode, Failure, MAX_DELIVERY_MARGIN, REFUSAL_CUTOFF, Resumption, Submission,
-};
+use crate::requests::{REFUSAL_CUTOFF, Resumption, Submission};
 use crate::tokenizer::Tokenizer;
 
 /// A request that waited this long for its HTTP thread shows that the gateway is busy.
@@ -51,6 +47,8 @@ const BUSY_WAIT: Duration = Duration::from_millis(2);
 const CONGESTED_TEXT_BYTES: usize = 1 << 10;
 /// A request that is still being prepared at this age is submitted on an estimate.
 const ESTIMATE_AFTER: Duration = Duration::from_millis(20);
+/// Decoding its own body ages a request to at most this, which leaves time for a plan before the cutoff.
+const MAX_DECODING_AGE: Duration = Duration::from_millis(15);
 
 /// A tenant beyond its share of an HTTP thread still has steps of this size run there.
 const ALWAYS_INLINE_BYTES: usize = 4 << 10;
@@ -106,10 +104,11 @@ impl CompletionHandler {
         self: &Arc<Self>,
         head: RequestHead,
         incoming: RequestBody,
+        socket: &SocketActivity,
         mut record: RequestRecord,
     ) -> Response {
         // Boxed, so that an open stream does not keep the memory of this stage.
-        match Box::pin(self.submit_request(head, incoming, &mut record)).await {
+        match Box::pin(self.submit_request(head, incoming, socket, &mut record)).await {
             Ok((request, writer)) => self.wait_for_response(request, writer, record).await,
             Err(error) => record.respond_with_error(&error).map(Either::Left),
         }
@@ -119,6 +118,7 @@ impl CompletionHandler {
         self: &Arc<Self>,
         head: RequestHead,
         mut incoming: RequestBody,
+        socket: &SocketActivity,
         record: &mut RequestRecord,
     ) -> Result<(OpenRequest, Option<AnswerWriter>), ApiError> {
         let config = &self.config;
@@ -131,8 +131,7 @@ impl CompletionHandler {
             false => Ok(()),
         };
         let charged_tenant = incoming.share.as_ref().map(|share| share.tenant);
-        let mut early_admission = EarlyAdmission::new(self, &head);
-        let body = measure_poll_time(
+        let (body, decoding_time) = measure_poll_time(
             charged_tenant,
             read_body(
                 &mut incoming,
@@ -140,7 +139,6 @@ impl CompletionHandler {
                 &self.tokenizer.decoder,
                 &self.body_memory,
                 &mut charge,
-                &mut early_admission,
                 check_text,
             ),
         )
@@ -150,9 +148,11 @@ impl CompletionHandler {
         let now = Instant::now();
         let body = body?;
 
-        let (id, arrived_at) = (record.id, record.arrived_at);
-        let early_placeholder = Mutex::new(early_admission.into_placeholder(now - arrived_at));
-        let is_admitted = early_placeholder.lock().is_some();
+        // Over HTTP/1.1, the socket's wait omits the time for decoding the last frame.
+        let age = now - record.arrived_at;
+        let wait = socket.get_wait(now).min(age);
+        let cutoff_extension = age - wait + compute_cutoff_extension(wait, decoding_time);
+        let (id, arrived_at) = (record.id, record.arrived_at + cutoff_extension);
         let (timeout, tenant_name) = (head.timeout, head.tenant.clone());
         let resumption = head.resumption;
         let deltas = LazyLock::<Arc<DeltaQueue>>::default();
@@ -165,7 +165,7 @@ impl CompletionHandler {
         };
         let get_timeout = |limits: OutputLimits| {
             let default_timeout = config.requests.get_default_timeout(limits.max_tokens);
-            timeout.unwrap_or(default_timeout)
+            (timeout.unwrap_or(default_timeout)).saturating_sub(cutoff_extension)
         };
         let create_stop_text = |options: &RequestOptions| {
             (options.text.has_stop_condition() && !options.is_engine_formatted)
@@ -188,14 +188,8 @@ impl CompletionHandler {
                 is_streaming: options.is_streaming,
                 resumption,
                 timeout: get_timeout(longest_limits),
-                admission_mode: match is_admitted {
-                    true => AdmissionMode::Admitted,
-                    false => AdmissionMode::PlanFirst,
-                },
             };
             let stop_text = create_stop_text(options);
-            // The scheduler gets the plan request directly after this cancellation.
-            drop(early_placeholder.lock().take());
             self.submitter
                 .submit(submission, estimated_tokens, stop_text, get_deltas(options))
         };
@@ -225,9 +219,7 @@ impl CompletionHandler {
                 ControlFlow::Continue(next_stage) => stage = next_stage,
             }
         }
-        if !is_admitted {
-            self.check_backlog(tenant)?;
-        }
+        self.check_backlog(tenant)?;
         let (result_sender, mut preparation) = oneshot::channel();
         let (estimate_sender, estimates) = watch::channel(stage.get_estimate());
         let job = PreparationJob {
@@ -240,10 +232,7 @@ impl CompletionHandler {
         };
         self.cpu_pool.submit(tenant, Box::new(job));
         let mut cutoff = arrived_at + REFUSAL_CUTOFF;
-        if is_admitted {
-            cutoff = arrived_at
-                + get_timeout(OutputLimits::default()).saturating_sub(MAX_DELIVERY_MARGIN);
-        } else if self.submitter.status.get_manager_status().has_credit {
+        if self.submitter.status.get_manager_status().has_credit {
             // Credit can admit a request that a stall has made late, once it has an estimate.
             cutoff = cutoff.max(now + ESTIMATE_AFTER);
         }
@@ -251,10 +240,7 @@ impl CompletionHandler {
             biased;
             result = &mut preparation => return unwrap_preparation(result).map(submit_prepared),
             Some(estimate) = wait_for_estimate(estimates, arrived_at) => estimate,
-            () = sleep_until(cutoff.into()) => return Err(match is_admitted {
-                true => Failure::DeadlineExceeded.into(),
-                false => ApiError::refuse_for_cpu(),
-            }),
+            () = sleep_until(cutoff.into()) => return Err(ApiError::refuse_for_cpu()),
         };
 
         self.metrics.estimated_requests.inc();
@@ -437,6 +423,12 @@ impl Job for PreparationJob {
         let _ = self.result_sender.send(result);
         None
     }
+}
+
+/// Returns the part of a request's `age` that does not count toward its cutoff. The end of a large
+/// body waits in the socket while its start is decoded, even on an idle gateway.
+fn compute_cutoff_extension(age: Duration, decoding_time: Duration) -> Duration {
+    age.saturating_sub(MAX_DECODING_AGE).min(decoding_time)
 }
 
 /// Returns `None` if the job ends without an estimate.

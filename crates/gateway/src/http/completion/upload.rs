@@ -11,7 +11,6 @@ use kvfleet_config::Config;
 use kvfleet_protocol::TenantId;
 use tokio::time::{Instant, sleep_until};
 
-use super::early_admission::{DecodingBacklog, EarlyAdmission};
 use super::inline_budget::record_inline_step;
 use super::memory::{BodyMemory, LARGE_BODY_BYTES, MemoryCharge};
 use crate::error::ApiError;
@@ -20,9 +19,6 @@ use crate::http::pace::{MIN_BYTES_PER_SECOND, extend_deadline};
 use crate::parsing::{BodyScanner, ScannedBody};
 use crate::tokenizer::Decoder;
 
-/// An indented token id takes this much. More padding does not lower an estimate.
-const MAX_BYTES_PER_TOKEN: usize = 16;
-
 /// `check_text` receives the length of the long strings so far. An error from it ends the reading.
 pub(super) async fn read_body(
     incoming: &mut RequestBody,
@@ -30,7 +26,6 @@ pub(super) async fn read_body(
     decoder: &Decoder,
     memory: &BodyMemory,
     charge: &mut MemoryCharge,
-    admission: &mut EarlyAdmission<'_>,
     check_text: impl Fn(usize) -> Result<(), ApiError>,
 ) -> Result<ScannedBody, ApiError> {
     let (model, config) = (&config.model, &config.gateway);
@@ -45,7 +40,7 @@ pub(super) async fn read_body(
     check_size(declared_bytes)?;
     let mut scanner = BodyScanner::new(model, (declared_bytes as usize).min(LARGE_BODY_BYTES))
         .with_decoder(decoder);
-    let (mut byte_count, mut backlog) = (0, DecodingBacklog::default());
+    let mut byte_count = 0;
     memory.grow_charge(charge, incoming.get_decoder_bytes())?;
     let mut deadline = Instant::now() + config.client_timeout;
     let mut timer = pin!(sleep_until(deadline));
@@ -53,7 +48,6 @@ pub(super) async fn read_body(
         let frame = tokio::select! {
             biased;
             frame = incoming.frame() => frame,
-            () = admission.expire_admission() => continue,
             () = &mut timer => match deadline > Instant::now() {
                 true => {
                     timer.as_mut().reset(deadline);
@@ -75,15 +69,6 @@ pub(super) async fn read_body(
         let overhead_bytes = incoming.get_decoder_bytes() + scanner.get_tree_bytes();
         memory.grow_charge(charge, byte_count + overhead_bytes)?;
         check_text(scanner.get_text_bytes())?;
-        if backlog.record_frame(data.len(), incoming.arrived_at.elapsed()) {
-            let token_count = scanner
-                .estimate_token_count()
-                .max(byte_count / MAX_BYTES_PER_TOKEN) as f64
-                / incoming.get_decoded_fraction();
-            admission
-                .admit_request(incoming.arrived_at, token_count as u32)
-                .await?;
-        }
         if incoming.is_end_stream() {
             return Ok(scanner.finish());
         }
@@ -94,18 +79,25 @@ pub(super) async fn read_body(
     }
 }
 
-/// Counts the time for which `future` runs without waiting against the budget of `tenant`.
-pub(super) async fn measure_poll_time<F: Future>(tenant: Option<TenantId>, future: F) -> F::Output {
-    let mut future = pin!(future);
-    poll_fn(|context| {
+/// Returns the output of `future`, and the time for which it ran without waiting. That time counts
+/// against the budget of `tenant`.
+pub(super) async fn measure_poll_time<F: Future>(
+    tenant: Option<TenantId>,
+    future: F,
+) -> (F::Output, Duration) {
+    let (mut future, mut poll_time) = (pin!(future), Duration::ZERO);
+    let output = poll_fn(|context| {
         let started_at = std::time::Instant::now();
         let result = future.as_mut().poll(context);
+        let duration = started_at.elapsed();
+        poll_time += duration;
         if let Some(tenant) = tenant {
-            record_inline_step(started_at, tenant, started_at.elapsed());
+            record_inline_step(started_at, tenant, duration);
         }
         result
     })
-    .await
+    .await;
+    (output, poll_time)
 }
 
 fn reject_slow_body(client_timeout: Duration) -> ApiError {

@@ -161,37 +161,3 @@ fn a_paused_gateway_without_credit_refuses_nothing_after_50_milliseconds() {
         "refused after {latency:?}"
     );
 }
-
-#[test]
-fn credit_admits_an_estimate_without_keys_despite_its_deadline_but_not_in_overload() {
-    for (reason, credit_count, is_admitted) in [
-        (RefusalReason::DeadlineTooShort, 1, true),
-        (RefusalReason::DeadlineTooShort, 0, false),
-        (RefusalReason::PrefillOverload, 1, false),
-    ] {
-        let mut harness = Harness::new();
-        grant_credit(&mut harness, 0, credit_count, &[]);
-        let mut submission = harness.create_submission(REQUEST);
-        submission.admission_mode = AdmissionMode::WithoutKeys;
-        (harness.manager).submit_estimate(harness.now, submission, PROMPT_TOKENS, ());
-        harness.receive_refusal(0, get_attempt(1), reason);
-        let expected = match is_admitted {
-            true => Observed::Admitted,
-            false => Observed::Refused(Refusal::Scheduler(reason)),
-        };
-        assert_eq!(harness.events, [expected]);
-    }
-}
-
-#[test]
-fn a_request_whose_estimate_was_admitted_is_not_refused_after_its_cutoff() {
-    let mut harness = Harness::new();
-    let mut submission = harness.create_submission(REQUEST);
-    submission.admission_mode = AdmissionMode::Admitted;
-    harness.advance_milliseconds(100);
-    harness.manager.submit(harness.now, submission, ());
-    harness.receive_refusal(0, get_attempt(1), RefusalReason::PrefillOverload);
-    harness.advance_milliseconds(200);
-    assert_eq!(harness.events, [Observed::Admitted]);
-    assert!(harness.get_last_plan_request().1.is_admitted);
-}

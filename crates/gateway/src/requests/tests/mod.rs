@@ -252,7 +252,6 @@ impl Harness {
     fn create_submission(&self, id: RequestId) -> Submission {
         Submission {
             resumption: None,
-            admission_mode: Default::default(),
             id,
             arrived_at: self.now,
             prompt: Arc::new(create_prompt(&[])),
