@@ -1,4 +1,7 @@
-# Three elastic workers kept their spare one in the idle pool (fault seed 6107516)
+# Three elastic workers kept their spare one in the idle pool (fault seed 6107516, open)
+
+**Status.** The fix below and its unit test were removed, because [it caused refusals without any fault](bug-refill-spare-moves-after-burst.md).
+The seed's test is an expected failure again.
 
 **Found by** the simulator (`bug-seeds-that-still-fail.md`). 0.3.0 has it too.
 

@@ -1,5 +1,7 @@
 //! What admission credit and role changes read from the planner.
 
+use std::time::Duration;
+
 use kvfleet_protocol::{TenantId, Timestamp};
 
 use super::Planner;
@@ -42,17 +44,26 @@ pub struct DecodeOccupancy {
     pub remaining_work_seconds: f64,
     /// The longest pause after which every running sequence still meets its deadline.
     pub deadline_slack_seconds: f64,
+    /// The same, without the sequences that end within the longest deferral of a refill.
+    pub deferred_slack_seconds: f64,
 }
 
 impl Planner {
-    pub fn predict_decode_occupancy(&self, now: Timestamp, worker: WorkerIndex) -> DecodeOccupancy {
+    pub fn predict_decode_occupancy(
+        &self,
+        now: Timestamp,
+        worker: WorkerIndex,
+        max_deferral: Duration,
+    ) -> DecodeOccupancy {
         let occupancy = self.fleet.get_worker(worker).map(|view| DecodeOccupancy {
             capacity_tokens: view.decode.get_capacity_tokens(),
             available_tokens: view.decode.predict_available_tokens(now.as_secs_f64()),
             sequence_count: view.decode.get_sequence_count(),
             max_sequence_tokens: view.decode.find_max_sequence_tokens(),
             remaining_work_seconds: view.decode.predict_remaining_work_seconds(),
-            deadline_slack_seconds: view.decode.predict_deadline_slack_seconds(),
+            deadline_slack_seconds: view.decode.predict_deadline_slack_seconds(0.0),
+            deferred_slack_seconds: (view.decode)
+                .predict_deadline_slack_seconds(max_deferral.as_secs_f64()),
         });
         occupancy.unwrap_or_default()
     }

@@ -241,7 +241,6 @@ impl RoleManager {
             let reverses_refill = self.refilled_pool == Some(1 - pool) && counts[pool] == 1;
             let should_keep_spare = self.empty_pool != Some(pool)
                 && !reverses_refill
-                && !self.is_spare_misplaced(pool, counts)
                 && now - since < LAST_SPARE_HOLD_TIME;
             let worker_count = shortage
                 .worker_count
@@ -257,14 +256,6 @@ impl RoleManager {
         proposals
     }
 
-    /// Returns whether refusals and measured utilization confirm that `pool` needs the one spare worker
-    /// of a fleet of three. One pool has no spare either way, so the move adds no risk of an outage.
-    fn is_spare_misplaced(&self, pool: usize, counts: PerPool<usize>) -> bool {
-        (counts[pool], counts[1 - pool]) == (1, 2)
-            && self.estimator.is_refusing()
-            && 2.0 * self.utilizations[1 - pool] + UTILIZATION_GAP < self.utilizations[pool]
-    }
-
     /// Returns whether this scheduler has decided more of the recent requests than the others.
     pub fn has_plan_majority(&self) -> bool {
         self.estimator.has_plan_majority()
@@ -273,6 +264,11 @@ impl RoleManager {
     /// Returns whether a pool has no serving worker, and one is switching to it or is about to.
     pub fn is_refilling_pool(&self) -> bool {
         self.is_refilling_pool
+    }
+
+    /// Returns how much longer the refill of an empty pool can be deferred.
+    pub fn get_max_deferral(&self, now: Timestamp) -> Duration {
+        self.migrate_after.saturating_sub(now - self.empty_since)
     }
 
     /// Ends an outage as early as possible: a pool that has no serving worker at two observations gets
@@ -338,12 +334,14 @@ impl RoleManager {
         // A sequence resumes through a prefill worker, so it also waits for the switch.
         let pause_seconds = wait_seconds + self.switch_time.as_secs_f64();
         // Each second of deferral takes one off the wait, and without a wait the sequences fit.
-        let deferral_seconds =
-            (pause_seconds - donor.occupancy.deadline_slack_seconds).min(wait_seconds);
-        let elapsed = now - self.empty_since;
-        deferral_seconds > 0.0
-            && (elapsed < self.switch_time.min(self.migrate_after)
-                || elapsed.as_secs_f64() + deferral_seconds <= self.migrate_after.as_secs_f64())
+        let compute_deferral_seconds =
+            |slack_seconds: f64| (pause_seconds - slack_seconds).min(wait_seconds);
+        let (occupancy, max_deferral) = (donor.occupancy, self.get_max_deferral(now));
+        compute_deferral_seconds(occupancy.deadline_slack_seconds) > 0.0
+            && !max_deferral.is_zero()
+            && (now - self.empty_since < self.switch_time
+                || compute_deferral_seconds(occupancy.deferred_slack_seconds)
+                    <= max_deferral.as_secs_f64())
     }
 
     /// Returns whether the decode workers that stay have memory for the sequences of `donor`.

@@ -37,6 +37,7 @@ fn create_occupancy(sequence_count: usize) -> DecodeOccupancy {
         max_sequence_tokens: 100_000,
         remaining_work_seconds: 0.0,
         deadline_slack_seconds: f64::INFINITY,
+        deferred_slack_seconds: f64::INFINITY,
     }
 }
 
@@ -355,17 +356,6 @@ fn a_pool_that_is_left_with_one_worker_gets_a_spare_before_it_is_overloaded() {
 }
 
 #[test]
-fn a_fleet_of_three_moves_its_spare_early_only_if_the_measured_load_confirms_the_estimate() {
-    let groups = [(1, Role::Prefill, true), (2, Role::Decode, true)];
-    for (decode_demand, expected_counts) in [(0.4, [2, 1]), (1.5, [1, 2])] {
-        let mut fleet = TestFleet::new(RoleControllerName::Forecast, &groups);
-        fleet.decode_overestimate = 0.4 / decode_demand;
-        fleet.run_seconds(28, |_| [1.3, decode_demand]);
-        assert_eq!(fleet.count_serving(), expected_counts);
-    }
-}
-
-#[test]
 fn the_decode_pool_keeps_the_workers_that_its_running_sequences_need() {
     let groups = [(2, Role::Prefill, true), (4, Role::Decode, true)];
     let mut fleet = TestFleet::new(RoleControllerName::Forecast, &groups);
@@ -507,6 +497,7 @@ fn a_refill_is_deferred_only_for_deadlines_and_for_a_bounded_time() {
                 remaining_work_seconds: (run_seconds - f64::from(second)) * sequence_count as f64
                     / 40.0,
                 deadline_slack_seconds: slack_seconds,
+                deferred_slack_seconds: slack_seconds,
                 ..create_occupancy(sequence_count)
             };
             let members = create_members(&fleet.workers, occupancy);
@@ -536,4 +527,39 @@ fn a_refill_leaves_decode_memory_for_every_running_sequence() {
         occupancy.available_tokens >= 0.0,
         "running sequences have no memory"
     );
+}
+
+#[test]
+fn a_refill_is_deferred_until_the_answers_with_near_deadlines_have_ended() {
+    // The other answers run for 300 s, and their deadlines allow any pause.
+    for (end_second, expected_second) in [(17, 17), (80, 10)] {
+        let mut fleet = TestFleet::new(RoleControllerName::Forecast, &[(2, Role::Decode, true)]);
+        let manager = &mut fleet.manager;
+        let refill_second = (0..=end_second).find(|&second| {
+            let now = Timestamp::ZERO + CONTROL_INTERVAL * second;
+            let run_time = CONTROL_INTERVAL * (end_second - second);
+            let get_slack_seconds = |delay| if run_time > delay { 5.0 } else { 900.0 };
+            let occupancy = DecodeOccupancy {
+                remaining_work_seconds: 225.0,
+                deadline_slack_seconds: get_slack_seconds(Duration::ZERO),
+                deferred_slack_seconds: get_slack_seconds(manager.get_max_deferral(now)),
+                ..create_occupancy(30)
+            };
+            let members = create_members(&fleet.workers, occupancy);
+            manager.refill_empty_pool(now, &members, false).is_some()
+        });
+        assert_eq!(refill_second, Some(expected_second));
+    }
+}
+
+#[test]
+fn a_fleet_of_three_keeps_its_spare_through_a_short_burst() {
+    let groups = [(1, Role::Prefill, true), (2, Role::Decode, true)];
+    for burst_seconds in 1..15 {
+        let mut fleet = TestFleet::new(RoleControllerName::Forecast, &groups);
+        fleet.run_seconds(20, |_| [0.05, 0.3]);
+        fleet.run_seconds(burst_seconds, |_| [1.9, 0.3]);
+        fleet.run_seconds(10, |_| [0.9, 0.3]);
+        assert_eq!(fleet.switch_count, 0, "burst_seconds {burst_seconds}");
+    }
 }

@@ -92,6 +92,7 @@ impl RoleObserver {
         };
         let mut observation = Observation::default();
         let mut members = Vec::with_capacity(fleet.get_workers().get_count());
+        let max_deferral = self.manager.get_max_deferral(now);
         let planner = planner.lock();
         for (worker, state) in fleet.get_workers().iter() {
             let session = fleet.get_session(worker);
@@ -108,7 +109,7 @@ impl RoleObserver {
                 status: &session.role_status,
                 load: utilization + queued_workers,
                 is_healthy: state.is_healthy(),
-                occupancy: planner.predict_decode_occupancy(now, worker),
+                occupancy: planner.predict_decode_occupancy(now, worker, max_deferral),
             });
         }
         let totals = planner.get_demand_totals();

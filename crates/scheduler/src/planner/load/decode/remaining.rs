@@ -19,14 +19,16 @@ impl DecodeLoad {
             / self.get_capacity_tokens().max(1.0)
     }
 
-    /// Returns the longest pause after which every running sequence still meets its deadline.
-    pub fn predict_deadline_slack_seconds(&self) -> f64 {
+    /// Returns the longest pause after which every running sequence still meets its deadline, if the pause
+    /// starts after `delay_seconds`.
+    pub fn predict_deadline_slack_seconds(&self, delay_seconds: f64) -> f64 {
         let step_seconds = self.predict_step_seconds(self.running_tokens as f64);
         (self.sequences.values())
             .filter(|sequence| sequence.start_step.is_some())
-            .map(|sequence| {
+            .filter_map(|sequence| {
                 let run_seconds = self.predict_remaining_steps(sequence) * step_seconds;
-                sequence.booking.deadline_time - self.report_time - run_seconds
+                (run_seconds >= delay_seconds)
+                    .then_some(sequence.booking.deadline_time - self.report_time - run_seconds)
             })
             .fold(f64::INFINITY, f64::min)
     }
