@@ -1,6 +1,6 @@
 # Three of 20,000 fresh seeds failed
 
-Found by the simulator on 9c16e9a, in fault seeds 6100000..6110000 and deletion seeds 2100000..2110000. All three are fixed.
+Found by the simulator on 9c16e9a, in fault seeds 6100000..6110000 and deletion seeds 2100000..2110000. Two are fixed.
 
 | Seed | Result | Earlier builds | Test |
 | --- | --- | --- | --- |
