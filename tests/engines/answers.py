@@ -69,11 +69,12 @@ def reset_caches(engine: Engine, reset_external: bool = True) -> None:
     wait_until("the engine accepts a reset", lambda: post_json(url, {})["success"])
 
 
-def reload_weights(engine: Engine, model: Path) -> None:
+def reload_weights(engine: Engine, model: Path, should_reset: bool = True) -> None:
     """Reset only the prefix cache afterwards, which suffices for an engine without a connector."""
     body = {"method": "reload_weights", "kwargs": {"weights_path": str(model)}}
     post_json(f"{engine.url}/collective_rpc", body)
-    reset_caches(engine, reset_external=False)
+    if should_reset:
+        reset_caches(engine, reset_external=False)
 
 
 def delete_salt(pool: Cluster, salt: str) -> None:

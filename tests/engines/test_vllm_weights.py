@@ -59,6 +59,9 @@ def test_engines_share_blocks_by_their_loaded_weights(
             assert complete(reader, PROMPT, "weights").cached_tokens == 2 * BLOCK_TOKENS
             reload_weights(reader, create_model(tmp_path / "reloaded", seed=2))
             assert complete(reader, PROMPT, "weights").cached_tokens == 0
+            assert complete(reader, PROMPT, "weights").cached_tokens == 2 * BLOCK_TOKENS
+            reload_weights(reader, model, should_reset=False)
+            assert complete(reader, PROMPT, "weights").cached_tokens == 0
             # The writer has the prompt in its own prefix cache.
             delete_salt(pool, "weights")
             assert complete(writer, PROMPT, "weights").cached_tokens == 0

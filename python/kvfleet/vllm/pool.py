@@ -95,6 +95,7 @@ class KvfleetPoolConnector(BlockConnector):
 
     def prepare_weight_reload(self) -> None:
         self._namespaces.abandon_blocks()
+        self._epoch_binder.reload_count += 1
 
     def on_new_request(self, request: Request) -> None:
         lora, salt = request.lora_request, request.cache_salt or None
