@@ -22,13 +22,20 @@ pub(super) fn is_read_and_renamed(directory: &Path, log: &Metadata) -> io::Resul
     let directory = fs::metadata(directory)?;
     let used_at = log.modified()?.max(directory.modified()?);
     let changed_at = get_change_time(&directory);
-    // `chown` and `chmod` set the change time too. They do not modify the parent, and with `-R`
-    // they also change the log. A mount point cannot be renamed.
-    let is_renamed = changed_at > used_at
-        && get_change_time(log) <= used_at
-        && parent.dev() == directory.dev()
-        && parent.modified()? + TIME_RESOLUTION >= changed_at;
-    Ok(is_renamed && log.accessed()? > log.modified()?)
+    let (read_at, parent_modified_at) = (log.accessed()?, parent.modified()?);
+    // A mount point cannot be renamed.
+    if read_at <= log.modified()? || changed_at <= used_at || parent.dev() != directory.dev() {
+        return Ok(false);
+    }
+    // A rename sets `changed_at` and `parent_modified_at` together. `chown` and `chmod` set only the
+    // first, and with `-R` also the log's change time. Another entry of the parent sets only the
+    // second. If the two differ, the earlier one can be a return from a copy only if it follows the read.
+    let is_simultaneous =
+        parent_modified_at.max(changed_at) <= parent_modified_at.min(changed_at) + TIME_RESOLUTION;
+    let is_rename_last_change = get_change_time(log) <= used_at
+        && (is_simultaneous || read_at <= changed_at && changed_at <= parent_modified_at);
+    let is_rename_earlier_change = read_at < parent_modified_at && parent_modified_at < changed_at;
+    Ok(is_rename_last_change || is_rename_earlier_change)
 }
 
 fn get_change_time(metadata: &Metadata) -> SystemTime {

@@ -202,6 +202,59 @@ fn a_move_or_a_backup_of_a_stopped_scheduler_does_not_count_as_a_lost_disk() {
     }
 }
 
+/// Runs a copy of `data`, renames the original back, runs `command`, and expects a lost disk.
+fn check_return_to_original(command: &str) {
+    check_file_operations(
+        "mv data original && cp -a original data && sleep 0.05",
+        &format!("rm -r data && mv original data && sleep 0.05 && {command}"),
+        true,
+    );
+}
+
+#[test]
+fn a_chown_a_chmod_or_a_backup_does_not_hide_a_return_to_the_original_directory() {
+    for command in [
+        "chown -R $(id -u) data",
+        "chmod -R g+rw data",
+        "chmod 700 data",
+        "cp -a data backup",
+        "touch pid",
+    ] {
+        check_return_to_original(command);
+    }
+}
+
+#[test]
+fn a_chmod_before_a_backup_does_not_count_as_a_lost_disk() {
+    for backup_command in ["cp data/*.log backup", "tar -cf backup.tar data"] {
+        for flags in ["", "-R"] {
+            let command =
+                format!("sleep 0.05 && chmod {flags} 700 data && sleep 0.05 && {backup_command}");
+            check_file_operations("true", &command, false);
+        }
+    }
+}
+
+/// Known issue: the file times equal those after a backup, `chown -R` and `touch`.
+#[test]
+#[should_panic(expected = "left: [false, false]")]
+fn a_return_to_the_original_directory_is_noticed_after_a_chown_and_a_change_of_its_parent() {
+    check_return_to_original("chown -R $(id -u) data && touch pid");
+}
+
+/// Known issue: the file times equal those after a return to the original directory and `chown -R`.
+#[test]
+#[should_panic(expected = "left: [true, true]")]
+fn a_chown_after_a_backup_and_a_change_of_the_parent_does_not_count_as_a_lost_disk() {
+    let commands = [
+        "true",
+        "cp -a data backup",
+        "touch pid",
+        "chown -R $(id -u) data",
+    ];
+    check_file_operations("true", &commands.join(" && sleep 0.05 && "), false);
+}
+
 #[test]
 fn a_copied_log_of_release_0_3_0_counts_as_a_lost_disk_until_a_write_saves_that() {
     let directory = tempfile::TempDir::new().unwrap();
