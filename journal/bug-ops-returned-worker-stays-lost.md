@@ -13,4 +13,4 @@ available one has.
 
 **Test.** `a_node_that_returns_at_another_address_is_listed_once`.
 
-**Cost.** Of two running nodes with one name, the loss of the first is not listed. The roster still has both directories.
+**Cost.** Of two running nodes with one name, the loss of the first was not listed, until `bug-backup-status-hides-dead-namesake.md`.

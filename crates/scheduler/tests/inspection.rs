@@ -343,3 +343,30 @@ fn a_node_that_returns_at_another_address_is_listed_once() {
         assert_eq!(list_ports(&harness), [2, 3, 4].into());
     }
 }
+
+#[test]
+fn a_dead_node_stays_listed_while_another_with_its_name_runs_or_restarts() {
+    let mut harness = Harness::new();
+    harness.node_names = (1..=4).map(|port| (port, "host".to_owned())).collect();
+    harness.start_worker(1, Role::Decode);
+    harness.connect(3, Role::Gateway, 0);
+    harness.start_worker(2, Role::Prefill);
+    harness.connect(4, Role::Gateway, 0);
+    harness.advance_time(Duration::from_millis(300));
+    harness.receive_message(3, Message::GatewayReport(Default::default()));
+    harness.disconnect(1);
+    harness.disconnect(3);
+    for incarnation in 1..=4 {
+        harness.advance_time(Duration::from_millis(300));
+        let status = harness.scheduler.get_status(harness.now);
+        let counts = (status.workers.len(), status.gateways.len());
+        assert_eq!(counts, (2, 3), "before restart {incarnation}");
+        harness.disconnect(2);
+        harness.disconnect(4);
+        if incarnation == 2 {
+            harness.advance_time(2 * harness.config.scheduler.worker_removal_timeout);
+        }
+        harness.start_worker(2, Role::Prefill);
+        harness.connect(4, Role::Gateway, incarnation);
+    }
+}

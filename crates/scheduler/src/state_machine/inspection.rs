@@ -1,7 +1,6 @@
 //! What the admin port and the checks read from the scheduler, and ask of it.
 
 use std::collections::BTreeMap;
-use std::collections::BTreeSet;
 
 use kvfleet_protocol::{
     LookupBody, LookupFinding, RequestId, Role, SchedulerState, Tier, Timestamp,
@@ -151,23 +150,12 @@ impl Scheduler {
             recent_traffic.first_token_p50_seconds = None;
             recent_traffic.first_token_p99_seconds = None;
         }
-        let mut workers: Vec<_> = (self.fleet.get_workers().iter())
-            .map(|(index, _)| get_worker_status(now, &self.fleet, index))
-            .chain(self.telemetry.departures.iter_workers(now))
-            .collect();
+        let mut workers = self.list_current_workers(now);
+        workers.extend(self.telemetry.departures.iter_workers(now));
         let decommissioned_names = self.deletions.list_decommissioned_names();
-        let available_names: BTreeSet<_> = (workers.iter())
-            .filter(|worker| worker.condition.is_available())
-            .map(|worker| worker.name.clone())
-            .collect();
-        workers.retain(
-            |WorkerStatus {
-                 name, condition, ..
-             }| {
-                condition.is_available()
-                    || !(decommissioned_names.contains(&**name) || available_names.contains(name))
-            },
-        );
+        workers.retain(|worker| {
+            worker.condition.is_available() || !decommissioned_names.contains(&*worker.name)
+        });
         let connected = self.telemetry.gateway_monitor.iter_connected();
         let requests = &self.config.requests;
         let mut status = SchedulerStatus {
@@ -194,6 +182,27 @@ impl Scheduler {
         };
         status.verdict = compute_verdict(&status);
         status
+    }
+
+    /// Omits the old entry of a worker that has returned at another address.
+    fn list_current_workers(&self, now: Timestamp) -> Vec<WorkerStatus> {
+        let fleet = &self.fleet;
+        let mut sessions_by_name = BTreeMap::<_, Vec<_>>::new();
+        for (index, _) in (fleet.get_workers().iter()).filter(|(_, state)| state.is_active()) {
+            let session = fleet.get_session(index);
+            sessions_by_name
+                .entry(&session.name)
+                .or_default()
+                .push(session);
+        }
+        let statuses = fleet.get_workers().iter().filter_map(|(index, state)| {
+            let session = fleet.get_session(index);
+            let has_returned = !state.is_active()
+                && (sessions_by_name.get(&session.name).into_iter().flatten())
+                    .any(|other| other.is_successor_of(session));
+            (!has_returned).then(|| get_worker_status(now, fleet, index))
+        });
+        statuses.collect()
     }
 
     /// Returns this scheduler's recorded decisions about `request`, the oldest first.

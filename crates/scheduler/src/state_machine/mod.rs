@@ -347,8 +347,18 @@ impl Scheduler {
     }
 
     fn handle_connection(&mut self, now: Timestamp, peer: &NodeInfo) {
+        let known_worker = self.fleet.get_workers().find_index(peer.id);
+        let previous = (known_worker.map(|worker| self.fleet.get_session(worker)))
+            .filter(|session| *session.name == peer.name);
+        let is_address_new = previous.is_none() && !self.telemetry.departures.contains(peer);
+        let first_seen_at = previous.map_or(is_address_new.then_some(now), |session| {
+            session.first_seen_at
+        });
+        if peer.role.is_worker() {
+            (self.telemetry.departures).record_connection(peer, is_address_new);
+        }
         // An address can return as another process, even with another role.
-        match self.fleet.get_workers().find_index(peer.id) {
+        match known_worker {
             Some(worker) if !peer.role.is_worker() => self.remove_worker(worker),
             Some(worker) if self.fleet.get_session(worker).incarnation == peer.incarnation => {
                 return self.fleet.handle_reconnection(worker);
@@ -358,7 +368,7 @@ impl Scheduler {
         }
         match peer.role {
             Role::Gateway => self.add_gateway(peer),
-            Role::Prefill | Role::Decode | Role::Auto => self.add_worker(now, peer),
+            Role::Prefill | Role::Decode | Role::Auto => self.add_worker(now, peer, first_seen_at),
             Role::Scheduler => {}
         }
     }
@@ -387,7 +397,7 @@ impl Scheduler {
         self.send(peer.id, Message::SchedulerHeartbeat(heartbeat));
     }
 
-    fn add_worker(&mut self, now: Timestamp, peer: &NodeInfo) {
+    fn add_worker(&mut self, now: Timestamp, peer: &NodeInfo, first_seen_at: Option<Timestamp>) {
         // Without TLS, a handshake shares its round trip with the first fetch.
         if self.config.security.certificate_directory.is_some() {
             let known = self.fleet.get_workers();
@@ -395,7 +405,7 @@ impl Scheduler {
             let workers = Vec::from_iter(known.iter().skip(skipped_count).map(|entry| entry.1.id));
             self.send(peer.id, Message::Preconnect { workers });
         }
-        self.fleet.add_worker(now, peer);
+        self.fleet.add_worker(now, peer, first_seen_at);
         self.send_to_gateways(Message::Membership(MembershipUpdate {
             added: vec![peer.id],
             removed: Vec::new(),
@@ -462,10 +472,12 @@ impl Scheduler {
             tracing::info!(worker = ?status.name, "removing a worker");
             // If the worker still runs, it reconnects and starts a new stream.
             (self.outputs).push_back(NetworkCommand::Reset(self.fleet.get_workers()[worker].id));
-            self.remove_worker(worker);
             // The worker may have returned at another address before its old entry timed out.
-            let has_returned = (self.fleet.get_workers().iter())
-                .any(|(other, _)| self.fleet.get_session(other).name == status.name);
+            let session = self.fleet.get_session(worker);
+            let has_returned = (self.fleet.get_workers().iter()).any(|(other, _)| {
+                other != worker && self.fleet.get_session(other).is_successor_of(session)
+            });
+            self.remove_worker(worker);
             if !has_returned {
                 self.telemetry.departures.record_removal(now, status);
             }

@@ -77,7 +77,6 @@ impl Telemetry {
             NetworkEvent::Connected { peer, .. } if peer.role == Role::Gateway => {
                 self.gateway_monitor.record_connection(now, peer)
             }
-            NetworkEvent::Connected { peer, .. } => self.departures.record_connection(peer),
             NetworkEvent::Disconnected(peer) => {
                 if let Some(request_count) = self.gateway_monitor.record_disconnection(*peer) {
                     self.traffic.record_lost_requests(request_count);

@@ -14,6 +14,10 @@ const MAX_SLOW_SSD_PERCENT: f64 = 50.0;
 pub(super) struct Session {
     pub name: Arc<str>,
     pub incarnation: u64,
+    /// When its name first connected from its address. `None` if it has returned there after a removal.
+    pub first_seen_at: Option<Timestamp>,
+    /// The time of the last report, or of the connection.
+    pub last_seen_at: Timestamp,
     /// As last reported.
     pub role_status: RoleStatus,
     pub stream: ReportStream,
@@ -28,10 +32,12 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(now: Timestamp, peer: &NodeInfo) -> Self {
+    pub fn new(now: Timestamp, peer: &NodeInfo, first_seen_at: Option<Timestamp>) -> Self {
         Self {
             name: peer.name.as_str().into(),
             incarnation: peer.incarnation,
+            first_seen_at,
+            last_seen_at: now,
             role_status: RoleStatus::from_fixed_role(peer.role),
             stream: ReportStream::default(),
             meter: None,
@@ -39,6 +45,12 @@ impl Session {
             leaving_until: Timestamp::ZERO,
             dram_tokens: 0,
         }
+    }
+
+    /// Returns whether this can be the worker of `absent` at another address. Two workers that ran at
+    /// the same time are distinct, whatever their names.
+    pub fn is_successor_of(&self, absent: &Self) -> bool {
+        self.first_seen_at >= Some(absent.last_seen_at) && self.name == absent.name
     }
 
     /// `report` is the first of a stream.

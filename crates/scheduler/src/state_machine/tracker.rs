@@ -132,9 +132,15 @@ impl FleetTracker {
     }
 
     /// No known worker may have the address of `peer`.
-    pub fn add_worker(&mut self, now: Timestamp, peer: &NodeInfo) {
+    pub fn add_worker(
+        &mut self,
+        now: Timestamp,
+        peer: &NodeInfo,
+        first_seen_at: Option<Timestamp>,
+    ) {
         let worker = self.workers.insert(peer.id, peer.role);
-        self.sessions.insert(worker, Session::new(now, peer));
+        self.sessions
+            .insert(worker, Session::new(now, peer, first_seen_at));
         self.silence.record_message(worker);
     }
 
@@ -202,6 +208,7 @@ impl FleetTracker {
         self.silence.record_message(worker);
         self.start_new_stream(now, worker, &report);
         let session = &mut self.sessions[worker];
+        session.last_seen_at = now;
         let queued_event_count = self.index_feed.count_queued_events(worker);
         if !session.stream.is_next(&report) || queued_event_count > MAX_QUEUED_EVENTS {
             if session.stream.abandon(now) {

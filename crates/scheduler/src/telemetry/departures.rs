@@ -27,10 +27,18 @@ impl Departures {
         self.0.push_back((status, now));
     }
 
-    /// A worker can return under its name at another address, or the other way round.
-    pub fn record_connection(&mut self, peer: &NodeInfo) {
+    /// Returns whether a departed worker has both the name and the address of `peer`.
+    pub fn contains(&self, peer: &NodeInfo) -> bool {
+        (self.0.iter())
+            .any(|(status, _)| status.address == peer.id.to_address() && *status.name == peer.name)
+    }
+
+    /// A worker can return under its name at another address, or the other way round. At its previous
+    /// address it replaces only that entry, because names need not be unique.
+    pub fn record_connection(&mut self, peer: &NodeInfo, is_address_new: bool) {
         (self.0).retain(|(status, _)| {
-            *status.name != peer.name && status.address != peer.id.to_address()
+            let is_replaced = is_address_new && *status.name == peer.name;
+            !is_replaced && status.address != peer.id.to_address()
         });
     }
 

@@ -22,6 +22,8 @@ const MAX_GATEWAY_COUNT: usize = 1000;
 struct Gateway {
     name: String,
     is_connected: bool,
+    /// The first connection from its address.
+    first_seen_at: Timestamp,
     last_seen_at: Timestamp,
     /// The latest one of the latest connection.
     report: Option<GatewayReport>,
@@ -57,9 +59,13 @@ pub(crate) struct GatewayMonitor {
 
 impl GatewayMonitor {
     pub fn record_connection(&mut self, now: Timestamp, peer: &NodeInfo) {
+        // A gateway at its previous address replaces only that entry, because names need not be unique.
+        let first_seen_at = (self.gateways.get(&peer.id))
+            .filter(|known| known.name == peer.name)
+            .map(|known| known.first_seen_at);
         self.gateways.retain(|_, gateway| {
-            gateway.is_connected
-                || gateway.name != peer.name && now - gateway.last_seen_at < DEPARTURE_RETENTION
+            let is_replaced = first_seen_at.is_none() && gateway.name == peer.name;
+            gateway.is_connected || !is_replaced && now - gateway.last_seen_at < DEPARTURE_RETENTION
         });
         let departed = self
             .gateways
@@ -73,6 +79,7 @@ impl GatewayMonitor {
         let gateway = Gateway {
             name: peer.name.clone(),
             is_connected: true,
+            first_seen_at: first_seen_at.unwrap_or(now),
             last_seen_at: now,
             report: None,
             has_permit: false,
@@ -91,8 +98,12 @@ impl GatewayMonitor {
             .filter(|report| !report.is_draining)
             .map(|report| report.active_request_count);
         // The gateway may have returned at another address before this connection timed out.
-        let name = &self.gateways[&peer].name;
-        if self.iter_connected().any(|(_, other)| other == name) {
+        let closed = &self.gateways[&peer];
+        if self.gateways.values().any(|other| {
+            other.is_connected
+                && other.name == closed.name
+                && other.first_seen_at >= closed.last_seen_at
+        }) {
             self.gateways.remove(&peer);
         }
         request_count
