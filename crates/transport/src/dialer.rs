@@ -9,7 +9,7 @@ use kvfleet_protocol::{NodeId, NodeInfo, RedialSchedule, Role};
 #[cfg(not(test))]
 use tokio::net::lookup_host;
 use tokio::sync::{Mutex, Notify, oneshot};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::control::{ControlContext, ControlEvent, Origin, spawn_control_task};
 use crate::handshake::{Connector, HandshakeRequest, is_mismatch};
@@ -18,6 +18,9 @@ use crate::stale_dns_tests::lookup_host;
 
 /// The timer's resolution makes the actual spacing 1 to 2 ms.
 const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(1);
+/// The time from a connection to the next lookup of its scheduler's name. It doubles each time,
+/// because only a record that was stale at the connection can have led to the wrong scheduler.
+const INITIAL_RESOLUTION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Spaces out an endpoint's attempts. A burst of TLS handshakes with every worker would delay the
 /// admission decisions of the same thread. Holds the time of the latest attempt.
@@ -62,6 +65,11 @@ impl SchedulerClaims {
         for claim in self.connected.lock().iter().filter_map(Weak::upgrade) {
             claim.resolution_request.notify_one();
         }
+    }
+
+    fn is_address_claimed(&self, address: SocketAddr) -> bool {
+        (self.connected.lock().iter().filter_map(Weak::upgrade))
+            .any(|claim| claim.address == address)
     }
 
     fn claim_scheduler(
@@ -155,14 +163,26 @@ pub(crate) async fn run_dialer(target: Target, shared: Arc<DialerContext>) {
     }
 }
 
-/// At each request, closes the connection if the target's name now has only other addresses. A failed
-/// lookup keeps it. Never returns, because the claim must last until the connection ends.
+/// Closes the connection if the target's name now has only other addresses. Without a request, one of
+/// them must be another dialer's, because a resolver may return changing subsets. A failed lookup keeps
+/// the connection. Never returns, because the claim must last until the connection ends.
 async fn close_stale_connection(target: &Target, claim: &PeerClaim, shared: &DialerContext) {
+    let Target::Scheduler { dialer_id, address } = target else {
+        return std::future::pending().await;
+    };
+    let mut interval = INITIAL_RESOLUTION_INTERVAL;
     loop {
-        claim.resolution_request.notified().await;
-        if let Target::Scheduler { dialer_id, address } = target
-            && (lookup_host(address).await)
-                .is_ok_and(|mut addresses| addresses.all(|current| current != claim.address))
+        let is_requested = tokio::select! {
+            () = claim.resolution_request.notified() => true,
+            () = sleep(interval) => {
+                interval *= 2;
+                false
+            }
+        };
+        let is_claimed = |&current| shared.scheduler_claims.is_address_claimed(current);
+        if let Ok(addresses) = lookup_host(address).await.map(Vec::from_iter)
+            && !addresses.contains(&claim.address)
+            && (is_requested || addresses.iter().any(is_claimed))
         {
             tracing::info!(%address, previous = %claim.address, "a scheduler's name has a new address");
             let event = ControlEvent::SchedulerMoved {

@@ -82,3 +82,28 @@ async fn a_reload_removes_the_named_scheduler_of_two_that_have_swapped_addresses
     .unwrap();
     wait_for_peers(&mut worker, &[&kept]).await;
 }
+
+#[tokio::test]
+async fn dialers_restore_the_ranks_of_schedulers_that_have_swapped_addresses() {
+    let (first, _) = bind_node(Role::Scheduler, &[]).await;
+    let (second, _) = bind_node(Role::Scheduler, &[]).await;
+    let names = ["ranked-first:1", "ranked-second:1"];
+    let (mut worker, _) = bind_node(Role::Decode, &names).await;
+    for schedulers in [[&second, &first], [&first, &second]] {
+        set_record(names[0], schedulers[0]);
+        set_record(names[1], schedulers[1]);
+        wait_for_peers(&mut worker, &schedulers).await;
+    }
+}
+
+#[tokio::test]
+async fn a_periodic_lookup_keeps_the_connection_if_no_other_dialer_uses_the_new_address() {
+    let (scheduler, _) = bind_node(Role::Scheduler, &[]).await;
+    let (unlisted, _) = bind_node(Role::Scheduler, &[]).await;
+    set_record("rotating:1", &scheduler);
+    let (mut worker, _) = bind_node(Role::Decode, &["rotating:1"]).await;
+    wait_for_peers(&mut worker, &[&scheduler]).await;
+    set_record("rotating:1", &unlisted);
+    let event = tokio::time::timeout(Duration::from_millis(1500), worker.receive()).await;
+    assert!(event.is_err(), "{event:?}");
+}
