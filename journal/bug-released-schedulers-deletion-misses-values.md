@@ -17,7 +17,8 @@ Neither a record nor a slot has a time of creation, so applying it at the upgrad
 The records that directories of 0.2.0 exchange at their conversion are exempt too: there, a pending deletion must leave
 unsalted documents whole (`released_directories_are_adopted_with_and_without_a_scheduler_directory`). The upgrade steps say to repeat both.
 
-**Tests.** The `a_released_schedulers_deletion_*` tests in `crates/store/tests/store/released_values.rs`.
+**Tests.** The `a_released_schedulers_deletion_*` tests in `crates/store/tests/store/released_values.rs`. The expected failure
+`an_upgrade_erases_the_values_of_a_deletion_that_release_0_3_0_has_confirmed` shows what remains for 0.3.0.
 
 **Cost.** Like any later one, such a deletion also erases the tenant's unsalted request blocks from 0.3.0 that no request has used
 since the upgrade. If it was pending at the upgrade, that happens on the workers that had not confirmed it. While the log retains

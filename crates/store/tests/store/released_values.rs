@@ -179,3 +179,38 @@ fn a_released_schedulers_deletion_covers_the_handover_of_a_worker_that_lacks_it(
         [other_blocks]
     );
 }
+
+/// Known issue: nothing on the disk shows whether a value was stored before or after a saved record.
+#[test]
+#[should_panic(expected = "the deleted value is on the disk")]
+fn an_upgrade_erases_the_values_of_a_deletion_that_release_0_3_0_has_confirmed() {
+    let (directory, mut log) = (tempdir().unwrap(), DeletionLog::default());
+    let [_, value, _] = create_released_directory(directory.path(), &log);
+    log.append(1, CacheScope::new("a", Some("x")));
+    save_released_log(directory.path(), &log);
+    send_log(&mut open_tiers(directory.path()), &log, 1);
+    assert!(
+        !is_on_disk(directory.path(), &value),
+        "the deleted value is on the disk"
+    );
+}
+
+/// Known issue: the epoch of values with an unknown salt changes when a salt's record is truncated.
+#[test]
+#[should_panic(expected = "the truncation has erased a later value")]
+fn truncating_a_salts_record_keeps_the_values_that_were_stored_after_it() {
+    let (directory, mut log) = (tempdir().unwrap(), DeletionLog::default());
+    log.append(1, CacheScope::new("a", Some("x")));
+    let [_, value, _] = create_released_directory(directory.path(), &log);
+    let mut tiers = open_tiers(directory.path());
+    assert!(is_on_disk(directory.path(), &value));
+    log.truncate(&log.get_version().clone(), 1);
+    send_log(&mut tiers, &log, 1);
+    tiers.store.mark_unverified();
+    tiers.store.mark_verified();
+    tiers.purge();
+    assert!(
+        !tiers.store.locate(&value, 0..1).is_empty(),
+        "the truncation has erased a later value"
+    );
+}
