@@ -356,3 +356,29 @@ def test_a_truncation_changes_no_pool_keys(tmp_path: Path, radix_cache) -> None:
             "the pages are stored", lambda: all(backend.batch_set_v1(keys, indices))
         )
         assert backend.batch_set_v1(earlier_keys, indices) == [False] * 2
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Known issue: multimodal requests miss the pool after the log is truncated or replaced",
+)
+def test_multimodal_requests_have_equal_pool_keys_after_a_pool_replacement(
+    pool: Cluster, tmp_path: Path, radix_cache
+) -> None:
+    def build_image_chain(queue: EpochQueue) -> list[str]:
+        request = receive_request(queue, pool, "image")
+        request.multimodal_inputs = SimpleNamespace(
+            mm_items=[SimpleNamespace(cache_key="image")],
+            has_causal_image_positions=False,
+        )
+        request.bind_multimodal_cache_namespace()
+        return backend._build_chain(offload_pages(None, request))
+
+    (backend, _), earlier_queue = create_backend(pool), EpochQueue()
+    expected = build_image_chain(EpochQueue())
+    if build_image_chain(EpochQueue()) != expected:
+        pytest.fail("servers with equal histories have different keys")
+    with start_pool(tmp_path, "1GiB") as replaced_pool:
+        receive_request(earlier_queue, replaced_pool, "image")
+    assert build_image_chain(earlier_queue) == expected
