@@ -4,7 +4,12 @@ use super::*;
 
 const REFUSED: Observed = Observed::Refused(Refusal::Unavailable);
 
-fn grant_credit(harness: &mut Harness, rank: u16, request_count: u32, shed_tenants: &[TenantId]) {
+pub(super) fn grant_credit(
+    harness: &mut Harness,
+    rank: u16,
+    request_count: u32,
+    shed_tenants: &[TenantId],
+) {
     let credit = AdmissionCredit {
         prefill_tokens: u64::from(request_count * PROMPT_TOKENS),
         decode_tokens: u64::MAX,

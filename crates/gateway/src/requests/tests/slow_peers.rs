@@ -1,15 +1,29 @@
 //! Schedulers and workers whose replies all arrive, but late.
 
+use super::credit::grant_credit;
 use super::*;
 
 /// Submits a request every `interval` ms, and returns how many of the last 100 of 300 start. Each
 /// scheduler, and every worker, replies after its delay in ms.
 fn count_started_requests(interval: u32, scheduler_delays: [u32; 3], worker_delay: u32) -> usize {
+    count_started_requests_with_credit(interval, scheduler_delays, worker_delay, None)
+}
+
+/// Each heartbeat comes with credit for `credit_request_count` requests.
+fn count_started_requests_with_credit(
+    interval: u32,
+    scheduler_delays: [u32; 3],
+    worker_delay: u32,
+    credit_request_count: Option<u32>,
+) -> usize {
     let mut harness = Harness::new();
     let (mut replies, mut started_count) = (Vec::new(), 0);
     for time in 0..300 * interval + 5000 {
         if time % 100 == 0 {
             (0..3).for_each(|rank| harness.receive_heartbeat(rank, true));
+            if let Some(request_count) = credit_request_count {
+                (0..3).for_each(|rank| grant_credit(&mut harness, rank, request_count, &[]));
+            }
         }
         if time % interval == 0 && time / interval < 300 {
             harness.submit(RequestId((time / interval).into()));
@@ -70,4 +84,38 @@ fn admitted_requests_start_on_distant_workers() {
     assert_eq!(count_started_requests(200, [0; 3], 110), 100);
     // New requests are refused while every worker has an overdue reply, but none fails.
     assert!(count_started_requests(200, [0; 3], 300) > 50);
+}
+
+#[test]
+fn credited_requests_start_with_a_scheduler_round_trip_of_80_milliseconds() {
+    assert_eq!(
+        count_started_requests_with_credit(250, [80; 3], 0, Some(100)),
+        100
+    );
+}
+
+/// Known issue: an admitted request waits only 100 ms for each plan, whatever the round trip.
+#[test]
+#[should_panic(expected = "Failed(RetriesExhausted)")]
+fn credited_requests_start_with_a_scheduler_round_trip_of_120_milliseconds() {
+    assert_eq!(
+        count_started_requests_with_credit(250, [120; 3], 0, Some(100)),
+        100
+    );
+}
+
+#[test]
+fn silent_standbys_do_not_replace_a_scheduler_that_replies_before_the_cutoff() {
+    assert_eq!(count_started_requests(50, [26, 100_000, 100_000], 0), 100);
+}
+
+/// Known issue: a scheduler with many late replies is asked after the standbys, even if they are slower.
+#[test]
+#[should_panic(expected = "requests were refused with slower standbys")]
+fn slower_standbys_do_not_replace_a_scheduler_that_replies_before_the_cutoff() {
+    let started_count = count_started_requests(50, [26, 60, 60], 0);
+    assert_eq!(
+        started_count, 100,
+        "requests were refused with slower standbys"
+    );
 }
