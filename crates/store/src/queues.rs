@@ -80,6 +80,7 @@ pub(crate) struct QueuePositions {
     /// Set while the extent counts towards a tenant.
     tenant_index: Option<u32>,
     held_bytes: u64,
+    charged_bytes: u64,
     bookkeeping_bytes: u64,
 }
 
@@ -90,6 +91,7 @@ impl Default for QueuePositions {
             rank: 0,
             tenant_index: None,
             held_bytes: 0,
+            charged_bytes: 0,
             bookkeeping_bytes: 0,
         }
     }
@@ -103,6 +105,8 @@ struct TenantQueues {
     tenant: Option<TenantId>,
     /// Home and SSD copies, each block counted once.
     held_bytes: u64,
+    /// `held_bytes` plus the bookkeeping of those copies.
+    charged_bytes: u64,
     /// [`crate::bookkeeping::Bookkeeping::ssd_only_bytes`].
     bookkeeping_bytes: u64,
     extent_count: u32,
@@ -110,6 +114,11 @@ struct TenantQueues {
 }
 
 impl TenantQueues {
+    fn set_held_bytes(&mut self, positions: &mut QueuePositions, bytes: u64) {
+        let old_bytes = std::mem::replace(&mut positions.held_bytes, bytes);
+        self.held_bytes = self.held_bytes + bytes - old_bytes;
+    }
+
     fn set_bookkeeping_bytes(&mut self, positions: &mut QueuePositions, bytes: u64) {
         let old_bytes = std::mem::replace(&mut positions.bookkeeping_bytes, bytes);
         self.bookkeeping_bytes = self.bookkeeping_bytes + bytes - old_bytes;
@@ -158,9 +167,9 @@ pub(crate) struct Queues {
     options: StoreOptions,
     tenants: Slab<TenantQueues>,
     index_by_tenant: FxHashMap<Option<TenantId>, u32>,
-    held_bytes: u64,
-    /// The sum of the squares of the tenants' `held_bytes`.
-    squared_held_bytes: u128,
+    charged_bytes: u64,
+    /// The sum of the squares of the tenants' `charged_bytes`.
+    squared_charged_bytes: u128,
 }
 
 impl Queues {
@@ -169,8 +178,8 @@ impl Queues {
             options,
             tenants: Slab::new(),
             index_by_tenant: FxHashMap::default(),
-            held_bytes: 0,
-            squared_held_bytes: 0,
+            charged_bytes: 0,
+            squared_charged_bytes: 0,
         }
     }
 
@@ -189,9 +198,15 @@ impl Queues {
             positions.rank = !extent.start;
             self.add_extent(extent.owner.map(|owner| owner.scope.tenant))
         });
-        self.set_held_bytes(tenant_index, positions, held_bytes);
-        self.tenants[tenant_index as usize]
-            .set_bookkeeping_bytes(positions, extent.bookkeeping.ssd_only_bytes);
+        // Surplus copies do not count toward a share, so neither does their bookkeeping.
+        let charged_bytes = match held_bytes {
+            0 => 0,
+            _ => held_bytes + extent.bookkeeping.total_bytes,
+        };
+        self.set_charged_bytes(tenant_index, positions, charged_bytes);
+        let queues = &mut self.tenants[tenant_index as usize];
+        queues.set_held_bytes(positions, held_bytes);
+        queues.set_bookkeeping_bytes(positions, extent.bookkeeping.ssd_only_bytes);
         for queue in QUEUES {
             let get_time = |span| queue.get_time(span, extent, &self.options);
             let time = extent.spans.iter().map(get_time).min();
@@ -206,11 +221,12 @@ impl Queues {
         let Some(tenant_index) = positions.tenant_index.take() else {
             return;
         };
-        self.set_held_bytes(tenant_index, positions, 0);
+        self.set_charged_bytes(tenant_index, positions, 0);
         let queues = &mut self.tenants[tenant_index as usize];
         for queue in QUEUES {
             queues.move_entry(queue, id, positions, NOT_QUEUED);
         }
+        queues.set_held_bytes(positions, 0);
         queues.set_bookkeeping_bytes(positions, 0);
         queues.extent_count -= 1;
         if queues.extent_count == 0 {
@@ -259,14 +275,14 @@ impl Queues {
     fn create_protection_rule(&self, queue: Queue) -> impl Fn(&TenantQueues) -> Duration + use<> {
         let get_bytes = move |queues: &TenantQueues| match queue {
             Queue::SsdOnlyValue => u128::from(queues.bookkeeping_bytes),
-            _ => u128::from(queues.held_bytes),
+            _ => u128::from(queues.charged_bytes),
         };
         let (total_bytes, squared_bytes) = match queue {
             Queue::SsdOnlyValue => (self.tenants.iter().map(|(_, queues)| get_bytes(queues)))
                 .fold((0, 0), |(sum, squares), bytes| {
                     (sum + bytes, squares + bytes.pow(2))
                 }),
-            _ => (u128::from(self.held_bytes), self.squared_held_bytes),
+            _ => (u128::from(self.charged_bytes), self.squared_charged_bytes),
         };
         let protection = self.options.share_protection;
         move |queues| match get_bytes(queues) * total_bytes < squared_bytes {
@@ -287,12 +303,12 @@ impl Queues {
         tenant_index
     }
 
-    fn set_held_bytes(&mut self, tenant_index: u32, positions: &mut QueuePositions, bytes: u64) {
-        let old_bytes = std::mem::replace(&mut positions.held_bytes, bytes);
-        let tenant_bytes = &mut self.tenants[tenant_index as usize].held_bytes;
-        self.squared_held_bytes -= u128::from(*tenant_bytes).pow(2);
+    fn set_charged_bytes(&mut self, tenant_index: u32, positions: &mut QueuePositions, bytes: u64) {
+        let old_bytes = std::mem::replace(&mut positions.charged_bytes, bytes);
+        let tenant_bytes = &mut self.tenants[tenant_index as usize].charged_bytes;
+        self.squared_charged_bytes -= u128::from(*tenant_bytes).pow(2);
         *tenant_bytes = *tenant_bytes + bytes - old_bytes;
-        self.squared_held_bytes += u128::from(*tenant_bytes).pow(2);
-        self.held_bytes = self.held_bytes + bytes - old_bytes;
+        self.squared_charged_bytes += u128::from(*tenant_bytes).pow(2);
+        self.charged_bytes = self.charged_bytes + bytes - old_bytes;
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kvfleet_protocol::{Block, BlockKey, CacheScope, DeletionLog, Retention, Timestamp};
-use kvfleet_store::Store;
+use kvfleet_store::{Insertion, Store};
 
 use crate::support::*;
 
@@ -80,4 +80,39 @@ fn a_share_does_not_protect_blocks_that_have_long_been_idle() {
     cache.now += Duration::from_mins(31);
     cache.upload("noisy", 200);
     assert_eq!(cache.count_whole_chains(&chains), 0);
+}
+
+#[test]
+fn the_bookkeeping_of_tiny_values_counts_toward_their_tenants_share() {
+    for ssd_blocks in [0, 2500] {
+        let mut cache = Cache {
+            store: Store::new(create_charged_options(5000, ssd_blocks), Default::default()),
+            ..Cache::new(1, 0)
+        };
+        let chains = cache.upload("reader", 175);
+        let owner = DeletionLog::default().get_owner(CacheScope::new("uploader", None));
+        for key in extend_chain(&[], 0, 2000) {
+            cache.now += Duration::from_millis(100);
+            let insertion = Insertion {
+                owner: Some(owner),
+                retention: Retention::Home,
+                chain: &[key],
+                payloads: &[create_block(key, 32)],
+                first_index: 0,
+            };
+            let Cache { store, now, .. } = &mut cache;
+            store
+                .insert(*now, insertion, &mut Default::default())
+                .unwrap();
+            while let Some(job) = store.begin_demotion(*now, 10, false) {
+                store.finish_demotion(*now, job, true);
+            }
+        }
+        assert!(cache.store.get_counters().evicted_dram_blocks > 0);
+        assert_eq!(
+            cache.count_whole_chains(&chains),
+            175,
+            "ssd_blocks = {ssd_blocks}"
+        );
+    }
 }
