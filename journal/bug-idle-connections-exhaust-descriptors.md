@@ -8,6 +8,7 @@
 **Cause.** Each thread kept up to 32 idle connections, whatever the limit.
 
 **Fix.** A connection whose descriptor is in the last quarter of the limit is closed after its request, unless its thread has no other.
+[The reserve is now smaller while few connections are idle.](bug-backup-scarce-descriptors-reconnect-each-call.md)
 That covers all clients of a process, and a worker's fetch connections. A fixed share of the limit for each thread was not built: it would
 close connections while descriptors are plentiful, and their handshakes count toward a worker's rate limit.
 

@@ -28,14 +28,24 @@ fn idle_connections_leave_descriptors_for_the_application() {
         ..PoolClientOptions::new(cluster.get_process("scheduler-0")["address"].as_str())
     })
     .unwrap();
-    let (_, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
-    setrlimit(Resource::RLIMIT_NOFILE, DESCRIPTOR_LIMIT, hard_limit).unwrap();
     // Each thread would keep a connection to each of nine nodes.
+    assert!(run_puts(&client, DESCRIPTOR_LIMIT, 3 * THREAD_COUNT) >= 2 * THREAD_COUNT);
+    // These are in the last quarter too, but suffice for several idle connections for each thread.
+    let free_count = run_puts(&client, 1024, 200);
+    assert!(
+        (100..200 - 2 * THREAD_COUNT).contains(&free_count),
+        "{free_count} of 200 descriptors are free"
+    );
+}
+
+/// Puts from all threads with `free_count` free descriptors, and returns how many are free afterwards.
+fn run_puts(client: &PoolClient, descriptor_limit: u64, free_count: usize) -> usize {
+    let (_, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    setrlimit(Resource::RLIMIT_NOFILE, descriptor_limit, hard_limit).unwrap();
     let mut application_files = open_remaining_files();
-    application_files.truncate(application_files.len() - 3 * THREAD_COUNT);
+    application_files.truncate(application_files.len() - free_count);
     std::thread::scope(|scope| {
         for thread_index in 0..THREAD_COUNT {
-            let client = &client;
             scope.spawn(move || {
                 for index in 0..100 {
                     let keys = [format!("{thread_index}-{index}")];
@@ -51,5 +61,5 @@ fn idle_connections_leave_descriptors_for_the_application() {
             });
         }
     });
-    assert!(open_remaining_files().len() >= 2 * THREAD_COUNT);
+    open_remaining_files().len()
 }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, ThreadId};
 use std::time::Instant;
 
@@ -18,6 +19,27 @@ use crate::handshake::{Connector, HandshakeRequest};
 
 /// The memory that stays allocated for the ciphertext of puts, if they have needed that much.
 const RETAINED_CIPHERTEXT_BYTES: usize = 64 << 20;
+/// The descriptors just below the limit that idle connections leave free, however few those are.
+const MIN_FREE_DESCRIPTORS: u64 = 32;
+
+/// Of all clients, because they share the process's descriptor limit.
+static IDLE_CONNECTION_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Counts one connection in [`IDLE_CONNECTION_COUNT`] until it is dropped.
+struct IdleCountGuard;
+
+impl IdleCountGuard {
+    fn new() -> Self {
+        IDLE_CONNECTION_COUNT.fetch_add(1, Ordering::Relaxed);
+        Self
+    }
+}
+
+impl Drop for IdleCountGuard {
+    fn drop(&mut self) {
+        IDLE_CONNECTION_COUNT.fetch_sub(1, Ordering::Relaxed);
+    }
+}
 
 struct IdleConnection {
     peer: NodeId,
@@ -25,6 +47,7 @@ struct IdleConnection {
     /// The thread whose runtime polls the socket.
     thread: ThreadId,
     connection: Connection,
+    _count_guard: IdleCountGuard,
 }
 
 pub struct DataClient {
@@ -126,6 +149,7 @@ impl DataClient {
             since: Instant::now(),
             thread: thread::current().id(),
             connection,
+            _count_guard: IdleCountGuard::new(),
         });
         drop((idle, evicted));
     }
@@ -157,9 +181,12 @@ impl DataClient {
     }
 }
 
-/// Returns whether the descriptor is in the last quarter of the process's limit, which idle connections
-/// leave to the application. The kernel assigns the lowest free number, so this needs no count.
+/// Returns whether the descriptor is in the last quarter of the process's limit, and idle connections
+/// already take about as many as remain for the application. The kernel assigns the lowest free
+/// number, so those that remain are the ones above it.
 fn has_scarce_descriptor(connection: &Connection) -> bool {
     let descriptor = connection.stream.get_socket().as_raw_fd() as u64;
-    getrlimit(Resource::RLIMIT_NOFILE).is_ok_and(|(limit, _)| descriptor >= limit - limit / 4)
+    let reserved_count = MIN_FREE_DESCRIPTORS + IDLE_CONNECTION_COUNT.load(Ordering::Relaxed);
+    getrlimit(Resource::RLIMIT_NOFILE)
+        .is_ok_and(|(limit, _)| descriptor >= limit - reserved_count.min(limit / 4))
 }

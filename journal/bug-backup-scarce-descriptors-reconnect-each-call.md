@@ -1,0 +1,16 @@
+# A pool client connected for each call although 200 descriptors were free
+
+**Found by** an independent tester (a model) of the operator's tools. Script: the tester's `backup-scarce-descriptors-reconnect-each-call.py`.
+
+**Symptom.** With a limit of 1,024 descriptors, 800 open files and four workers, the tester's 41,008 gets opened 41,061 connections. 0.3.0 opened 50.
+
+**Cause.** [An earlier fix](bug-idle-connections-exhaust-descriptors.md) left the last quarter of the limit to the application, however few
+connections were idle.
+
+**Fix.** The reserve is 32 descriptors and one more for each idle connection of the process, up to that quarter. So idle connections take less than half of
+what the application has left in it, and from 224 idle connections under that limit the rule is as before. A smaller fixed reserve was not built:
+it would leave less to the application in a large fleet. A client that needs more connections than fit still connects again.
+
+**Test.** The second part of `idle_connections_leave_descriptors_for_the_application`.
+
+**Cost.** Two atomic additions for each request. Not measured.
