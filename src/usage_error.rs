@@ -9,8 +9,18 @@ const SECRET_NAMES: [&str; 3] = ["security", "api-key", "admin-token"];
 /// Refuses an argument in which a secret follows other text, as in `--name "a --admin-token SECRET"`.
 /// Errors and logs quote paths, names and other settings.
 pub fn reject_joined_secrets() -> Result<(), clap::Error> {
-    match list_arguments().position(|argument| {
-        (find_secret_names(split_flag(&argument).1).iter()).any(|&index| index > 0)
+    match list_flag_values().position(|(flag, value)| {
+        find_secret_names(&value).into_iter().any(|index| {
+            let prefix = &value[..index];
+            match takes_secret(&flag, &value) {
+                // A secret may contain a name, so only a separator starts another setting.
+                true => {
+                    prefix.ends_with([',', ';', ' ', '\t', '\n'])
+                        && !prefix.trim_end().ends_with(" =")
+                }
+                false => !prefix.is_empty(),
+            }
+        })
     }) {
         Some(position) => Err(clap::Error::raw(
             ErrorKind::InvalidValue,
@@ -25,16 +35,34 @@ pub fn reject_joined_secrets() -> Result<(), clap::Error> {
 /// Refuses a secret's assignment as a value of anything but `--set`, such as `--config`.
 /// Requires that the arguments were parsed without an error.
 pub fn reject_misplaced_secrets() -> Result<(), clap::Error> {
-    let mut previous = String::new();
-    for (position, argument) in list_arguments().enumerate() {
-        let (flag, value) = split_flag(&argument);
-        if flag.unwrap_or(&previous) != "--set" && !find_secret_names(value).is_empty() {
+    for (position, (flag, value)) in list_flag_values().enumerate() {
+        if flag != "--set" && !takes_secret(&flag, &value) && !find_secret_names(&value).is_empty()
+        {
             let message = format!("argument {position} assigns a secret, which needs '--set'\n");
             return Err(clap::Error::raw(ErrorKind::InvalidValue, message));
         }
-        previous = argument;
     }
     Ok(())
+}
+
+/// Returns each argument's value, with its own flag or else the preceding argument.
+fn list_flag_values() -> impl Iterator<Item = (String, String)> {
+    list_arguments().scan(String::new(), |previous, argument| {
+        let (flag, value) = split_flag(&argument);
+        let pair = (flag.unwrap_or(previous).to_owned(), value.to_owned());
+        *previous = argument;
+        Some(pair)
+    })
+}
+
+/// Returns whether `value` is where a secret belongs, so that no message quotes it.
+fn takes_secret(flag: &str, value: &str) -> bool {
+    let key = value.split_once('=').map(|(key, _)| key.trim_end());
+    matches!(
+        (flag, key),
+        ("--admin-token" | "--api-key", _)
+            | ("--set", Some("security.admin_token" | "security.api_keys"))
+    )
 }
 
 /// Returns the flag of `--flag=value`, and the value without leading spaces and quotes.

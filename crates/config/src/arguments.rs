@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use bytesize::ByteSize;
+use toml::Spanned;
+use toml::de::{DeTable, DeValue};
 
 use crate::secrets::redact_error;
 use crate::{Config, PolicyName};
@@ -112,6 +114,17 @@ fn read_config(path: &Path, defaults: &Config) -> anyhow::Result<Config> {
 }
 
 fn parse_config(text: &str) -> anyhow::Result<Config> {
+    if let Ok(document) = DeTable::parse(text)
+        && let Some(offset) = document
+            .get_ref()
+            .values()
+            .find_map(find_enclosed_secret_section)
+    {
+        let line_number = text[..offset].matches('\n').count() + 1;
+        anyhow::bail!(
+            "line {line_number}: a multi-line string encloses the {SECRET_SECTION} section; check its quotes"
+        );
+    }
     let config: Config = toml::from_str(text).map_err(|error| {
         let offset = error.span().map_or(0, |span| span.start);
         let line_number = text[..offset].matches('\n').count() + 1;
@@ -124,6 +137,22 @@ fn parse_config(text: &str) -> anyhow::Result<Config> {
             None => anyhow!(message),
         })?;
     Ok(config)
+}
+
+/// Returns the offset of a string in `value` with a line that opens [`SECRET_SECTION`]. Errors and
+/// logs would quote it, and the enclosed keys would have no effect.
+fn find_enclosed_secret_section(value: &Spanned<DeValue>) -> Option<usize> {
+    let opens_section = |line: &str| {
+        DeTable::parse(line).is_ok_and(|table| table.get_ref().contains_key(SECRET_SECTION))
+    };
+    match value.get_ref() {
+        DeValue::String(text) if text.contains('\n') && text.lines().any(opens_section) => {
+            Some(value.span().start)
+        }
+        DeValue::Array(values) => values.iter().find_map(find_enclosed_secret_section),
+        DeValue::Table(table) => table.values().find_map(find_enclosed_secret_section),
+        _ => None,
+    }
 }
 
 /// Returns the cause and the key of `error`, without a secret.
@@ -145,7 +174,7 @@ fn describe_error(mut error: toml::de::Error) -> String {
 /// Returns the line of `text` that sets the `section.key` with which `message` begins.
 fn find_key_line(text: &str, message: &str) -> Option<usize> {
     let (section, key) = message.split(' ').next()?.split_once('.')?;
-    let document = toml::de::DeTable::parse(text).ok()?;
+    let document = DeTable::parse(text).ok()?;
     let value = document.get_ref().get(section)?.get_ref().get(key)?;
     Some(text[..value.span().start].matches('\n').count() + 1)
 }
@@ -255,6 +284,24 @@ mod tests {
         }
         let error = get_error("[security]\napi_keys = [{ key = 'a' }]");
         assert!(error.contains("missing field `tenant`"), "{error}");
+    }
+
+    #[test]
+    fn a_string_that_encloses_an_api_key_table_is_rejected() {
+        for key in [
+            "worker.jitter",
+            "hardware.dram_capacity",
+            "gateway.tokenizer",
+        ] {
+            for header in [
+                "[[security.api_keys]]",
+                " [[ 'security' . api_keys ]] # a\r",
+            ] {
+                let error = get_error(&format!("\n{key} = '''1\n{header}\nkey = \"7654321\"'''"));
+                assert!(error.starts_with("line 2: a multi-line string"), "{error}");
+                assert!(!error.contains("7654321"), "{error}");
+            }
+        }
     }
 
     #[test]

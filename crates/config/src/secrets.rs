@@ -1,6 +1,7 @@
 //! Recognizes a secret by the key, variable or flag that sets it, whatever text precedes that.
 
-/// In lowercase, with their misspellings. A value follows after the rest of the key and `=`.
+/// In lowercase, with their misspellings. A value follows after the rest of the key and `=`, or
+/// JSON's `":`.
 const ASSIGNED_NAMES: [&str; 7] = [
     "security.",
     "admin_token",
@@ -11,7 +12,8 @@ const ASSIGNED_NAMES: [&str; 7] = [
     "apikey",
 ];
 /// A value follows after any character that does not continue a file's name.
-const QUALIFIED_NAMES: [&str; 5] = [
+const QUALIFIED_NAMES: [&str; 6] = [
+    "security:",
     "[security]",
     "security.admin_token",
     "security.api_keys",
@@ -42,11 +44,13 @@ pub(crate) fn redact_error(error: anyhow::Error) -> anyhow::Error {
 
 fn find_assignments(text: &str) -> impl Iterator<Item = usize> {
     let is_assigned = |rest: &str| {
-        rest.trim_start_matches(|character: char| {
-            character.is_ascii_alphanumeric() || "_-".contains(character)
-        })
-        .trim_start_matches([' ', '\t', '"', '\'', '\\'])
-        .starts_with('=')
+        let after_key = rest.trim_start_matches(|character: char| {
+            character.is_ascii_alphanumeric() || "_-.[]".contains(character)
+        });
+        let operator = after_key.trim_start_matches([' ', '\t', '"', '\'', '\\']);
+        // Without a quote, a colon may follow a host name or a path.
+        operator.starts_with('=')
+            || (operator.starts_with(':') && after_key.starts_with(['"', '\'', '\\']))
     };
     find_names(text, &ASSIGNED_NAMES, is_assigned)
         .map(|index| text[..index].trim_end_matches("security.").len())
@@ -65,6 +69,18 @@ fn find_names(
 #[cfg(test)]
 mod tests {
     use crate::ConfigArgs;
+
+    #[test]
+    fn host_names_and_paths_are_not_secrets() {
+        for text in [
+            "security:7000",
+            "kv.security.example.com:7000",
+            "http://api-key-host:9000",
+            "/etc/security.toml: line 3",
+        ] {
+            assert!(super::find_secret_names(text).is_empty(), "{text}");
+        }
+    }
 
     #[test]
     fn a_value_that_has_absorbed_the_security_section_is_not_quoted() {

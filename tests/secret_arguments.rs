@@ -1,0 +1,48 @@
+//! Secrets on the command line: valid ones are accepted, and no error quotes a misplaced one.
+
+use std::process::Command;
+
+/// `arguments` are separated by `|`.
+fn get_error(arguments: &str) -> String {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_kvfleet"));
+    String::from_utf8(command.args(arguments.split('|')).output().unwrap().stderr).unwrap()
+}
+
+#[test]
+fn a_secret_may_contain_the_name_of_a_setting() {
+    for secret in [
+        "my-admin-token-7654321==",
+        "api_key_7654321=",
+        "security.7654321=",
+    ] {
+        for arguments in [
+            format!("status|--state-dir|absent-path|--admin-token|{secret}"),
+            format!("delete-cache|--state-dir|absent-path|--api-key={secret}"),
+            format!("simulate|--config|absent-path|--set|security.admin_token={secret}"),
+            format!("simulate|--config|absent-path|--set|security.admin_token = {secret}"),
+            format!("simulate|--config|absent-path|--set=security.api_keys=[{{key='{secret}'}}]"),
+        ] {
+            // The path is opened only after the arguments were accepted.
+            let error = get_error(&arguments);
+            assert!(error.contains("absent-path"), "{arguments}: {error}");
+            assert!(!error.contains("7654321"), "{error}");
+        }
+    }
+}
+
+#[test]
+fn a_secret_in_json_or_after_another_setting_is_refused_and_not_quoted() {
+    for arguments in [
+        r#"--config|{"security": {"admin_token": "7654321"}}"#,
+        r#"--config|{"security":{"api_keys" :[{"key":"7654321"}]}}"#,
+        "--config|security:\n  admin_token: 7654321",
+        "--set|worker.jitter=1,security.api_keys.0.key=7654321",
+        "--set|worker.jitter=1,api_keys[0].key=7654321",
+        "--set|security.admin_token=a,security.api_keys=[{key='7654321'}]",
+        "--set|security.admin_token=a== security.api_keys=[{key='7654321'}]",
+    ] {
+        let error = get_error(&format!("simulate|{arguments}"));
+        assert!(!error.contains("7654321"), "{error}");
+        assert!(error.contains("argument 3"), "{arguments}: {error}");
+    }
+}
