@@ -5,13 +5,13 @@ use kvfleet_sim::{PlantedBug, run_deletion_seed};
 #[test]
 fn seeded_faults_lose_no_deletion() {
     let mut pending_count = 0;
-    for seed in 0..150 {
+    for seed in 0..270 {
         let result = run_deletion_seed(seed, None);
         pending_count += result
             .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"))
             .pending_count;
     }
-    assert!(pending_count > 500, "{pending_count}");
+    assert!(pending_count > 900, "{pending_count}");
 }
 
 #[test]

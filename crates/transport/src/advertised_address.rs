@@ -208,10 +208,10 @@ mod tests {
         let result = resolve_advertised_address("127.1:7001", [0; 4].into(), &schedulers).await;
         let routes = std::fs::read_to_string("/proc/net/route").unwrap();
         let has_network = routes.lines().skip(1).any(|line| !line.starts_with("lo\t"));
-        assert!(
-            !(has_network && result.is_ok_and(|address| is_loopback(address.ip()))),
-            "the node advertises loopback"
-        );
+        match result {
+            Ok(address) => assert_eq!(is_loopback(address.ip()), !has_network, "{address}"),
+            Err(error) => assert!(error.to_string().contains("set --advertise to the one of")),
+        }
     }
 
     #[test]

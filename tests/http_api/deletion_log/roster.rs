@@ -216,6 +216,9 @@ fn a_failed_decommission_of_a_paused_worker_has_no_effect() {
     );
     cluster.send_signal("decode-0", Signal::SIGCONT);
     wait_for_roster_state(&cluster, "connected");
+    // A command that had waited in the worker's socket would take effect in this time.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    wait_for_roster_state(&cluster, "connected");
     wait_for_health(&client);
     wait_for_hit(&client, 1);
 }
