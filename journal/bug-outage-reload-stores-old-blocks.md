@@ -8,6 +8,6 @@
 **Cause.** The reload changed only the pool's keys. The request hit the old blocks in vLLM's cache and saved them under the new keys.
 
 **Fix.** The salt of vLLM's cache covers the number of reloads. `test_engines_share_blocks_by_their_loaded_weights` fails without
-it. The script was not rerun, and requests that are already running at the reload were not examined.
+it. The script and its control pass. [Running requests](bug-reload-running-request-stores-old-blocks.md) needed another fix.
 
 **Cost.** After a reload, each request's blocks are hashed twice. That was not measured.

@@ -1,7 +1,9 @@
 """Keys name the weights that an engine has loaded, whatever happens to their files."""
 
+import json
 import shutil
 import sys
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
@@ -9,12 +11,13 @@ from unittest.mock import Mock
 
 import pytest
 import torch
-from answers import complete, delete_salt, reload_weights, wait_for_saves
+from answers import complete, delete_salt, reload_weights, reset_caches, wait_for_saves
 from harness import (
     BLOCK_TOKENS,
     Cluster,
     build_pool_connector_config,
     divide_cores,
+    post_json,
     start_engines,
 )
 from kvfleet._tensors import hash_tensor
@@ -65,6 +68,51 @@ def test_engines_share_blocks_by_their_loaded_weights(
             # The writer has the prompt in its own prefix cache.
             delete_salt(pool, "weights")
             assert complete(writer, PROMPT, "weights").cached_tokens == 0
+
+
+def test_a_request_that_spans_a_reload_saves_no_later_block(
+    pool: Cluster, tmp_path: Path
+) -> None:
+    body = {
+        "prompt": PROMPT,
+        "cache_salt": "reload",
+        "max_tokens": 3 * BLOCK_TOKENS + 2 - len(PROMPT),
+        "ignore_eos": True,
+        "return_token_ids": True,
+        "stream": True,
+    }
+    new_model = create_model(tmp_path / "new", seed=2)
+    with start_engines(
+        tmp_path,
+        [build_pool_connector_config(pool)],
+        [cores[:1] for cores in divide_cores(1)],
+        12,
+        FLAGS[1:],
+        {"VLLM_SERVER_DEV_MODE": "1"},
+        model=create_model(tmp_path / "old"),
+    ) as (engine,):
+        request = urllib.request.Request(
+            f"{engine.url}/v1/completions",
+            json.dumps(body).encode(),
+            {"content-type": "application/json"},
+        )
+        with urllib.request.urlopen(request) as stream:
+            lines = [stream.readline()]
+            post_json(f"{engine.url}/pause?mode=keep&clear_cache=false", {})
+            reload_weights(engine, new_model, should_reset=False)
+            post_json(f"{engine.url}/resume", {})
+            lines += stream.readlines()
+        chunks = [json.loads(line[5:]) for line in lines if line.startswith(b"data: {")]
+        answer = [
+            token for chunk in chunks for token in chunk["choices"][0]["token_ids"]
+        ]
+        assert len(answer) == body["max_tokens"]
+        reset_caches(engine, reset_external=False)
+        with wait_for_saves(pool, 2):
+            complete(engine, PROMPT, "reload")
+        reset_caches(engine, reset_external=False)
+        follow_up = complete(engine, PROMPT + answer, "reload")
+        assert follow_up.cached_tokens == 2 * BLOCK_TOKENS
 
 
 @pytest.mark.parametrize(

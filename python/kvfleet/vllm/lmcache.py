@@ -51,6 +51,10 @@ class _ScopedRequest:
     deadline: float
     epoch: int | None = None
     has_scope: bool = False
+    # Whether vLLM's block hashes were bound before the latest weight reload.
+    has_outdated_hashes: bool = False
+    # The request's tracker at that reload.
+    outdated_tracker: object = None
 
     def is_pending(self) -> bool:
         return not self.scope.done() and time.monotonic() < self.deadline
@@ -99,6 +103,10 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
 
     def prepare_weight_reload(self) -> None:
         self._namespaces.abandon_blocks()
+        self._epoch_binder.reload_count += 1
+        for request_id, state in self._scoped_requests.items():
+            state.has_outdated_hashes = state.epoch is not None
+            state.outdated_tracker = self.request_trackers.get(request_id)
         # These keep the salts of the old weights.
         for tracker in self.request_trackers.values():
             tracker.max_offload_tokens = 0
@@ -151,13 +159,23 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         self, request: Request, num_computed_tokens: int
     ) -> Any:
         state = self._scoped_requests.get(request.request_id)
+        has_new_hashes = False
         if state and state.epoch is None:
             if state.is_pending():
                 return self._delayer.delay_request(request)
             has_new_hashes = self._bind_epoch(request, state)
-            if has_new_hashes and not request.skip_reading_prefix_cache:
-                return None, False
-        return super().get_num_new_matched_tokens(request, num_computed_tokens)
+        elif state and state.has_outdated_hashes:
+            state.has_outdated_hashes, request.cache_salt = False, state.cache_salt
+            scope = state.scope.result() if state.has_scope else None
+            has_new_hashes = self._epoch_binder.bind_request(request, scope)
+        if has_new_hashes and not request.skip_reading_prefix_cache:
+            return None, False
+        result = super().get_num_new_matched_tokens(request, num_computed_tokens)
+        tracker = self.request_trackers.get(request.request_id)
+        if result[0] and state and tracker is state.outdated_tracker:
+            # LMCache releases the lookup's locks when vLLM allocates no external tokens.
+            return 0, False
+        return result
 
     def request_finished(self, request: Request, block_ids: list[int]) -> Any:
         if request.request_id in self._scoped_requests:

@@ -96,6 +96,10 @@ class KvfleetPoolConnector(BlockConnector):
     def prepare_weight_reload(self) -> None:
         self._namespaces.abandon_blocks()
         self._epoch_binder.reload_count += 1
+        # A request that holds blocks has no further lookup until a preemption frees them.
+        for state in self._requests.values():
+            state.lookup = None
+            state.has_lookup_succeeded = state.is_prefix_cache_scoped = False
 
     def on_new_request(self, request: Request) -> None:
         lora, salt = request.lora_request, request.cache_salt or None
@@ -138,6 +142,7 @@ class KvfleetPoolConnector(BlockConnector):
         if not state.is_prefix_cache_scoped:
             state.is_prefix_cache_scoped = True
             scope = state.scope.result() if state.scope.done() else None
+            request.cache_salt = state.key_source.cache_salt
             if self._epoch_binder.bind_request(request, scope):
                 return None
         state.lookup, state.has_lookup_succeeded = None, count is not None

@@ -1,0 +1,101 @@
+"""Requests that are queued, running or preempted during a weight reload."""
+
+import pytest
+from kvfleet.vllm.lmcache import LMCacheMPConnector
+from lmcache.integration.vllm.lmcache_mp_metadata import (
+    LMCacheMPRequestMetadata,
+    LMCacheMPRequestState,
+)
+from test_vllm_configuration import base_config, config  # noqa: F401
+from test_vllm_requests import (  # noqa: F401
+    BLOCK_TOKENS,
+    MockEngine,
+    build_request,
+    pool_config,
+)
+from test_vllm_steps import lmcache_scheduler, wait_for_tracker  # noqa: F401
+from vllm.v1.request import Request, RequestStatus
+
+
+@pytest.fixture
+def engine(pool_config) -> MockEngine:  # noqa: F811
+    return MockEngine(pool_config)
+
+
+@pytest.fixture
+def scheduler(lmcache_scheduler):  # noqa: F811
+    return lmcache_scheduler
+
+
+def test_a_running_request_saves_nothing_after_a_reload(engine: MockEngine) -> None:
+    engine.start_request(request := build_request())
+    engine.scheduler.prepare_weight_reload()
+    engine.finish_request(request)
+    assert engine.rank._get_connector_metadata().saves == []
+    assert engine.count_loadable_blocks(later_request := build_request()) == 0
+    assert request.block_hashes[0] != later_request.block_hashes[0]
+
+
+@pytest.mark.parametrize("preemption_count", [0, 1])
+def test_a_request_without_blocks_gets_the_new_keys(
+    engine: MockEngine, preemption_count: int
+) -> None:
+    engine.start_request(request := build_request())
+    for _ in range(2):
+        old_hash = request.block_hashes[0]
+        engine.scheduler.prepare_weight_reload()
+        request.num_preemptions += preemption_count
+        assert engine.wait_for_lookup(request) == 0
+        assert request.block_hashes[0] != old_hash
+    engine.finish_request(request)
+    assert engine.count_loadable_blocks(later_request := build_request()) == 3
+    assert request.block_hashes == later_request.block_hashes
+
+
+def start_request(scheduler) -> Request:
+    scheduler.on_new_request(request := build_request())
+    wait_for_tracker(scheduler, request)
+    return request
+
+
+def is_storing(tracker) -> bool:
+    tracker.allocated_block_ids = {0: [0, 1, 2]}
+    tracker.num_scheduled_tokens = 3 * BLOCK_TOKENS
+    build_store = LMCacheMPRequestMetadata.GetStoreMetadata
+    return build_store(tracker, BLOCK_TOKENS, [BLOCK_TOKENS]) is not None
+
+
+def test_a_running_lmcache_request_shares_nothing_after_a_reload(scheduler) -> None:
+    request = start_request(scheduler)
+    scheduler.prepare_weight_reload()
+    later_request = start_request(scheduler)
+    assert list(map(is_storing, scheduler.request_trackers.values())) == [False, True]
+    assert request.block_hashes[0] != later_request.block_hashes[0]
+
+
+def test_a_preempted_lmcache_request_gets_the_new_keys(scheduler) -> None:
+    request = start_request(scheduler)
+    tracker = wait_for_tracker(scheduler, request)
+    for _ in range(2):
+        old_hash, old_salt = request.block_hashes[0], tracker.cache_salt
+        tracker.state = LMCacheMPRequestState.READY
+        scheduler.prepare_weight_reload()
+        request.status = RequestStatus.PREEMPTED
+        tracker = wait_for_tracker(scheduler, request)
+        assert tracker.cache_salt != old_salt and is_storing(tracker)
+        assert request.block_hashes[0] != old_hash
+        assert request.block_hashes == start_request(scheduler).block_hashes
+
+
+def test_a_queued_lmcache_request_loads_no_old_objects(
+    scheduler, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    request = start_request(scheduler)
+    scheduler.prepare_weight_reload()
+    wait_for_tracker(scheduler, request)
+    later_request, hit = start_request(scheduler), (BLOCK_TOKENS, True)
+    monkeypatch.setattr(
+        LMCacheMPConnector, "get_num_new_matched_tokens", lambda *_: hit
+    )
+    assert scheduler.get_num_new_matched_tokens(request, 0) == (0, False)
+    assert scheduler.get_num_new_matched_tokens(later_request, 0) == hit
