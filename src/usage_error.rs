@@ -46,10 +46,13 @@ pub fn reject_misplaced_secrets() -> Result<(), clap::Error> {
 }
 
 /// Returns each argument's value, with its own flag or else the preceding argument.
+/// A cache salt is returned empty, because any text is a valid one.
 fn list_flag_values() -> impl Iterator<Item = (String, String)> {
     list_arguments().scan(String::new(), |previous, argument| {
         let (flag, value) = split_flag(&argument);
-        let pair = (flag.unwrap_or(previous).to_owned(), value.to_owned());
+        let flag = flag.unwrap_or(previous);
+        let value = if flag == "--cache-salt" { "" } else { value };
+        let pair = (flag.to_owned(), value.to_owned());
         *previous = argument;
         Some(pair)
     })

@@ -46,3 +46,16 @@ fn a_secret_in_json_or_after_another_setting_is_refused_and_not_quoted() {
         assert!(error.contains("argument 3"), "{arguments}: {error}");
     }
 }
+
+#[test]
+fn a_cache_salt_may_resemble_the_assignment_of_a_secret() {
+    for salt in ["[Security] policy.pdf", "api_key_id=7", "org=3;apikey=ab"] {
+        // No server can listen on port 0, so accepted arguments end with status 1 instead of 2.
+        let output = std::process::Command::new(env!("CARGO_BIN_EXE_kvfleet"))
+            .args(["delete-cache", "--url", "http://127.0.0.1:0"])
+            .args(["--cache-salt", salt])
+            .output()
+            .unwrap();
+        assert_eq!(output.status.code(), Some(1), "{salt}: {output:?}");
+    }
+}
