@@ -8,6 +8,7 @@ planner's thread and the changes of random-losses.md. The page as of
 | Figures | Build | Seeds |
 | --- | --- | --- |
 | `rated` at 400+600 on 50 GB/s, all three rows | 01f0057 | 9201 |
+| Its first row again, with the same figures: 100% good, and 507 ms | 6126e68 | 9201 |
 | The same on 12.5 GB/s | 01f0057 | 8201 |
 | The same at load 1.12; the deletion of a tenth | 1ab23a5 | 8202; 8203 |
 | `random` | see random-losses.md | 47000 to 47099 |
