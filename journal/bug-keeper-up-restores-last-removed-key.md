@@ -6,4 +6,6 @@
 
 **Cause.** `merge_security_edits` treats a default section as unedited. No fix was tried. The result is stricter than the edit.
 
+**Test.** `an_edit_that_empties_the_section_is_kept` is expected to fail.
+
 **Cost.** None, since nothing was changed.

@@ -72,3 +72,21 @@ fn compute_digest(security: &SecurityConfig) -> anyhow::Result<Vec<u8>> {
     let json = serde_json::to_vec(&(directory, &security.api_keys, &security.admin_token))?;
     Ok(Sha256::digest(json).to_vec())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Known issue: an empty section counts as unedited.
+    #[test]
+    #[should_panic(expected = "the removed key is restored")]
+    fn an_edit_that_empties_the_section_is_kept() {
+        let directory = tempfile::tempdir().unwrap();
+        let section = r#"api_keys = [{ key = "0123456789abcdef", tenant = "a" }]"#;
+        let requested: SecurityConfig = toml::from_str(section).unwrap();
+        record_requested_security(directory.path(), &requested).unwrap();
+        std::fs::write(directory.path().join(CONFIG_FILE_NAME), "[security]\n").unwrap();
+        let merged = merge_security_edits(directory.path(), &requested).unwrap();
+        assert!(merged.api_keys.is_empty(), "the removed key is restored");
+    }
+}
