@@ -25,8 +25,8 @@ pub fn merge_security_edits(
     let security = read_security(&path).context("correct or delete the generated config file")?;
     let (digest, requested_digest) = (compute_digest(&security)?, compute_digest(requested)?);
     // Without a digest, only a section with no settings is known to have no edit.
-    if security == SecurityConfig::default() || digest == last_digest || digest == requested_digest
-    {
+    let is_unconfigured = last_digest.is_empty() && security == SecurityConfig::default();
+    if is_unconfigured || digest == last_digest || digest == requested_digest {
         return Ok(requested.clone());
     }
     ensure!(
@@ -77,9 +77,7 @@ fn compute_digest(security: &SecurityConfig) -> anyhow::Result<Vec<u8>> {
 mod tests {
     use super::*;
 
-    /// Known issue: an empty section counts as unedited.
     #[test]
-    #[should_panic(expected = "the removed key is restored")]
     fn an_edit_that_empties_the_section_is_kept() {
         let directory = tempfile::tempdir().unwrap();
         let section = r#"api_keys = [{ key = "0123456789abcdef", tenant = "a" }]"#;
@@ -88,5 +86,13 @@ mod tests {
         std::fs::write(directory.path().join(CONFIG_FILE_NAME), "[security]\n").unwrap();
         let merged = merge_security_edits(directory.path(), &requested).unwrap();
         assert!(merged.api_keys.is_empty(), "the removed key is restored");
+    }
+
+    #[test]
+    fn a_directory_without_a_digest_or_settings_takes_the_given_section() {
+        let directory = tempfile::tempdir().unwrap();
+        let requested: SecurityConfig = toml::from_str(r#"admin_token = "token""#).unwrap();
+        std::fs::write(directory.path().join(CONFIG_FILE_NAME), "[security]\n").unwrap();
+        assert!(merge_security_edits(directory.path(), &requested).unwrap() == requested);
     }
 }

@@ -1,14 +1,13 @@
 //! The directory of a local cluster's configuration, logs and SSD tiers.
 
-use std::fs::{File, Permissions};
+use std::fs::File;
 use std::io::Write;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use kvfleet_config::{Config, SecurityConfig};
 use kvfleet_scheduler::deletion::merge_log_directories;
-use tempfile::TempDir;
+use tempfile::{NamedTempFile, TempDir};
 
 use super::ClusterManifest;
 use super::directory_lock::lock_directory;
@@ -119,12 +118,10 @@ fn write_config(mut config: Config, path: &Path) -> anyhow::Result<()> {
     {
         *tokenizer = local_path.display().to_string();
     }
-    let mut file = File::options()
-        .write(true)
-        .create(true)
-        .truncate(true)
-        .mode(0o600)
-        .open(path)?;
-    file.set_permissions(Permissions::from_mode(0o600))?;
-    Ok(file.write_all(config.to_toml()?.as_bytes())?)
+    // The next start would take a partly written file for an edit that removes `[security]`.
+    // A temporary file has mode 0600.
+    let mut file = NamedTempFile::new_in(path.with_file_name("."))?;
+    file.write_all(config.to_toml()?.as_bytes())?;
+    file.persist(path)?;
+    Ok(())
 }
