@@ -7,10 +7,7 @@
 
 **Cause.** `is_read_and_renamed` took any later modification of the parent for the rename's.
 
-**Fix.** A return from a copy follows the read that made the copy. A change of the directory before the read no longer counts, unless
-the parent changed within 20 ms of it, as in a rename.
+**Status: open.** The fix was undone. It ignored a change of the directory before the read, and so missed a real return that a
+backup followed (`bug-backup-renewed-access-time-hides-return.md`). Both histories leave the same times, and a false 200 is worse than a false 202.
 
-**Test.** `a_chmod_before_a_backup_does_not_count_as_a_lost_disk`.
-
-**Cost.** By reading, a real return is now missed if a backup beside the directory follows it before the start and renews the log's access time.
-With `relatime` that needs a copy that is over a day old. Saving the directory's mode could tell most such cases apart; that was not built.
+**Test.** `a_chmod_before_a_backup_does_not_count_as_a_lost_disk` is expected to fail.

@@ -10,9 +10,8 @@
 **Fix.** `chown` overwrites the change times, but the parent's modification time still dates the rename. A directory also counts as
 restored if its log was read, then its parent was modified, and then it was changed.
 
-**Still open.** If the parent changes again after the `chown`, or the log is read after it, the times equal those of an intact directory after a backup
-and a `chown`. Expected failure: `a_return_to_the_original_directory_is_noticed_after_a_chown_and_a_change_of_its_parent`.
-By reading, a rename and a `chown` that get the same timestamp are missed too.
+That still missed a return if the parent changed again after the `chown`, or the log was read after it.
+`bug-backup-renewed-access-time-hides-return.md` has the present rule, which ignores the order.
 
 **Test.** `a_chown_a_chmod_or_a_backup_does_not_hide_a_return_to_the_original_directory`.
 

@@ -21,9 +21,9 @@ Tests: `a_return_from_a_copy_to_the_original_directory_counts_as_a_lost_disk` an
 `a_move_or_a_backup_of_a_stopped_scheduler_does_not_count_as_a_lost_disk`.
 
 **Still open.** An original that is mounted again, or named by `--data-dir` again, equals one of which a backup was taken. On a `noatime`
-volume, a renamed one equals one that was only moved, and `chown -R` can hide the rename. These are the rollback to a snapshot of
+volume, a renamed one equals one that was only moved. These are the rollback to a snapshot of
 `bug-restore-known-only-to-stopped-workers.md`.
 
 **Cost.** Files that are moved into another directory count as a copy. So does a directory that is backed up and then moved with no
 write of the log between, or that is backed up and gets a non-recursive `chmod` or `chown` before an entry of its parent changes.
-`bug-backup-chown-hides-renamed-directory.md` and `bug-backup-backup-and-chmod-look-restored.md` refine the rule.
+`bug-backup-renewed-access-time-hides-return.md` has the present rule and its cost.

@@ -15,27 +15,18 @@ pub(super) fn is_unmodified_copy(log: &Metadata) -> io::Result<bool> {
     Ok((log.created()).is_ok_and(|created_at| created_at > modified_at + TIME_RESOLUTION))
 }
 
-/// Returns whether the log was read and `directory` was renamed since a scheduler last opened or
-/// wrote the log. A copy may then have run under the directory's name.
+/// Returns whether the log was read and `directory` may have been renamed since a scheduler last
+/// opened or wrote the log. A copy may then have run under the directory's name.
 pub(super) fn is_read_and_renamed(directory: &Path, log: &Metadata) -> io::Result<bool> {
     let parent = fs::metadata(directory.join(".."))?;
     let directory = fs::metadata(directory)?;
     let used_at = log.modified()?.max(directory.modified()?);
-    let changed_at = get_change_time(&directory);
-    let (read_at, parent_modified_at) = (log.accessed()?, parent.modified()?);
-    // A mount point cannot be renamed.
-    if read_at <= log.modified()? || changed_at <= used_at || parent.dev() != directory.dev() {
-        return Ok(false);
-    }
-    // A rename sets `changed_at` and `parent_modified_at` together. `chown` and `chmod` set only the
-    // first, and with `-R` also the log's change time. Another entry of the parent sets only the
-    // second. If the two differ, the earlier one can be a return from a copy only if it follows the read.
-    let is_simultaneous =
-        parent_modified_at.max(changed_at) <= parent_modified_at.min(changed_at) + TIME_RESOLUTION;
-    let is_rename_last_change = get_change_time(log) <= used_at
-        && (is_simultaneous || read_at <= changed_at && changed_at <= parent_modified_at);
-    let is_rename_earlier_change = read_at < parent_modified_at && parent_modified_at < changed_at;
-    Ok(is_rename_last_change || is_rename_earlier_change)
+    // A rename sets both times, and a mount point cannot be renamed. The order of the times proves
+    // nothing, because a later `chown`, backup or new entry of the parent renews any of them.
+    let may_be_renamed = get_change_time(&directory) > used_at
+        && parent.modified()? > used_at
+        && parent.dev() == directory.dev();
+    Ok(may_be_renamed && log.accessed()? > log.modified()?)
 }
 
 fn get_change_time(metadata: &Metadata) -> SystemTime {
