@@ -10,6 +10,6 @@ answer hit the pool and got a wrong answer, in 3 of 3 reloads.
 **Fix.** A running request saves nothing after a reload, and a queued or preempted one gets new block hashes.
 
 **Tests.** `test_a_request_that_spans_a_reload_saves_no_later_block` runs a real engine, and fails without the fix. Queued and preempted requests
-are tested on a mock engine only. No tester has tried to break the fix. A reset that preempts no request was not examined.
+are tested on a mock engine only. No tester has tried to break the fix. [A reset that preempts no request](bug-reload-failed-reset-stores-old-blocks.md) needed another fix.
 
 **Cost.** The later blocks of requests that span a reload are not cached in the pool.

@@ -1,5 +1,7 @@
 """Requests that are queued, running or preempted during a weight reload."""
 
+from unittest.mock import Mock
+
 import pytest
 from kvfleet.vllm.lmcache import LMCacheMPConnector
 from lmcache.integration.vllm.lmcache_mp_metadata import (
@@ -52,6 +54,24 @@ def test_a_request_without_blocks_gets_the_new_keys(
     assert request.block_hashes == later_request.block_hashes
 
 
+def test_a_reset_that_keeps_vllms_cache_saves_no_old_block(engine: MockEngine) -> None:
+    engine.start_request(request := build_request())
+    engine.scheduler._kv_cache_manager.usage = 0.5
+    engine.scheduler.reset_cache()
+    engine.finish_request(request)
+    assert engine.count_loadable_blocks(later_request := build_request()) == 0
+    assert request.block_hashes[0] != later_request.block_hashes[0]
+
+
+def test_a_reset_of_an_idle_engine_keeps_the_block_hashes(engine: MockEngine) -> None:
+    engine.start_request(request := build_request())
+    engine.finish_request(request)
+    engine.scheduler._kv_cache_manager.usage = 0.0
+    engine.scheduler.reset_cache()
+    assert engine.count_loadable_blocks(later_request := build_request()) == 0
+    assert request.block_hashes == later_request.block_hashes
+
+
 def start_request(scheduler) -> Request:
     scheduler.on_new_request(request := build_request())
     wait_for_tracker(scheduler, request)
@@ -71,6 +91,25 @@ def test_a_running_lmcache_request_shares_nothing_after_a_reload(scheduler) -> N
     later_request = start_request(scheduler)
     assert list(map(is_storing, scheduler.request_trackers.values())) == [False, True]
     assert request.block_hashes[0] != later_request.block_hashes[0]
+
+
+def test_a_running_lmcache_request_stores_nothing_after_a_reset(scheduler) -> None:
+    request = start_request(scheduler)
+    assert not scheduler.reset_cache()
+    later_request = start_request(scheduler)
+    assert list(map(is_storing, scheduler.request_trackers.values())) == [False, True]
+    assert request.block_hashes[0] != later_request.block_hashes[0]
+
+
+@pytest.mark.parametrize("usage", [0.0, 0.5])
+def test_an_lmcache_reset_changes_the_block_hashes_if_vllm_keeps_its_cache(
+    scheduler, usage: float
+) -> None:
+    old_hash = start_request(scheduler).block_hashes[0]
+    scheduler.request_trackers.clear()
+    scheduler._kv_cache_manager = Mock(usage=usage)
+    assert scheduler.reset_cache()
+    assert (start_request(scheduler).block_hashes[0] != old_hash) == (usage > 0)
 
 
 def test_a_preempted_lmcache_request_gets_the_new_keys(scheduler) -> None:

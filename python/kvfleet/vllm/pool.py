@@ -90,7 +90,11 @@ class KvfleetPoolConnector(BlockConnector):
         self._pool = self._lookup_executor.submit(LazyClient, options, logger).result()
 
     def reset_cache(self) -> bool:
-        self._namespaces.abandon_blocks()
+        # While a block is allocated, vLLM calls this but keeps its own cache and its requests.
+        if self._kv_cache_manager.usage:
+            self.prepare_weight_reload()
+        else:
+            self._namespaces.abandon_blocks()
         return True
 
     def prepare_weight_reload(self) -> None:
