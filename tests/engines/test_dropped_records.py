@@ -1,8 +1,9 @@
 """Local caches after the log has dropped or lost a deletion's record, which restores an earlier epoch."""
 
 import json
+import time
 from collections.abc import Iterator
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 import torch
@@ -11,6 +12,9 @@ from harness import Cluster, start_pool, wait_until
 from kvfleet import PoolClient
 from kvfleet._lazy_client import LazyClient
 from kvfleet._scopes import EpochSelector, parse_epoch
+from kvfleet.lmcache import LOCAL_SALT_PREFIX
+from kvfleet.vllm.lmcache import LMCacheMPConnector
+from kvfleet.vllm.lmcache_stores import StoreGuard
 from lmcache.v1.distributed.api import MemoryLayoutDesc, ObjectKey
 from lmcache.v1.distributed.config import L1ManagerConfig, L1MemoryManagerConfig
 from lmcache.v1.distributed.error import L1Error
@@ -19,6 +23,7 @@ from lmcache.v1.multiprocess.modules.management import ManagementModule
 from test_vllm_configuration import base_config, config  # noqa: F401
 from test_vllm_requests import MockEngine, build_request, pool_config  # noqa: F401
 from test_vllm_steps import lmcache_scheduler, wait_for_tracker  # noqa: F401
+from vllm.v1.request import Request
 
 
 @pytest.fixture(scope="module")
@@ -162,3 +167,62 @@ def test_another_tenant_restores_no_local_blocks(tmp_path) -> None:
         salts = list(map(derive_salt, "aabba"))
     assert salts[:2] == [None, None] and salts[2] == salts[3]
     assert len(set(salts)) == 3
+
+
+def build_store_salts(
+    scheduler, requests: list[Request], monkeypatch: pytest.MonkeyPatch
+) -> list[str]:
+    """Return the salts with which the ranks store a chunk of each request."""
+    stores = [
+        Mock(
+            request_id=request.request_id,
+            direction="STORE",
+            cache_salt=scheduler.request_trackers[request.request_id].cache_salt,
+        )
+        for request in requests
+    ]
+    monkeypatch.setattr(
+        LMCacheMPConnector, "build_connector_meta", lambda *_: Mock(requests=stores)
+    )
+    step = scheduler.build_connector_meta(MagicMock())
+    return [store.cache_salt for store in step.requests]
+
+
+def test_a_request_that_outlives_its_deletion_record_stores_no_shared_object(
+    pool: Cluster,
+    lmcache_scheduler,  # noqa: F811
+    l1_manager: DramL1Manager,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    def start_request(salt: str | None) -> Request:
+        lmcache_scheduler.on_new_request(request := build_request(cache_salt=salt))
+        wait_for_tracker(lmcache_scheduler, request)
+        return request
+
+    requests = [start_request("outlived"), start_request(None)]
+    delete_salt(pool, "outlived")
+    client = PoolClient(pool.get_schedulers(), timeout=60)
+    wait_until(
+        "the record is dropped", lambda: parse_epoch(client.open_scope("outlived")) == 0
+    )
+    # The engine must learn of the truncation without a new request.
+    salts = build_store_salts(lmcache_scheduler, requests, monkeypatch)
+    assert salts[0].startswith(LOCAL_SALT_PREFIX) and salts[1] == ""
+    monkeypatch.setattr("kvfleet.vllm.lmcache_stores._SCOPE_LIFETIME_SECONDS", 0)
+    monkeypatch.setattr("kvfleet.vllm.lmcache_stores._CHECK_TIMEOUT_SECONDS", 60)
+    requests.append(start_request("outlived"))
+    salts = build_store_salts(lmcache_scheduler, requests, monkeypatch)
+    assert salts[0].startswith(LOCAL_SALT_PREFIX) and salts[1:] == ["", "outlived"]
+
+
+def test_a_failed_store_check_is_repeated_only_after_a_new_scope(pool: Cluster) -> None:
+    selector, client = EpochSelector(), PoolClient(pool.get_schedulers(), timeout=60)
+    scope = selector.open_scope(lambda: client.open_scope("outage"))
+    open_scope = Mock(side_effect=[None, scope])
+    guard, start_time = StoreGuard(selector, open_scope), time.monotonic() - 60
+    guard.record_scope("old", "outage", scope, start_time)
+    for _ in range(2):
+        assert guard.find_outdated_requests({"old"}) == {"old"}
+    open_scope.assert_called_once()
+    guard.record_scope("new", "outage", scope, start_time)
+    assert guard.find_outdated_requests({"old", "unknown"}) == {"unknown"}

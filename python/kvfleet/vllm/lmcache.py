@@ -36,6 +36,7 @@ from kvfleet.vllm.fingerprint import (
     identify_weights,
 )
 from kvfleet.vllm.inputs import count_identified_tokens
+from kvfleet.vllm.lmcache_stores import StoreGuard
 from kvfleet.vllm.namespace import KeyNamespaces
 from kvfleet.vllm.prefix_cache import EpochBinder
 from kvfleet.vllm.reloads import RELOAD_LISTENERS
@@ -77,6 +78,7 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         self._namespaces = KeyNamespaces(vllm_config)
         self._scoped_requests: dict[str, _ScopedRequest] = {}
         self._epoch_binder = EpochBinder()
+        self._store_guard = StoreGuard(self._epoch_binder, self._open_scope)
         self._scope_executor = create_executor("scope")
         # The requests whose eager prefetch has not been started, in the order of their arrival.
         self._new_requests: deque[Request] = deque()
@@ -116,30 +118,37 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             tracker.max_offload_tokens = 0
 
     def on_new_request(self, request: Request) -> None:
-        salt, start_time = request.cache_salt or None, get_start_time(request)
+        request_id, salt = request.request_id, request.cache_salt or ""
+        start_time = get_start_time(request)
         deadline = time.monotonic() + SCOPE_TIMEOUT_SECONDS
 
         def open_scope() -> str | None:
-            if not self.scheduler_adapter.is_healthy:
-                return None
-            server = next(iter(self.scheduler_adapter.req_clients.values()))
-            try:
-                return self._epoch_binder.open_scope(
-                    lambda: request_scope(server, hash_salt(salt), start_time, deadline)
-                )
-            except (OSError, RuntimeError, ValueError) as error:
-                logger.warning(
-                    "A request runs without the pool, because the LMCache server's "
-                    "KvfleetL2Adapter opened no scope: %s",
-                    error,
-                )
-                return None
+            if scope := self._open_scope(salt, start_time, deadline):
+                self._store_guard.record_scope(request_id, salt, scope, start_time)
+            return scope
 
-        self._scoped_requests[request.request_id] = _ScopedRequest(
-            salt or "", self._scope_executor.submit(open_scope), deadline
+        self._scoped_requests[request_id] = _ScopedRequest(
+            salt, self._scope_executor.submit(open_scope), deadline
         )
         if self._eager_prefetch:
             self._new_requests.append(request)
+
+    def _open_scope(self, salt: str, start_time: float, deadline: float) -> str | None:
+        if not self.scheduler_adapter.is_healthy:
+            return None
+        server = next(iter(self.scheduler_adapter.req_clients.values()))
+        salt_hash = hash_salt(salt or None)
+        try:
+            return self._epoch_binder.open_scope(
+                lambda: request_scope(server, salt_hash, start_time, deadline)
+            )
+        except (OSError, RuntimeError, ValueError) as error:
+            logger.warning(
+                "A request runs without the pool, because the LMCache server's "
+                "KvfleetL2Adapter opened no scope: %s",
+                error,
+            )
+            return None
 
     def _bind_epoch(self, request: Request, state: _ScopedRequest) -> bool:
         scope = state.scope.result() if state.scope.done() else None
@@ -237,6 +246,7 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
 
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> Any:
         step = super().build_connector_meta(scheduler_output)
+        self._reject_outdated_stores(step.requests)
         self._start_prefetches()
         self._delayer.restore_flags()
         step.aborted_load_ids, self._aborted_load_ids = self._aborted_load_ids, set()
@@ -251,6 +261,16 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         }
         step.adapter_uses = set(filter(None, map(self._adapter_uses.get, request_ids)))
         return step
+
+    def _reject_outdated_stores(self, transfers: list[Any]) -> None:
+        """Give them salts that no request has, since LMCache awaits every transfer."""
+        stores = [transfer for transfer in transfers if transfer.direction == "STORE"]
+        outdated_ids = self._store_guard.find_outdated_requests(
+            {store.request_id for store in stores}
+        )
+        for store in stores:
+            if store.request_id in outdated_ids:
+                store.cache_salt = f"{LOCAL_SALT_PREFIX}{uuid.uuid4().hex}"
 
     def _cleanup_request_tracker(self, request_id: str) -> None:
         self._adapter_uses.pop(request_id, None)
