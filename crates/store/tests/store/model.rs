@@ -10,6 +10,12 @@ use proptest::prelude::*;
 use crate::operations::*;
 use crate::support::*;
 
+/// The fixed bookkeeping of an extent with pool values.
+const EXTENT_OVERHEAD_BYTES: u64 = 768;
+/// Upper bounds of the bookkeeping of one value, and of the spans that one operation splits off.
+const VALUE_OVERHEAD_BYTES: u64 = 192;
+const SPLIT_OVERHEAD_BYTES: u64 = 192;
+
 #[derive(Clone, Default)]
 struct ModelBlock {
     dram: Option<Retention>,
@@ -51,6 +57,8 @@ struct Model {
     options: StoreOptions,
     blocks: BTreeMap<BlockKey, ModelBlock>,
     reserved_bytes: u64,
+    /// The store's figure before the operation.
+    bookkeeping_bytes: u64,
     pins: Vec<(Target, Vec<BlockKey>)>,
     writes: Vec<Vec<BlockKey>>,
     reads: Vec<Vec<BlockKey>>,
@@ -63,6 +71,7 @@ impl Model {
             options,
             blocks: keys.map(|&key| (key, ModelBlock::default())).collect(),
             reserved_bytes: 0,
+            bookkeeping_bytes: 0,
             pins: Vec::new(),
             writes: Vec::new(),
             reads: Vec::new(),
@@ -134,27 +143,41 @@ impl Model {
 
     /// Checks that the blocks which `copies` lacks were evicted in a permitted order, tail first
     /// and only while needed. Returns whether `byte_count` bytes could be reserved.
-    fn reserve_bytes(&mut self, now: Timestamp, byte_count: u64, copies: &Copies) -> bool {
+    /// The bookkeeping of `value_count` inserted values needs room too.
+    fn reserve_bytes(
+        &mut self,
+        now: Timestamp,
+        byte_count: u64,
+        value_count: u64,
+        copies: &Copies,
+    ) -> bool {
         let limit = self.options.dram_bytes - self.reserved_bytes;
         if self.sum_dram_bytes(|block| block.pin_count > 0) + byte_count > limit {
             return false;
         }
         let evicted_keys = self.list_missing_keys(Tier::Dram, copies);
-        if self.options.charges_bookkeeping {
-            self.update_blocks(&evicted_keys, |block| {
-                assert_eq!(block.pin_count, 0);
-                block.dram = None;
-            });
-            self.reserved_bytes += byte_count;
-            return true;
-        }
         let largest_bytes = evicted_keys.iter().map(|&key| get_block_bytes(key)).max();
         assert!(
             self.evict_in_permitted_order(now, &evicted_keys),
             "wrong victims"
         );
         let free_bytes = limit - self.sum_dram_bytes(|_| true) - byte_count;
-        assert!(largest_bytes.is_none_or(|largest_bytes| free_bytes < largest_bytes));
+        let min_overhead_bytes = value_count.min(1) * EXTENT_OVERHEAD_BYTES;
+        assert!(
+            free_bytes >= min_overhead_bytes
+                || self.sum_dram_bytes(|block| block.pin_count == 0) == 0,
+            "too few victims"
+        );
+        let split_bytes = self.bookkeeping_bytes.min(SPLIT_OVERHEAD_BYTES);
+        let max_overhead_bytes = self.bookkeeping_bytes
+            + split_bytes
+            + min_overhead_bytes
+            + value_count * VALUE_OVERHEAD_BYTES;
+        assert!(
+            largest_bytes
+                .is_none_or(|largest_bytes| free_bytes < largest_bytes + max_overhead_bytes),
+            "too many victims"
+        );
         self.reserved_bytes += byte_count;
         true
     }
@@ -174,10 +197,14 @@ impl Model {
                 let new_bytes: u64 = new_keys.map(|&key| get_block_bytes(key)).sum();
                 self.update_blocks(keys, |block| block.pin_count += 1);
                 let shortfall = new_bytes.saturating_sub(self.reserved_bytes);
+                let charged_values = keys.iter().filter(|&&key| {
+                    self.options.charges_bookkeeping && get_block_bytes(key) != BLOCK_BYTES
+                });
+                let value_count = charged_values.count() as u64;
                 assert_eq!(
                     is_accepted,
-                    (shortfall == 0 && !self.options.charges_bookkeeping)
-                        || self.reserve_bytes(now, shortfall, copies)
+                    (shortfall == 0 && (new_bytes == 0 || value_count == 0))
+                        || self.reserve_bytes(now, shortfall, value_count, copies)
                 );
                 self.update_blocks(keys, |block| block.pin_count -= 1);
                 if is_accepted {
@@ -217,7 +244,7 @@ impl Model {
                 self.update_blocks(&keys, |block| block.pin_count -= 1);
             }
             (Operation::Reserve(byte_count), Outcome::IsAccepted(is_accepted)) => {
-                assert_eq!(is_accepted, self.reserve_bytes(now, *byte_count, copies));
+                assert_eq!(is_accepted, self.reserve_bytes(now, *byte_count, 0, copies));
             }
             (Operation::Release, _) => self.reserved_bytes = 0,
             (Operation::BeginDemotion { .. }, outcome) => {
@@ -386,6 +413,7 @@ fn compare_with_model(
             prop_assert!(!has_value || bookkeeping_bytes > 0);
             prop_assert!(!is_empty || bookkeeping_bytes == 0);
             load.dram_used_bytes -= bookkeeping_bytes;
+            model.bookkeeping_bytes = bookkeeping_bytes;
         }
         model.check_load(&load);
     }
@@ -401,7 +429,7 @@ proptest! {
         compare_with_model(create_options(dram_blocks, ssd_blocks), steps)?;
     }
 
-    /// Bookkeeping evicts more than the model predicts, so the model takes the victims from the store.
+    /// The size of the bookkeeping depends on the extents, so the model takes it from the store.
     #[test]
     fn charged_bookkeeping_keeps_pins_and_capacities(dram_blocks in 16..200u64, ssd_blocks in 0..60u64, steps in generate_steps()) {
         compare_with_model(create_charged_options(dram_blocks, ssd_blocks), steps)?;
