@@ -207,10 +207,9 @@ impl Faults {
             }
             // An operator changes the list only while every scheduler has the log.
             Action::ChangeSchedulers
-                if 2 * self.recovering_schedulers.len() < schedulers.end
-                    && schedulers
-                        .clone()
-                        .all(|node| cluster.get_node(node).saved_log.metadata.has_cluster()) =>
+                if schedulers
+                    .clone()
+                    .all(|node| cluster.get_node(node).saved_log.metadata.has_cluster()) =>
             {
                 self.change_schedulers(cluster);
             }
@@ -456,9 +455,9 @@ impl Faults {
     /// Gives the schedulers a new list. Those that enter or leave it restart.
     fn change_schedulers(&mut self, cluster: &mut Cluster) {
         let schedulers = self.topology.get_nodes(Role::Scheduler);
-        let min_count = self
-            .min_listed_count
-            .max(2 * self.recovering_schedulers.len() + 1);
+        // After a restore all schedulers recover, and the list can only grow to all of them.
+        let min_count =
+            (2 * self.recovering_schedulers.len() + 1).clamp(self.min_listed_count, schedulers.end);
         let listed_count = self.random.random_range(min_count..=schedulers.end);
         let unlisted = schedulers
             .clone()
