@@ -3,18 +3,18 @@
 from unittest.mock import MagicMock, Mock
 
 import pytest
+from harness import wait_until
 from kvfleet.vllm.lmcache import LMCacheMPConnector
 from lmcache.integration.vllm.vllm_multi_process_adapter import LMCacheMPWorkerAdapter
 from test_vllm_configuration import base_config, config  # noqa: F401
 from test_vllm_requests import BLOCK_TOKENS, build_request, pool_config  # noqa: F401
 from test_vllm_steps import lmcache_scheduler, wait_for_tracker  # noqa: F401
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+
+# `lmcache_scheduler` replaces this method.
+LOOK_UP_TOKENS = LMCacheMPConnector.get_num_new_matched_tokens
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: an aborted request's objects stay locked, so they miss after a dropped record",
-)
 def test_an_aborted_request_releases_its_read_locks(
     lmcache_scheduler,  # noqa: F811
     monkeypatch: pytest.MonkeyPatch,
@@ -24,6 +24,52 @@ def test_an_aborted_request_releases_its_read_locks(
     wait_for_tracker(lmcache_scheduler, request).num_lmcache_hit_tokens = BLOCK_TOKENS
     lmcache_scheduler.request_finished(request, [])
     lmcache_scheduler.scheduler_adapter.free_lookup_locks.assert_called_once()
+
+
+def test_a_request_that_is_aborted_during_its_lookup_releases_its_locks_afterwards(
+    lmcache_scheduler,  # noqa: F811
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    scheduler, adapter = lmcache_scheduler, lmcache_scheduler.scheduler_adapter
+    scheduler.on_new_request(request := build_request())
+    wait_for_tracker(scheduler, request)
+    monkeypatch.setattr(
+        LMCacheMPConnector, "get_num_new_matched_tokens", LOOK_UP_TOKENS
+    )
+    monkeypatch.setattr(LMCacheMPConnector, "build_connector_meta", MagicMock())
+    vars(scheduler).update(
+        _can_store=True,
+        _role=KVConnectorRole.SCHEDULER,
+        _hit_alignment_tokens=BLOCK_TOKENS,
+        _reserve_last_token_for_lookup=False,
+        _connector_stats=Mock(),
+    )
+    adapter.lmcache_tokens_per_chunk = BLOCK_TOKENS
+    adapter.check_lookup_result.return_value = None
+    assert scheduler.get_num_new_matched_tokens(request, 0)[0] is None
+    assert scheduler.request_finished(request, [])[0]
+    scheduler.build_connector_meta(MagicMock())
+    assert scheduler.has_pending_push_work()
+    adapter.free_lookup_locks.assert_not_called()
+    adapter.end_session.assert_not_called()
+
+    adapter.check_lookup_result.return_value = 2 * BLOCK_TOKENS
+    for _ in range(2):
+        scheduler.build_connector_meta(MagicMock())
+    adapter.free_lookup_locks.assert_called_once()
+    assert adapter.free_lookup_locks.call_args.kwargs["end"] == 2 * BLOCK_TOKENS
+    adapter.end_session.assert_called_once()
+    assert not scheduler.has_pending_push_work() and not scheduler.request_trackers
+
+    adapter.check_lookup_result.return_value = None
+    scheduler.on_new_request(request := build_request())
+    wait_until(
+        "the lookup starts",
+        lambda: scheduler.get_num_new_matched_tokens(request, 0) == (None, True),
+    )
+    scheduler.request_finished(request, [])
+    scheduler.on_new_request(build_request(request_id=request.request_id))
+    assert not scheduler.has_pending_push_work() and not scheduler.request_trackers
 
 
 @pytest.mark.xfail(

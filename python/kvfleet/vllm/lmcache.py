@@ -14,8 +14,10 @@ from dataclasses import dataclass
 from typing import Any
 
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
+from lmcache.integration.vllm.lmcache_mp_metadata import LMCacheMPRequestState
 from vllm.config import VllmConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.v1.core.kv_cache_manager import KVCacheBlocks
 from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.request import Request
@@ -86,6 +88,8 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         self._loading_ids: set[str] = set()
         # The requests that were aborted during their loads since the last step.
         self._aborted_load_ids: set[str] = set()
+        # The requests that were aborted during their lookups, until those end.
+        self._aborted_lookups: dict[str, Request] = {}
         if role == KVConnectorRole.SCHEDULER:
             adapter = self.scheduler_adapter
             adapter.model_name = self._model_prefix + adapter.model_name
@@ -119,6 +123,9 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
 
     def on_new_request(self, request: Request) -> None:
         request_id, salt = request.request_id, request.cache_salt or ""
+        # A request that reuses an id must not inherit the tracker and the lookup of other tokens.
+        if aborted_request := self._aborted_lookups.pop(request_id, None):
+            super().request_finished(aborted_request, [])
         start_time = get_start_time(request)
         deadline = time.monotonic() + SCOPE_TIMEOUT_SECONDS
 
@@ -195,11 +202,41 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             # LMCache may need the tracker of a request that was aborted while it waited for its scope.
             self._get_or_create_request_tracker(request)
             del self._scoped_requests[request.request_id]
+        if not self._release_lookup_locks(request):
+            self._aborted_lookups[request.request_id] = request
+            # LMCache's ranks report the request as sent, as if it had finished there too.
+            return self._can_store and not self.lazy_offload, None
         awaits_stores, parameters = super().request_finished(request, block_ids)
         if request.request_id not in self._loading_ids:
             return awaits_stores, parameters
         self._aborted_load_ids.add(request.request_id)
         return False, parameters
+
+    def _release_lookup_locks(self, request: Request) -> bool:
+        """Return False while the lookup runs, because the server would then ignore the release.
+
+        LMCache releases the locks only at an allocation or a load, which an aborted request never gets.
+        """
+        tracker = self.request_trackers.get(request.request_id)
+        if not tracker or tracker.state != LMCacheMPRequestState.PREFETCHING:
+            return True
+        if tracker.lookup_started_at is not None:
+            # With this count, LMCache starts no second lookup.
+            token_count = tracker.apc_covered_tokens
+            if super().get_num_new_matched_tokens(request, token_count)[0] is None:
+                return False
+        super().update_state_after_alloc(request, KVCacheBlocks(()), 0)
+        return True
+
+    def _finish_aborted_lookups(self) -> None:
+        for request in list(self._aborted_lookups.values()):
+            if self._release_lookup_locks(request):
+                del self._aborted_lookups[request.request_id]
+                super().request_finished(request, [])
+
+    def has_pending_push_work(self) -> bool:
+        """vLLM runs steps while this is true, even without requests."""
+        return bool(self._aborted_lookups or super().has_pending_push_work())
 
     def update_connector_output(self, connector_output: Any) -> None:
         self._loading_ids.difference_update(connector_output.finished_recving or ())
@@ -247,6 +284,7 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> Any:
         step = super().build_connector_meta(scheduler_output)
         self._reject_outdated_stores(step.requests)
+        self._finish_aborted_lookups()
         self._start_prefetches()
         self._delayer.restore_flags()
         step.aborted_load_ids, self._aborted_load_ids = self._aborted_load_ids, set()
