@@ -14,9 +14,13 @@ at most 200 ms. The log then dropped the record of an unrelated salt's deletion 
 so such a request keeps its tracker, and the engine runs steps, until the lookup ends. Four rounds had 8, 8, 8 and 8 misses before, and have 8, 0, 0 and 0
 now, after each of two truncations. The first round misses because the script's pool also expires its blocks after 10 s.
 
+By reading, a request with `prompt_logprobs` leaked its locks too, because vLLM scheduled it during its lookup. It now waits for the lookup
+(`test_a_request_that_reads_no_cache_waits_for_its_lookup` in `tests/engines/test_lmcache_stores.py`).
+
 **Rejected.** Serving the retained objects would undo deletions.
 
 **Tests.** `test_an_aborted_request_releases_its_read_locks` and `test_a_request_that_is_aborted_during_its_lookup_releases_its_locks_afterwards`
 in `tests/engines/test_lmcache_disconnects.py`, with a mock of the server's client.
 
-**Cost.** An idle engine runs empty steps, and refuses an external reset, until the lookups of its aborted requests end.
+**Cost.** An idle engine runs empty steps, and refuses an external reset, until the lookups of its aborted requests end. A request with `prompt_logprobs`
+waits for a lookup whose hit it does not use.

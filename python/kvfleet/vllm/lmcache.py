@@ -191,6 +191,9 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         if has_new_hashes and not request.skip_reading_prefix_cache:
             return None, False
         result = super().get_num_new_matched_tokens(request, num_computed_tokens)
+        if result[0] is None:
+            # A request that is scheduled during its lookup would never release the lookup's locks.
+            self._delayer.delay_request(request)
         tracker = self.request_trackers.get(request.request_id)
         if result[0] and state and tracker is state.outdated_tracker:
             # LMCache releases the lookup's locks when vLLM allocates no external tokens.
@@ -282,6 +285,7 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         return tracker
 
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> Any:
+        self._correct_token_counts(scheduler_output)
         step = super().build_connector_meta(scheduler_output)
         self._reject_outdated_stores(step.requests)
         self._finish_aborted_lookups()
@@ -299,6 +303,20 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         }
         step.adapter_uses = set(filter(None, map(self._adapter_uses.get, request_ids)))
         return step
+
+    def _correct_token_counts(self, scheduler_output: SchedulerOutput) -> None:
+        """LMCache stores up to its hit plus the scheduled tokens, so that must be vLLM's own count.
+
+        vLLM computes a hit again if it discards it, as for `prompt_logprobs`, or if its load fails.
+        """
+        cached = scheduler_output.scheduled_cached_reqs
+        counts = dict(zip(cached.req_ids, cached.num_computed_tokens, strict=True))
+        for request in scheduler_output.scheduled_new_reqs:
+            counts[request.req_id] = request.num_computed_tokens
+        for request_id, computed_count in counts.items():
+            tracker = self.request_trackers[request_id]
+            hit_count = max(tracker.num_vllm_hit_tokens, tracker.num_lmcache_hit_tokens)
+            tracker.num_scheduled_tokens = computed_count - hit_count
 
     def _reject_outdated_stores(self, transfers: list[Any]) -> None:
         """Give them salts that no request has, since LMCache awaits every transfer."""

@@ -1,0 +1,86 @@
+"""Requests whose LMCache hit vLLM computes again."""
+
+from unittest.mock import MagicMock, Mock
+
+import pytest
+from kvfleet.vllm.lmcache import KvfleetLMCacheConnector, LMCacheMPConnector
+from test_vllm_configuration import base_config, config  # noqa: F401
+from test_vllm_requests import BLOCK_TOKENS, build_request, pool_config  # noqa: F401
+from test_vllm_steps import lmcache_scheduler, wait_for_tracker  # noqa: F401
+from vllm.v1.core.sched.output import SchedulerOutput
+
+
+@pytest.mark.parametrize(
+    ("connector_class", "first_computed_count", "expected_ends"),
+    [
+        pytest.param(KvfleetLMCacheConnector, 0, [[], [2], [3]], id="discarded hit"),
+        pytest.param(
+            KvfleetLMCacheConnector, BLOCK_TOKENS, [[2], [3], [4]], id="loaded hit"
+        ),
+        pytest.param(
+            LMCacheMPConnector,
+            0,
+            [[], [2], [3]],
+            id="stock connector",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="Known issue: LMCache's own connector counts a discarded hit as computed",
+            ),
+        ),
+    ],
+)
+def test_a_chunk_is_stored_in_the_step_that_completes_it(
+    lmcache_scheduler,  # noqa: F811
+    monkeypatch: pytest.MonkeyPatch,
+    connector_class: type,
+    first_computed_count: int,
+    expected_ends: list[list[int]],
+) -> None:
+    scheduler = lmcache_scheduler
+    monkeypatch.setattr(LMCacheMPConnector, "_report_block_allocation_deltas", Mock())
+    vars(scheduler).update(
+        _can_store=True,
+        _save_decode_cache=False,
+        _group_tokens_per_block=[BLOCK_TOKENS],
+        _mamba_relocation_window=0,
+    )
+    scheduler.scheduler_adapter.lmcache_tokens_per_chunk = BLOCK_TOKENS
+    scheduler.on_new_request(request := build_request(5))
+    tracker, request_id = wait_for_tracker(scheduler, request), request.request_id
+    tracker.num_stored_tokens = tracker.num_lmcache_hit_tokens = BLOCK_TOKENS
+    tracker.allocated_block_ids = {0: [0, 1, 2, 3, 4]}
+    # Each step ends inside a block.
+    step_tokens, stored_ends = BLOCK_TOKENS + 1, []
+    for step_index in range(3):
+        computed_count = first_computed_count + step_index * step_tokens
+        output = SchedulerOutput.make_empty()
+        output.num_scheduled_tokens = {request_id: step_tokens}
+        if step_index == 0:
+            output.scheduled_new_reqs = [
+                Mock(req_id=request_id, num_computed_tokens=computed_count)
+            ]
+        else:
+            cached = output.scheduled_cached_reqs
+            cached.req_ids, cached.new_block_ids = [request_id], [None]
+            cached.num_computed_tokens = [computed_count]
+        stores = connector_class.build_connector_meta(scheduler, output).requests
+        stored_ends.append([store.op.end // BLOCK_TOKENS for store in stores])
+    assert stored_ends == expected_ends
+
+
+def test_a_request_that_reads_no_cache_waits_for_its_lookup(
+    lmcache_scheduler,  # noqa: F811
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    lmcache_scheduler.on_new_request(request := build_request())
+    wait_for_tracker(lmcache_scheduler, request)
+    request.skip_reading_prefix_cache = True
+    monkeypatch.setattr(LMCacheMPConnector, "build_connector_meta", MagicMock())
+    monkeypatch.setattr(
+        LMCacheMPConnector, "get_num_new_matched_tokens", lambda *_: (None, True)
+    )
+    assert lmcache_scheduler.get_num_new_matched_tokens(request, 0)[0] is None
+    assert not request.skip_reading_prefix_cache
+    lmcache_scheduler.build_connector_meta(MagicMock())
+    assert request.skip_reading_prefix_cache
