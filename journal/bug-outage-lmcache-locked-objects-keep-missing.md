@@ -22,5 +22,5 @@ By reading, a request with `prompt_logprobs` leaked its locks too, because vLLM 
 **Tests.** `test_an_aborted_request_releases_its_read_locks` and `test_a_request_that_is_aborted_during_its_lookup_releases_its_locks_afterwards`
 in `tests/engines/test_lmcache_disconnects.py`, with a mock of the server's client.
 
-**Cost.** An idle engine runs empty steps, and refuses an external reset, until the lookups of its aborted requests end. A request with `prompt_logprobs`
+**Cost.** An idle engine runs empty steps until the lookups of its aborted requests end. A request with `prompt_logprobs`
 waits for a lookup whose hit it does not use.

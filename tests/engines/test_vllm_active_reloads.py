@@ -95,7 +95,7 @@ def test_a_running_lmcache_request_shares_nothing_after_a_reload(scheduler) -> N
 
 def test_a_running_lmcache_request_stores_nothing_after_a_reset(scheduler) -> None:
     request = start_request(scheduler)
-    assert not scheduler.reset_cache()
+    assert scheduler.reset_cache()
     later_request = start_request(scheduler)
     assert list(map(is_storing, scheduler.request_trackers.values())) == [False, True]
     assert request.block_hashes[0] != later_request.block_hashes[0]
@@ -112,13 +112,16 @@ def test_an_lmcache_reset_changes_the_block_hashes_if_vllm_keeps_its_cache(
     assert (start_request(scheduler).block_hashes[0] != old_hash) == (usage > 0)
 
 
-def test_a_preempted_lmcache_request_gets_the_new_keys(scheduler) -> None:
+@pytest.mark.parametrize("method_name", ["prepare_weight_reload", "reset_cache"])
+def test_a_preempted_lmcache_request_gets_the_new_keys(
+    scheduler, method_name: str
+) -> None:
     request = start_request(scheduler)
     tracker = wait_for_tracker(scheduler, request)
     for _ in range(2):
         old_hash, old_salt = request.block_hashes[0], tracker.cache_salt
         tracker.state = LMCacheMPRequestState.READY
-        scheduler.prepare_weight_reload()
+        assert getattr(scheduler, method_name)() is not False
         request.status = RequestStatus.PREEMPTED
         tracker = wait_for_tracker(scheduler, request)
         assert tracker.cache_salt != old_salt and is_storing(tracker)

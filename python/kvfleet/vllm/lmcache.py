@@ -104,12 +104,12 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
 
     def reset_cache(self) -> bool:
         # While a block is allocated, vLLM calls this but keeps its own cache and its requests.
+        # A tracker keeps its salt, because LMCache holds locks under it.
         if self.request_trackers or self._kv_cache_manager.usage:
             self.prepare_weight_reload()
         else:
             self._namespaces.abandon_blocks()
-        # A request that has a tracker keeps its salt, because LMCache holds locks under it.
-        return not self.request_trackers
+        return True
 
     def prepare_weight_reload(self) -> None:
         self._namespaces.abandon_blocks()
