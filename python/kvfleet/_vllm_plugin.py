@@ -53,11 +53,13 @@ def register_hooks() -> None:
     def observe_executor(executor: Executor, kv_cache_configs: list[Any]) -> Any:
         if _uses_kvfleet(executor.vllm_config.kv_transfer_config):
             from kvfleet.vllm.fingerprint import distribute_settings_digest
+            from kvfleet.vllm.preemptions import observe_preemptions
             from kvfleet.vllm.reloads import observe_reloads
             from kvfleet.vllm.weights import distribute_weights_digest
 
             distribute_weights_digest(executor)
             observe_reloads(executor)
+            observe_preemptions()
             # The other connectors have the fingerprint instead.
             if "kvfleet.vllm.lmcache" in sys.modules:
                 distribute_settings_digest(
