@@ -1,5 +1,6 @@
 //! Completion requests and their JSON bodies, built from shared pieces without copying.
 
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -79,6 +80,9 @@ struct BodyFields<'a> {
     priority: i32,
     #[serde(skip_serializing_if = "Option::is_none")]
     cache_salt: Option<&'a str>,
+    /// An engine's penalties distinguish the answer from the prompt.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    continued_tokens: Option<NonZeroUsize>,
 }
 
 impl CompletionRequest {
@@ -107,6 +111,7 @@ impl CompletionRequest {
             limits,
             priority: self.priority,
             cache_salt,
+            continued_tokens: NonZeroUsize::new(received_tokens.len()),
         };
         let mut head = serde_json::to_vec(&fields).expect("the fields are plain data");
         // Reopens the object.

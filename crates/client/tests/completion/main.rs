@@ -174,6 +174,18 @@ async fn a_resumed_answer_keeps_the_first_gateways_token_limit() {
 }
 
 #[tokio::test]
+async fn a_resumed_attempt_separates_the_received_tokens_from_the_prompt() {
+    let behaviors = [Behavior::LimitAndClose, Behavior::Answer];
+    let (_, gateways) = run_against(&behaviors, &create_request()).await;
+    let first_body = &gateways[0].take_requests()[0].body;
+    assert_eq!(first_body.get("continued_tokens"), None);
+    let body = &gateways[1].take_requests()[0].body;
+    let received_count = body["prompt"].as_array().unwrap().len() - PROMPT.len();
+    assert!(received_count > 0);
+    assert_eq!(body["continued_tokens"], received_count);
+}
+
+#[tokio::test]
 async fn a_resumed_attempt_returns_the_first_gateways_epoch() {
     let behaviors = [Behavior::LimitAndClose, Behavior::Answer];
     let (_, gateways) = run_against(&behaviors, &create_request()).await;
