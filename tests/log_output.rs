@@ -4,23 +4,15 @@ mod common;
 
 use std::fs::File;
 use std::io::Write;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
-use common::{BINARY, TestCluster, wait_until};
+use common::{BINARY, KillOnDrop, TestCluster, wait_until};
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
 
 const SMALL_CLUSTER: [&str; 6] = ["--prefill", "1", "--decode", "1", "--schedulers", "1"];
-
-struct KillOnDrop(Child);
-
-impl Drop for KillOnDrop {
-    fn drop(&mut self) {
-        let _ = (self.0.kill(), self.0.wait());
-    }
-}
 
 fn open_full_device() -> Stdio {
     File::create("/dev/full").unwrap().into()

@@ -19,11 +19,19 @@ pub struct Args {
     config: ConfigArgs,
 }
 
-#[tokio::main(worker_threads = 2)]
-pub async fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.load_config()?;
     keep_freed_memory();
-    reload_on_hangup(&args.config, &config, &args.node)?;
-    kvfleet_scheduler::run_scheduler(config, args.node, args.data_dir, watch_shutdown_signals()?)
-        .await
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(2)
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(async {
+        reload_on_hangup(&args.config, &config, &args.node)?;
+        let shutdown = watch_shutdown_signals()?;
+        kvfleet_scheduler::run_scheduler(config, args.node, args.data_dir, shutdown).await
+    });
+    // A hung resolver must not delay the exit.
+    runtime.shutdown_background();
+    result
 }

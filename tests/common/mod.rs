@@ -133,3 +133,11 @@ pub fn wait_until<T>(condition: &str, mut get_value: impl FnMut() -> Option<T>) 
         std::thread::sleep(Duration::from_millis(20));
     }
 }
+
+pub struct KillOnDrop(pub Child);
+
+impl Drop for KillOnDrop {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait());
+    }
+}
