@@ -9,7 +9,7 @@ other requests got `decode_overload`.
 **Cause.** A regression from the estimate in `bug-slow-body-refused-late.md`. It had no keys, so each counted as about 6 s of prefill.
 
 **Fix.** The estimate is reverted; that file has the alternatives. The script and its control keep 2+4 workers and `needed_workers` 5, and all requests complete.
-Estimates of text have the same defect: see `bug-text-estimate-inflates-prefill-demand.md`.
+Estimates of text had the same defect: see `bug-text-estimate-inflates-prefill-demand.md`.
 
 **Tests.** `a_cached_gzip_prompt_is_planned_as_cached_and_with_its_max_tokens` and `an_invalid_gzip_body_submits_no_estimate`. Both fail without the fix.
 

@@ -23,7 +23,8 @@ pub struct Headroom {
 }
 
 /// The worker-seconds that requests have needed since the start, for prefill and for decode, each
-/// of compute and of the incoming link. Decode workers count with full batches.
+/// of compute and of the incoming link. Decode workers count with full batches. A total can fall when
+/// a prompt replaces its estimate.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct DemandTotals {
     /// Refused requests included.

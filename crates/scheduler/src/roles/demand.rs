@@ -56,7 +56,8 @@ impl DecodeCalibration {
 #[derive(Default)]
 pub struct DemandMeter {
     calibration: DecodeCalibration,
-    previous_totals: DemandTotals,
+    /// The highest totals so far. A fall is subtracted from later demand, so that no rate is negative.
+    max_totals: DemandTotals,
     /// The offered demand for each pool's compute and link.
     resource_averages: PerPool<[f64; 2]>,
     offered_average: f64,
@@ -75,14 +76,17 @@ impl DemandMeter {
         seconds: f64,
         worker_count: usize,
     ) -> PerPool {
-        let previous = std::mem::replace(&mut self.previous_totals, totals);
-        let compute_rates = |end: [[f64; 2]; 2], start: [[f64; 2]; 2]| {
+        let update_rates = |totals: [[f64; 2]; 2], max_totals: &mut [[f64; 2]; 2]| {
             [0, 1].map(|pool| {
-                [0, 1].map(|resource| (end[pool][resource] - start[pool][resource]) / seconds)
+                [0, 1].map(|resource| {
+                    let previous = max_totals[pool][resource];
+                    max_totals[pool][resource] = previous.max(totals[pool][resource]);
+                    (max_totals[pool][resource] - previous) / seconds
+                })
             })
         };
-        let mut offered_rates = compute_rates(totals.offered, previous.offered);
-        let mut admitted_rates = compute_rates(totals.admitted, previous.admitted);
+        let mut offered_rates = update_rates(totals.offered, &mut self.max_totals.offered);
+        let mut admitted_rates = update_rates(totals.admitted, &mut self.max_totals.admitted);
         let factor = (self.calibration).update_factor(admitted_rates[1][0], decode_usage, seconds);
         offered_rates[1][0] *= factor;
         admitted_rates[1][0] *= factor;
@@ -121,6 +125,17 @@ mod tests {
             totals.admitted = totals.offered;
             meter.measure_demand(totals, usage, 1.0, 10)[1]
         }))
+    }
+
+    #[test]
+    fn a_fall_of_the_totals_is_subtracted_from_later_demand() {
+        let (mut meter, mut totals) = (DemandMeter::default(), DemandTotals::default());
+        let demand = [6.0, 2.0, 5.0, 8.0].map(|prefill_seconds| {
+            totals.offered[0][0] = prefill_seconds;
+            totals.admitted = totals.offered;
+            meter.measure_demand(totals, DecodeUsage::default(), 1.0, 10)[0]
+        });
+        assert_eq!(demand, [6.0, 0.0, 0.0, 2.0]);
     }
 
     #[test]

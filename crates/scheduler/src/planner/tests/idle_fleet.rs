@@ -250,3 +250,45 @@ fn an_estimate_shares_the_computation_of_a_prompt_that_had_the_same_estimate() {
     let cached_blocks = harness.plan(&estimate).map(|plan| plan.cached_blocks);
     assert_eq!(cached_blocks, Ok(464_000 / 512));
 }
+
+#[test]
+fn a_cached_prompt_replaces_the_prefill_demand_of_its_estimate() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let mut prompt = create_cached_request(&mut harness, 0, 100_000, 4);
+    let mut estimate = harness.create_request(999, 100_000);
+    estimate.attempt = prompt.attempt;
+    harness.plan(&estimate).unwrap();
+    let estimated_seconds = harness.planner.get_demand_totals().offered[0][0];
+    prompt.attempt.number += 1;
+    (prompt.is_admitted, prompt.is_credited) = (true, true);
+    prompt.estimate_chain = Some(estimate.chain);
+    assert!(harness.plan(&prompt).unwrap().cached_blocks > 190);
+    let seconds = harness.planner.get_demand_totals().offered[0][0];
+    assert!(
+        seconds <= estimated_seconds / 10.0,
+        "the cached text counts as {seconds} s of prefill"
+    );
+}
+
+#[test]
+fn a_text_counts_once_although_its_estimate_and_its_prompt_are_planned_repeatedly() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let mut request = harness.create_request(1, 160_000);
+    let prompt = harness.create_request(2, 80_000);
+    for (number, expected_seconds) in [(1, 1.0), (2, 1.0), (3, 0.5), (4, 0.5)] {
+        request.attempt.number = number;
+        (request.is_admitted, request.is_credited) = (number > 1, number > 1);
+        if number == 3 {
+            request.estimate_chain = Some(request.chain);
+            (request.chain, request.prompt_tokens) = (prompt.chain.clone(), prompt.prompt_tokens);
+        }
+        harness.plan(&request).unwrap();
+        harness.execute_task(PlannerTask::Cancel(request.attempt));
+        let totals = harness.planner.get_demand_totals();
+        assert_eq!(totals.offered, totals.admitted);
+        assert!(
+            (totals.offered[0][0] - expected_seconds).abs() < 0.01,
+            "attempt {number}: {totals:?}"
+        );
+    }
+}

@@ -68,24 +68,3 @@ fn a_slow_engine_admits_no_impossible_deadline_after_a_long_idle_period() {
         "an impossible deadline was admitted {count} times"
     );
 }
-
-/// Known issue: the demand of a text is that of its estimate, which is planned as uncached.
-#[test]
-#[should_panic(expected = "the cached text counts as")]
-fn a_cached_prompt_replaces_the_prefill_demand_of_its_estimate() {
-    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
-    let mut prompt = create_cached_request(&mut harness, 0, 100_000, 4);
-    let mut estimate = harness.create_request(999, 100_000);
-    estimate.attempt = prompt.attempt;
-    harness.plan(&estimate).unwrap();
-    let estimated_seconds = harness.planner.get_demand_totals().offered[0][0];
-    prompt.attempt.number += 1;
-    (prompt.is_admitted, prompt.is_credited) = (true, true);
-    prompt.estimate_chain = Some(estimate.chain);
-    assert!(harness.plan(&prompt).unwrap().cached_blocks > 190);
-    let seconds = harness.planner.get_demand_totals().offered[0][0];
-    assert!(
-        seconds <= estimated_seconds / 10.0,
-        "the cached text counts as {seconds} s of prefill"
-    );
-}

@@ -4,10 +4,11 @@
 //! resource's backlog at a level at which long prompts still fit. Bookings move the backlog at once,
 //! so the loop has no delay and does not oscillate. See journal/cost-model.md.
 
-use kvfleet_protocol::{RefusalReason, Role, TenantId};
+use kvfleet_protocol::{PlanRequest, RefusalReason, Role, TenantId};
 use rand::Rng;
 
 use super::cost::price_utilization;
+use super::counted_costs::CountedCosts;
 use super::demand::{Class, DemandTable, PerResource, Resource};
 use super::stalled::StalledBudget;
 use crate::planner::context::PlanContext;
@@ -111,6 +112,7 @@ pub struct Admission {
     target: f64,
     demand: DemandTable,
     pub totals: DemandTotals,
+    counted_costs: CountedCosts,
     excess: PerResource<ExcessDemand>,
     stalled_budget: StalledBudget,
     prompt_lengths: RecentSamples,
@@ -149,6 +151,7 @@ impl Admission {
             target: first_token_target,
             demand: DemandTable::default(),
             totals: DemandTotals::default(),
+            counted_costs: CountedCosts::default(),
             excess: PerResource::default(),
             stalled_budget: StalledBudget::new(first_token_target),
             prompt_lengths: RecentSamples::default(),
@@ -325,9 +328,11 @@ impl Admission {
         demand: &RequestDemand,
         is_admitted: bool,
     ) {
-        for (index, cost) in demand.cost.into_iter().enumerate() {
-            self.totals.offered.as_flattened_mut()[index] += cost;
-            self.totals.admitted.as_flattened_mut()[index] += cost * f64::from(is_admitted);
+        let request = context.request;
+        self.subtract_estimated_cost(request);
+        self.add_cost(demand.cost, is_admitted);
+        if is_admitted && request.estimate_chain.is_none() {
+            (self.counted_costs).insert(request.attempt.request, demand.cost);
         }
         if !is_admitted && demand.wait_seconds > 0.0 {
             self.stalled_budget.record_refusal(context.now);
@@ -346,6 +351,30 @@ impl Admission {
         {
             deficits[class] = (deficits[class] + due_share - f64::from(is_admitted))
                 .clamp(-MAX_ADMISSION_SURPLUS, MAX_ADMISSION_DEFICIT);
+        }
+    }
+
+    /// Corrects `totals` for an admitted request that was counted as an estimate.
+    pub fn replace_estimated_cost(&mut self, request: &PlanRequest, demand: &RequestDemand) {
+        if self.subtract_estimated_cost(request) {
+            self.add_cost(demand.cost, true);
+        }
+    }
+
+    /// Returns whether `totals` included the cost of the request's estimate, which no stored block matches.
+    fn subtract_estimated_cost(&mut self, request: &PlanRequest) -> bool {
+        let cost = (request.estimate_chain.as_ref())
+            .and_then(|_| self.counted_costs.remove(request.attempt.request));
+        if let Some(cost) = cost {
+            self.add_cost(cost.map(|seconds| -seconds), true);
+        }
+        cost.is_some()
+    }
+
+    fn add_cost(&mut self, cost: PerResource, is_admitted: bool) {
+        for (index, seconds) in cost.into_iter().enumerate() {
+            self.totals.offered.as_flattened_mut()[index] += seconds;
+            self.totals.admitted.as_flattened_mut()[index] += seconds * f64::from(is_admitted);
         }
     }
 

@@ -6,6 +6,7 @@ mod assignments;
 mod budget;
 mod candidate;
 mod cost;
+mod counted_costs;
 mod decode;
 mod demand;
 mod link_probe;
@@ -465,6 +466,7 @@ impl Policy for KvfleetPolicy {
         }
         // A request that a worker rejected has been counted, and has passed before.
         if !request.busy_workers.is_empty() || request.is_credited && request.attempt.number > 1 {
+            self.admission.replace_estimated_cost(request, &demand);
             return self.place_request(context, &mut options, unsplit, explanation);
         }
         let result = match self
