@@ -25,6 +25,8 @@ pub struct Observation {
     pub request_count: f64,
     /// The requests that the fleet had no room for.
     pub refusal_count: f64,
+    /// No request showed which workers the gateways reach.
+    pub is_idle: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -102,8 +102,11 @@ pub struct RoleManager {
     max_worker_count: usize,
     /// The pool that had no serving worker at the last observation.
     empty_pool: Option<usize>,
-    /// The first observation at which `empty_pool` was empty.
+    /// The first observation at which `empty_pool` was empty, less `unconfirmed_outage_time`.
     empty_since: Timestamp,
+    /// The length of the prefill pool's last outage, until a request confirms its end. Only requests show
+    /// that gateways cannot reach a pool, so a second without one must not restart a deferral.
+    unconfirmed_outage_time: Duration,
     is_refilling_pool: bool,
     /// The worker whose switch ends the outage of `empty_pool`.
     refill_worker: Option<NodeId>,
@@ -137,6 +140,7 @@ impl RoleManager {
             max_worker_count: 0,
             empty_pool: None,
             empty_since: now,
+            unconfirmed_outage_time: Duration::ZERO,
             is_refilling_pool: false,
             refill_worker: None,
             refilled_pool: None,
@@ -208,6 +212,9 @@ impl RoleManager {
         let has_grown = members.len() > self.max_worker_count;
         self.max_worker_count = self.max_worker_count.max(members.len());
         proposals.extend(self.refill_empty_pool(now, members, has_grown));
+        if self.empty_pool.is_none() && !observation.is_idle {
+            self.unconfirmed_outage_time = Duration::ZERO;
+        }
         proposals.extend(self.retain_decode_workers(now, members));
         proposals.extend(self.propose_early_migrations(now, members));
         let counts = self.predict_counts(now, members);
@@ -286,7 +293,10 @@ impl RoleManager {
         self.empty_pool = (0..2).find(|&pool| count_serving_workers(members, pool) == 0);
         (self.is_refilling_pool, self.refill_worker) = (false, None);
         if self.empty_pool != previous_pool {
-            self.empty_since = now;
+            if previous_pool == Some(0) {
+                self.unconfirmed_outage_time = now - self.empty_since;
+            }
+            self.empty_since = now - self.unconfirmed_outage_time;
         }
         let pool = (self.empty_pool).filter(|&pool| previous_pool == Some(pool) && !has_grown)?;
         let incoming = (members.iter())

@@ -552,6 +552,42 @@ fn a_refill_is_deferred_until_the_answers_with_near_deadlines_have_ended() {
     }
 }
 
+/// Returns the second of the refill, if the prefill worker is missing in two of every three seconds.
+/// `is_idle` applies to the third. No deferral within `roles.migrate_after` saves the answers.
+fn find_intermittent_refill_second(is_idle: bool) -> Option<u32> {
+    let groups = [(2, Role::Decode, true), (1, Role::Prefill, true)];
+    let mut fleet = TestFleet::new(RoleControllerName::Forecast, &groups);
+    let occupancy = DecodeOccupancy {
+        remaining_work_seconds: 225.0,
+        deadline_slack_seconds: 5.0,
+        deferred_slack_seconds: 5.0,
+        ..create_occupancy(30)
+    };
+    let members = create_members(&fleet.workers, occupancy);
+    (0..100).find(|&second| {
+        let has_prefill = second % 3 == 0;
+        let observation = Observation {
+            is_idle: is_idle && has_prefill,
+            ..Observation::default()
+        };
+        let now = Timestamp::ZERO + CONTROL_INTERVAL * (100 + second);
+        let members = &members[..2 + usize::from(has_prefill)];
+        let proposals = (fleet.manager).propose_roles(now, observation, true, members);
+        !proposals.is_empty()
+    })
+}
+
+#[test]
+fn a_second_without_requests_does_not_restart_the_deferral_of_a_refill() {
+    // The first refill after 10 s without a prefill worker.
+    assert_eq!(find_intermittent_refill_second(true), Some(17));
+}
+
+#[test]
+fn a_prefill_worker_that_serves_again_restarts_the_deferral_of_a_refill() {
+    assert_eq!(find_intermittent_refill_second(false), None);
+}
+
 #[test]
 fn a_fleet_of_three_keeps_its_spare_through_a_short_burst() {
     let groups = [(1, Role::Prefill, true), (2, Role::Decode, true)];

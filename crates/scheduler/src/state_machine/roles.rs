@@ -90,7 +90,10 @@ impl RoleObserver {
         let Some(elapsed) = self.manager.poll_observation(now) else {
             return;
         };
-        let mut observation = Observation::default();
+        let mut observation = Observation {
+            is_idle: self.excluded_workers.is_none(),
+            ..Observation::default()
+        };
         let mut members = Vec::with_capacity(fleet.get_workers().get_count());
         let max_deferral = self.manager.get_max_deferral(now);
         let planner = planner.lock();
