@@ -370,3 +370,62 @@ fn a_dead_node_stays_listed_while_another_with_its_name_runs_or_restarts() {
         harness.connect(4, Role::Gateway, incarnation);
     }
 }
+
+#[test]
+fn a_node_that_moves_to_another_address_and_back_is_listed_once() {
+    for is_old_connection_open in [false, true] {
+        let mut harness = start_fleet(2);
+        for (ports, role) in [([1, 3], Role::Prefill), ([GATEWAY, 4], Role::Gateway)] {
+            (harness.node_names).insert(ports[1], format!("{}-{}", role.as_str(), ports[0]));
+            for (old_port, new_port) in [(ports[0], ports[1]), (ports[1], ports[0])] {
+                match role {
+                    _ if !is_old_connection_open => harness.disconnect(old_port),
+                    Role::Gateway => {}
+                    _ => harness.get_worker_mut(old_port).is_paused = true,
+                }
+                match role {
+                    Role::Gateway => harness.connect(new_port, role, 1),
+                    _ => harness.start_worker(new_port, role),
+                }
+                harness.advance_time(Duration::from_millis(300));
+            }
+            harness.disconnect(ports[1]);
+        }
+        let removal_timeout = harness.config.scheduler.worker_removal_timeout;
+        for duration in [Duration::from_millis(300), 2 * removal_timeout] {
+            harness.advance_time(duration);
+            let status = harness.scheduler.get_status(harness.now);
+            let counts = (status.workers.len(), status.gateways.len());
+            assert_eq!(
+                counts,
+                (2, 1),
+                "is_old_connection_open {is_old_connection_open}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_dead_worker_stays_listed_if_a_known_worker_takes_its_address() {
+    let removal_timeout = Harness::new().config.scheduler.worker_removal_timeout;
+    for delay in [Duration::from_millis(300), 2 * removal_timeout] {
+        for (name, expected_names) in [
+            ("prefill-1", &["decode-2", "prefill-1"][..]),
+            ("renamed", &["prefill-1", "renamed"]),
+        ] {
+            let mut harness = start_fleet(2);
+            harness.disconnect(1);
+            harness.node_names.insert(2, name.to_owned());
+            for _ in 0..2 {
+                harness.disconnect(2);
+                harness.advance_time(delay);
+                harness.start_worker(2, Role::Prefill);
+                harness.advance_time(Duration::from_millis(300));
+                let workers = harness.scheduler.get_status(harness.now).workers;
+                let mut names = Vec::from_iter(workers.iter().map(|worker| &*worker.name));
+                names.sort_unstable();
+                assert_eq!(names, expected_names, "delay {delay:?}");
+            }
+        }
+    }
+}

@@ -348,14 +348,16 @@ impl Scheduler {
 
     fn handle_connection(&mut self, now: Timestamp, peer: &NodeInfo) {
         let known_worker = self.fleet.get_workers().find_index(peer.id);
-        let previous = (known_worker.map(|worker| self.fleet.get_session(worker)))
+        // An address that the worker has left for another is new when it moves back.
+        let previous = (known_worker.filter(|&worker| !self.has_successor(worker)))
+            .map(|worker| self.fleet.get_session(worker))
             .filter(|session| *session.name == peer.name);
         let is_address_new = previous.is_none() && !self.telemetry.departures.contains(peer);
         let first_seen_at = previous.map_or(is_address_new.then_some(now), |session| {
             session.first_seen_at
         });
         if peer.role.is_worker() {
-            (self.telemetry.departures).record_connection(peer, is_address_new);
+            self.update_departures(now, peer, is_address_new);
         }
         // An address can return as another process, even with another role.
         match known_worker {
@@ -371,6 +373,31 @@ impl Scheduler {
             Role::Prefill | Role::Decode | Role::Auto => self.add_worker(now, peer, first_seen_at),
             Role::Scheduler => {}
         }
+    }
+
+    /// A worker with an unknown name can be the last worker at its address, renamed. A known one
+    /// cannot, so the worker whose address it takes stays listed.
+    fn update_departures(&mut self, now: Timestamp, peer: &NodeInfo, is_address_new: bool) {
+        let workers = self.fleet.get_workers();
+        let has_peer_name = |worker| *self.fleet.get_session(worker).name == peer.name;
+        let is_name_known = self.telemetry.departures.contains_name(&peer.name)
+            || workers.iter().any(|(worker, _)| has_peer_name(worker));
+        (self.telemetry.departures).record_connection(peer, is_address_new, is_name_known);
+        if let Some(worker) = workers.find_index(peer.id)
+            && is_name_known
+            && !has_peer_name(worker)
+            && !self.has_successor(worker)
+        {
+            let status = inspection::get_worker_status(now, &self.fleet, worker);
+            self.telemetry.departures.record_removal(now, status);
+        }
+    }
+
+    fn has_successor(&self, worker: WorkerIndex) -> bool {
+        let session = self.fleet.get_session(worker);
+        (self.fleet.get_workers().iter()).any(|(other, _)| {
+            other != worker && self.fleet.get_session(other).is_successor_of(session)
+        })
     }
 
     fn handle_disconnection(&mut self, peer: NodeId) {
@@ -473,10 +500,7 @@ impl Scheduler {
             // If the worker still runs, it reconnects and starts a new stream.
             (self.outputs).push_back(NetworkCommand::Reset(self.fleet.get_workers()[worker].id));
             // The worker may have returned at another address before its old entry timed out.
-            let session = self.fleet.get_session(worker);
-            let has_returned = (self.fleet.get_workers().iter()).any(|(other, _)| {
-                other != worker && self.fleet.get_session(other).is_successor_of(session)
-            });
+            let has_returned = self.has_successor(worker);
             self.remove_worker(worker);
             if !has_returned {
                 self.telemetry.departures.record_removal(now, status);

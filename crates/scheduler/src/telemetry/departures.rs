@@ -33,12 +33,25 @@ impl Departures {
             .any(|(status, _)| status.address == peer.id.to_address() && *status.name == peer.name)
     }
 
+    pub fn contains_name(&self, name: &str) -> bool {
+        self.0.iter().any(|(status, _)| *status.name == *name)
+    }
+
     /// A worker can return under its name at another address, or the other way round. At its previous
     /// address it replaces only that entry, because names need not be unique.
-    pub fn record_connection(&mut self, peer: &NodeInfo, is_address_new: bool) {
+    pub fn record_connection(
+        &mut self,
+        peer: &NodeInfo,
+        is_address_new: bool,
+        is_name_known: bool,
+    ) {
         (self.0).retain(|(status, _)| {
-            let is_replaced = is_address_new && *status.name == peer.name;
-            !is_replaced && status.address != peer.id.to_address()
+            let has_same_address = status.address == peer.id.to_address();
+            let is_replaced = match *status.name == peer.name {
+                true => has_same_address || is_address_new,
+                false => has_same_address && !is_name_known,
+            };
+            !is_replaced
         });
     }
 

@@ -61,7 +61,7 @@ impl GatewayMonitor {
     pub fn record_connection(&mut self, now: Timestamp, peer: &NodeInfo) {
         // A gateway at its previous address replaces only that entry, because names need not be unique.
         let first_seen_at = (self.gateways.get(&peer.id))
-            .filter(|known| known.name == peer.name)
+            .filter(|known| known.name == peer.name && !self.has_successor(peer.id))
             .map(|known| known.first_seen_at);
         self.gateways.retain(|_, gateway| {
             let is_replaced = first_seen_at.is_none() && gateway.name == peer.name;
@@ -98,15 +98,21 @@ impl GatewayMonitor {
             .filter(|report| !report.is_draining)
             .map(|report| report.active_request_count);
         // The gateway may have returned at another address before this connection timed out.
-        let closed = &self.gateways[&peer];
-        if self.gateways.values().any(|other| {
-            other.is_connected
-                && other.name == closed.name
-                && other.first_seen_at >= closed.last_seen_at
-        }) {
+        if self.has_successor(peer) {
             self.gateways.remove(&peer);
         }
         request_count
+    }
+
+    /// Returns whether a connected gateway can be the known gateway `peer` at another address.
+    fn has_successor(&self, peer: NodeId) -> bool {
+        let absent = &self.gateways[&peer];
+        self.gateways.iter().any(|(&id, other)| {
+            id != peer
+                && other.is_connected
+                && other.name == absent.name
+                && other.first_seen_at >= absent.last_seen_at
+        })
     }
 
     pub fn has_current_report(&self, now: Timestamp) -> bool {

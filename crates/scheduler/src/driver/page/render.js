@@ -78,7 +78,9 @@ export function patchChildren(parent, nodes) {
     patchNode(current, next);
     return current;
   });
-  unmatched.forEach((node) => node.remove());
+  // Keys can repeat, as for a lost worker whose address another has taken.
+  const kept = new Set(children);
+  [...parent.childNodes].filter((node) => !kept.has(node)).forEach((node) => node.remove());
   let cursor = parent.firstChild;
   for (const child of children) {
     if (child !== cursor && child.parentNode === parent && isSelected(child)) {
