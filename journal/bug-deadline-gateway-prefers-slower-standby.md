@@ -1,4 +1,4 @@
-# A gateway leaves a scheduler that replies before the cutoff for slower standbys (open)
+# A gateway leaves a scheduler that replies before the cutoff for slower standbys
 
 **Found by** an independent tester (a model), area: deadlines. Script: the tester's `deadline-gateway-prefers-slower-standby.py`.
 
@@ -8,10 +8,24 @@ cluster. The counts were 3 without standbys, 7 on bf89039 and 12 on 0.3.0. It is
 
 **Cause**, from reading the code. `record_overdue_replies` counts every reply after the hedge timeout, even one that precedes the cutoff. `select_link`
 then prefers a standby without comparing round trips. Each standby's count decays, so each is asked first for about a tenth of the requests.
+A second cause is older. From the hedge timeout until its reply, the first scheduler counted as silent, so requests that arrived in those milliseconds went to a standby.
 
-**Status.** No fix was tried, for lack of time. A candidate is never to demote the responsive scheduler with the shortest round trip. The earlier fix
-stays, because the bug that it fixed refused up to 80% of the requests, and needed only one slow scheduler.
+**Fix.** A scheduler that is often late gives way only to one whose mean round trip is no longer, or fits the 30 ms cutoff. If its own mean exceeds 40 ms, the next
+scheduler by rank sets that bound. A reply is not overdue before its scheduler's mean round trip plus 6 ms, or 40 ms if that is less.
 
-**Test.** `slower_standbys_do_not_replace_a_scheduler_that_replies_before_the_cutoff` is an expected failure. Its control with silent standbys passes.
+With `deadline-scheduler-round-trips.py` on a loaded machine, one run each, the 503s in the last half of a run were:
 
-**Cost.** None.
+| Round trips in ms | Arrivals | Before | After |
+| --- | --- | --- | --- |
+| 23, 60, 60 | 20/s, even or Poisson | 40 of 200 | 0 |
+| 28, 60, 60 | 50/s, Poisson | 108 of 500 | 8 |
+| 40, 0, 0 (the earlier bug) | 25/s, even | 0 of 100 | 0 |
+
+**What failed.** The comparison of round trips alone left the second cause: in the unit harness, 40 to 50 of 100 requests were refused when they arrived every 13, 25 or 26 ms.
+
+**Tests.** `slower_standbys_do_not_replace_a_scheduler_that_replies_before_the_cutoff`, `requests_that_arrive_while_a_reply_is_in_transit_do_not_go_to_slower_standbys`
+and `the_only_scheduler_that_replies_before_the_cutoff_gets_most_requests` fail without the fix. `a_faster_standby_takes_over_although_a_slower_one_has_a_better_rank` guards the earlier fix.
+
+**Cost.** A gateway learns a standby's round trip only by asking it, so it still refuses some requests once for each connection: 13 and 50 in the first halves of those runs.
+If the first scheduler is beyond the cutoff and the best standby is 20 ms away, the tenth of the requests that try the first are still refused, because their hedges are too late.
+A scheduler that is over 5 ms away is marked overdue up to 29 ms later. The fault seeds are in [the previous entry](bug-deadline-distant-scheduler-fails-every-request.md).

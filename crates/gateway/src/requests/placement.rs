@@ -17,7 +17,8 @@ use super::{Refusal, RequestManager};
 const EXCLUSION_RETRY_DELAY: Duration = Duration::from_millis(6);
 /// Attempts that follow each other without a backoff, which is also the limit before admission.
 const MAX_IMMEDIATE_ATTEMPTS: u32 = 4;
-/// The backoffs that double the wait for reservations. It then exceeds the default `worker_timeout`.
+/// The backoffs that double the wait for a plan or for reservations. It then exceeds the default
+/// `worker_timeout`.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 2;
 /// The least time-to-first-token budget of an admitted request that is planned again.
 const RESUMED_FIRST_TOKEN_BUDGET: Duration = Duration::from_millis(500);
@@ -105,10 +106,22 @@ impl<C> RequestManager<C> {
         is_asked
     }
 
+    /// Returns how long an admitted request waits for its plan or its reservations. The wait grows with
+    /// `backoff_count`, because only a reply within it lets the estimate follow a long round trip.
+    fn get_attempt_reply_timeout(&self, backoff_count: u32) -> Duration {
+        let factor = 1 << backoff_count.min(MAX_TIMEOUT_DOUBLINGS);
+        self.round_trip.get_admitted_reply_timeout() * factor
+    }
+
     pub(super) fn handle_planning_timeout(&mut self, now: Timestamp, slot: usize) {
         let request = &self.requests[slot];
         let is_admitted = request.is_admitted;
-        let reply_due_at = request.asked_at + self.round_trip.get_admitted_reply_timeout();
+        // After an outage of nearby schedulers, a longer wait would only delay the next attempt.
+        let backoff_count = match self.schedulers.has_distant_scheduler() {
+            true => request.backoff_count,
+            false => 0,
+        };
+        let reply_due_at = request.asked_at + self.get_attempt_reply_timeout(backoff_count);
         if let Some(placement) = &request.placement {
             self.schedulers
                 .record_overdue_replies(now, request.asked_at, placement);
@@ -209,9 +222,8 @@ impl<C> RequestManager<C> {
             is_admitted: request.is_admitted,
         };
         let timeout_at = if request.is_admitted {
-            // Only a reply within the timeout lets the estimate follow a long round trip.
-            let factor = 1 << request.backoff_count.min(MAX_TIMEOUT_DOUBLINGS);
-            now + self.round_trip.get_admitted_reply_timeout() * factor
+            let backoff_count = request.backoff_count;
+            now + self.get_attempt_reply_timeout(backoff_count)
         } else {
             now + self.round_trip.get_reply_timeout()
         };

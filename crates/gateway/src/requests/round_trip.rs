@@ -60,7 +60,26 @@ impl RoundTripEstimate {
     }
 
     pub fn get_refusal_cutoff(&self) -> Duration {
-        (self.mean + 2 * MIN_PLACEMENT_TIME).clamp(REFUSAL_CUTOFF, MAX_REFUSAL_CUTOFF)
+        self.get_required_cutoff().max(REFUSAL_CUTOFF)
+    }
+
+    /// Returns the cutoff that this round trip needs, which may be less than [`REFUSAL_CUTOFF`].
+    pub fn get_required_cutoff(&self) -> Duration {
+        (self.mean + 2 * MIN_PLACEMENT_TIME).min(MAX_REFUSAL_CUTOFF)
+    }
+
+    /// One stall does not raise the mean this far, because its sample is limited.
+    pub fn is_distant(&self) -> bool {
+        self.mean > MIN_REPLY_LATENESS
+    }
+
+    pub fn exceeds_max_cutoff(&self) -> bool {
+        self.mean >= MAX_REFUSAL_CUTOFF
+    }
+
+    /// Round trips that fit [`REFUSAL_CUTOFF`] count as equal.
+    pub fn is_longer_than(&self, other: &Self) -> bool {
+        self.mean > other.mean && self.get_required_cutoff() > REFUSAL_CUTOFF
     }
 
     /// Returns the least time that another plan and its reservations need.

@@ -36,7 +36,8 @@ struct SchedulerLink {
     connected_at: Timestamp,
     last_received_at: Timestamp,
     /// When a plan request timed out, if no reply has come since. Heartbeats do not clear this,
-    /// because they still arrive through a one-way partition.
+    /// because they still arrive through a one-way partition. It is in the future while `round_trip`
+    /// explains the delay, and the reply can still precede the cutoff.
     reply_overdue_since: Option<Timestamp>,
     /// Its late replies beyond [`MAX_OVERDUE_SHARE`].
     excess_overdue_count: f64,
@@ -52,7 +53,12 @@ struct SchedulerLink {
 
 impl SchedulerLink {
     fn is_silent(&self, now: Timestamp) -> bool {
-        self.reply_overdue_since.is_some() || now - self.last_received_at > HEARTBEAT_TIMEOUT
+        self.reply_overdue_since.is_some_and(|since| since <= now)
+            || now - self.last_received_at > HEARTBEAT_TIMEOUT
+    }
+
+    fn is_often_late(&self) -> bool {
+        self.excess_overdue_count > MAX_EXCESS_OVERDUE_COUNT
     }
 
     /// The overdue reply usually shows the end of the fault. Probes cover one that never comes.
@@ -147,11 +153,16 @@ impl SchedulerSet {
     ) {
         for link in &mut self.links {
             if link.connected_at <= asked_at && placement.booking_schedulers.contains(&link.id) {
-                let overdue_since = *link.reply_overdue_since.get_or_insert(now);
+                let due_at = now.max(asked_at + link.round_trip.get_required_cutoff());
+                let overdue_since = *link.reply_overdue_since.get_or_insert(due_at);
                 // A long outage must not count against the scheduler after its end.
                 link.excess_overdue_count += f64::from(asked_at < overdue_since);
             }
         }
+    }
+
+    pub fn has_distant_scheduler(&self) -> bool {
+        self.links.iter().any(|link| link.round_trip.is_distant())
     }
 
     fn iter_ready_heartbeats(&self) -> impl Iterator<Item = SchedulerHeartbeat> {
@@ -181,7 +192,8 @@ impl SchedulerSet {
     }
 
     /// Preference goes to a ready scheduler that answers, then to one that reaches most of the
-    /// fleet, then to a complete index, then to one that is seldom late, then to rank.
+    /// fleet, then to a complete index, then to one that is seldom late, then to rank. Lateness does
+    /// not replace a scheduler that can reply before the cutoff by one with a longer round trip.
     fn select_link(
         &self,
         now: Timestamp,
@@ -193,17 +205,22 @@ impl SchedulerSet {
             .max();
         let candidates =
             (self.links.iter()).filter(|link| link.heartbeat.is_ready && is_candidate(link));
-        candidates.min_by_key(|link| {
+        let get_faults = |link: &SchedulerLink| {
             let is_partitioned = u64::from(link.heartbeat.active_worker_count) * 10
                 < u64::from(fleet_size.unwrap_or(0)) * 9;
             (
                 link.is_silent(now),
                 is_partitioned,
                 !link.heartbeat.is_index_complete,
-                link.excess_overdue_count > MAX_EXCESS_OVERDUE_COUNT,
-                link.rank,
             )
-        })
+        };
+        let first = candidates.clone().min_by_key(|link| {
+            let is_too_slow = link.is_often_late() && link.round_trip.exceeds_max_cutoff();
+            (get_faults(link), is_too_slow, link.rank)
+        })?;
+        candidates
+            .filter(|link| !link.round_trip.is_longer_than(&first.round_trip))
+            .min_by_key(|link| (get_faults(link), link.is_often_late(), link.rank))
     }
 
     /// Sends the plan request to the best scheduler that has not been asked, and returns whether

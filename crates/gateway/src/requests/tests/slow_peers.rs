@@ -3,6 +3,9 @@
 use super::credit::grant_credit;
 use super::*;
 
+/// In place of a delay: the scheduler is disconnected.
+const ABSENT: u32 = u32::MAX;
+
 /// Submits a request every `interval` ms, and returns how many of the last 100 of 300 start. Each
 /// scheduler, and every worker, replies after its delay in ms.
 fn count_started_requests(interval: u32, scheduler_delays: [u32; 3], worker_delay: u32) -> usize {
@@ -17,6 +20,10 @@ fn count_started_requests_with_credit(
     credit_request_count: Option<u32>,
 ) -> usize {
     let mut harness = Harness::new();
+    for rank in (0..3).filter(|&rank| scheduler_delays[usize::from(rank)] == ABSENT) {
+        let event = NetworkEvent::Disconnected(get_scheduler(rank));
+        harness.manager.handle_network_event(harness.now, event);
+    }
     let (mut replies, mut started_count) = (Vec::new(), 0);
     for time in 0..300 * interval + 5000 {
         if time % 100 == 0 {
@@ -94,9 +101,7 @@ fn credited_requests_start_with_a_scheduler_round_trip_of_80_milliseconds() {
     );
 }
 
-/// Known issue: an admitted request waits only 100 ms for each plan, whatever the round trip.
 #[test]
-#[should_panic(expected = "Failed(RetriesExhausted)")]
 fn credited_requests_start_with_a_scheduler_round_trip_of_120_milliseconds() {
     assert_eq!(
         count_started_requests_with_credit(250, [120; 3], 0, Some(100)),
@@ -105,17 +110,64 @@ fn credited_requests_start_with_a_scheduler_round_trip_of_120_milliseconds() {
 }
 
 #[test]
+fn credited_requests_start_with_a_scheduler_round_trip_under_400_milliseconds() {
+    for delays in [
+        [200; 3],
+        [390; 3],
+        [120, ABSENT, ABSENT],
+        [390, ABSENT, ABSENT],
+    ] {
+        for interval in [20, 250, 1000] {
+            let started_count = count_started_requests_with_credit(interval, delays, 0, Some(100));
+            assert_eq!(started_count, 100, "{delays:?}, every {interval} ms");
+        }
+    }
+}
+
+/// Known issue: an admitted request waits at most 400 ms for a plan until one has arrived in time.
+#[test]
+#[should_panic(expected = "Failed(RetriesExhausted)")]
+fn credited_requests_do_not_fail_with_a_scheduler_round_trip_of_450_milliseconds() {
+    count_started_requests_with_credit(250, [450; 3], 0, Some(100));
+}
+
+#[test]
 fn silent_standbys_do_not_replace_a_scheduler_that_replies_before_the_cutoff() {
     assert_eq!(count_started_requests(50, [26, 100_000, 100_000], 0), 100);
 }
 
-/// Known issue: a scheduler with many late replies is asked after the standbys, even if they are slower.
 #[test]
-#[should_panic(expected = "requests were refused with slower standbys")]
 fn slower_standbys_do_not_replace_a_scheduler_that_replies_before_the_cutoff() {
     let started_count = count_started_requests(50, [26, 60, 60], 0);
     assert_eq!(
         started_count, 100,
         "requests were refused with slower standbys"
     );
+}
+
+#[test]
+fn a_faster_standby_takes_over_although_a_slower_one_has_a_better_rank() {
+    for interval in [2, 50, 3000] {
+        for first_delay in [26, 38, 45] {
+            let started_count = count_started_requests(interval, [first_delay, 60, 0], 0);
+            assert_eq!(started_count, 100, "{first_delay} ms, every {interval} ms");
+        }
+    }
+}
+
+#[test]
+fn requests_that_arrive_while_a_reply_is_in_transit_do_not_go_to_slower_standbys() {
+    for interval in [13, 25, 26] {
+        let started_count = count_started_requests(interval, [26, 60, 60], 0);
+        assert_eq!(started_count, 100, "every {interval} ms");
+    }
+}
+
+#[test]
+fn the_only_scheduler_that_replies_before_the_cutoff_gets_most_requests() {
+    for interval in [50, 500] {
+        // A tenth of the requests try the first scheduler, and their hedges are too late.
+        let started_count = count_started_requests(interval, [45, 26, 60], 0);
+        assert!(started_count >= 89, "{started_count}, every {interval} ms");
+    }
 }
