@@ -7,7 +7,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use common::{BINARY, TestCluster, wait_until};
-use kvfleet_client::{PoolClient, PoolClientOptions, PoolError};
+use kvfleet_client::{PoolClient, PoolClientOptions, PoolError, PoolSalt};
 use nix::sys::signal::Signal;
 use serde_json::Value;
 
@@ -110,6 +110,34 @@ fn values_round_trip_and_faults_become_misses() {
             get_values(&client, &keys[..4], 0, 70_000),
             [None, None, None, None]
         );
+    }
+}
+
+#[test]
+fn a_client_reads_its_puts_after_a_deletion_but_not_those_before_it() {
+    let cluster = TestCluster::start(&SMALL_CLUSTER);
+    let client = PoolClient::connect(PoolClientOptions {
+        timeout: Duration::from_secs(30),
+        ..build_options(&cluster)
+    })
+    .unwrap();
+    let open_scope = || {
+        let salt = PoolSalt::new(Some("case-7"));
+        client.with_scope(wait_until("a scope opens", || client.open_scope(salt).ok()))
+    };
+    for round in 0..3 {
+        for client in [&client, &open_scope()] {
+            assert_eq!(get_values(client, &["key"], 0, 1), [None]);
+            wait_until("a put succeeds", || {
+                client.put(&["key"], 0, &[[round]]).ok()
+            });
+            assert_eq!(get_values(client, &["key"], 0, 1), [Some(vec![round])]);
+        }
+        wait_until("the deletion is complete", || {
+            let arguments = ["delete-cache", "--url", cluster.get_gateway_url(0)];
+            let output = Command::new(BINARY).args(arguments).output().unwrap();
+            output.status.success().then_some(())
+        });
     }
 }
 

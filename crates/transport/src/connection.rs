@@ -47,6 +47,8 @@ thread_local! {
 pub struct Connection {
     /// On a pool client's side, the tenant that the node named in the handshake.
     pub tenant: Option<String>,
+    /// On a pool client's side, the node's `HandshakeResponse::has_pool_scopes`.
+    pub has_pool_scopes: bool,
     pub(crate) stream: Stream,
     read_buffer: BytesMut,
     frame_validator: FrameValidator,
@@ -79,6 +81,7 @@ impl Connection {
             is_zero_copy: false,
             send_limit: None,
             tenant: None,
+            has_pool_scopes: false,
             pool_grant: None,
         }
     }

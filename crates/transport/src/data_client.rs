@@ -121,7 +121,9 @@ impl DataClient {
                     .await?;
                 connection.flush().await?;
                 if is_new {
-                    connection.tenant = connection.read_handshake_response().await?.tenant;
+                    let response = connection.read_handshake_response().await?;
+                    connection.tenant = response.tenant;
+                    connection.has_pool_scopes = response.has_pool_scopes;
                 }
                 connection.read_frame(MAX_FRAME_BYTES).await
             };

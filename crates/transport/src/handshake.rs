@@ -83,6 +83,10 @@ pub struct HandshakeResponse {
     pub node: NodeInfo,
     /// The tenant of a pool client.
     pub tenant: Option<String>,
+    /// False up to release 0.3.0, whose schedulers answer no `PoolQuery::Scope` and whose workers
+    /// record no salt.
+    #[serde(default)]
+    pub has_pool_scopes: bool,
 }
 
 /// Opens connections to nodes.
@@ -316,7 +320,11 @@ impl Acceptor {
                     _ => None,
                 };
                 let node = self.info.clone();
-                connection.queue_frame(&Ok::<_, String>(HandshakeResponse { node, tenant }))?;
+                connection.queue_frame(&Ok::<_, String>(HandshakeResponse {
+                    node,
+                    tenant,
+                    has_pool_scopes: true,
+                }))?;
                 Ok((connection, peer))
             }
             Err(reason) => {

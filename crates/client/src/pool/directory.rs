@@ -3,10 +3,13 @@
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use kvfleet_protocol::{BlockRange, Chain, FetchStep, NodeId, PoolKey, PoolQuery, ScopeAnswer};
+use kvfleet_protocol::{
+    BlockRange, Chain, FetchStep, NodeId, PoolKey, PoolQuery, PoolScope, ScopeAnswer,
+};
 use kvfleet_transport::{Connector, DataClient, HandshakeRequest};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -26,10 +29,38 @@ const FIRST_RESOLUTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The workers that hold one value, best first.
 pub(super) type Holders = SmallVec<[NodeId; 2]>;
 
-struct RecentPut {
-    time: Instant,
-    chain: Chain,
-    steps: Vec<FetchStep>,
+/// An answer's delay makes a deletion seem later than it was, so an ambiguous query is repeated.
+const MAX_SCOPE_QUERIES: usize = 3;
+
+pub(super) struct RecentPut {
+    pub start_time: Instant,
+    pub end_time: Instant,
+    pub chain: Chain,
+    pub steps: Vec<FetchStep>,
+    /// The salt whose deletions cover the values.
+    pub salt: u64,
+    /// That of the put's scope, if it had one.
+    pub epoch: Option<u64>,
+}
+
+/// What a scheduler knows of the deletions of one salt.
+pub(super) struct ScopeState {
+    pub scope: PoolScope,
+    /// The scheduler has had all of them since this time, if there is any.
+    deletion_time: Option<Instant>,
+}
+
+impl ScopeState {
+    pub fn may_be_deleted_after(&self, time: Instant) -> bool {
+        self.deletion_time > Some(time)
+    }
+
+    fn may_cover_put(&self, put: &RecentPut) -> bool {
+        match put.epoch {
+            Some(epoch) => epoch != self.scope.epoch,
+            None => self.may_be_deleted_after(put.start_time),
+        }
+    }
 }
 
 pub(super) struct Directory {
@@ -39,7 +70,7 @@ pub(super) struct Directory {
     current: Mutex<Option<(usize, SocketAddr)>>,
     /// As that scheduler named it. A reload of the API keys can change it.
     tenant: Mutex<String>,
-    recent_puts: Mutex<VecDeque<RecentPut>>,
+    recent_puts: Mutex<VecDeque<Arc<RecentPut>>>,
 }
 
 impl Directory {
@@ -93,34 +124,57 @@ impl Directory {
         if holders.is_empty() {
             return Ok(holders);
         }
-        // Puts come first, because the index may still name a holder that has evicted the value.
-        for put in self
-            .recent_puts
-            .lock()
-            .iter()
-            .rev()
-            .take_while(|put| put.time.elapsed() < RECENT_PUT_AGE)
-        {
-            let shared_count = count_shared_keys(&put.chain, &keys.chain);
-            add_holders(&mut holders[..shared_count], &put.steps);
-        }
-        match self
-            .send_query::<Vec<_>>(
-                client,
-                PoolQuery::Locate {
-                    chain: &keys.wire,
-                    salt: keys.salt,
-                },
-            )
-            .await
-        {
-            Ok(steps) => add_holders(&mut holders, &steps),
+        // Newest first, each with the number of keys that it shares.
+        let puts: Vec<_> = (self.recent_puts.lock().iter().rev())
+            .take_while(|put| put.end_time.elapsed() < RECENT_PUT_AGE)
+            .filter_map(|put| match count_shared_keys(&put.chain, &keys.chain) {
+                0 => None,
+                shared_count => Some((put.clone(), shared_count)),
+            })
+            .collect();
+        let query = PoolQuery::Locate {
+            chain: &keys.wire[..],
+            salt: keys.salt,
+        };
+        let (steps, has_pool_scopes) = match self.exchange_query::<Vec<_>>(client, query).await {
+            Ok(answer) => answer,
             Err(error @ PoolError::Unavailable(_)) => {
-                tracing::warn!(%error, "a lookup counts as a miss")
+                tracing::warn!(%error, "a lookup counts as a miss");
+                (Vec::new(), false)
             }
             Err(error) => return Err(error),
+        };
+        // Puts come first, because the index may still name a holder that has evicted the value.
+        let mut states = Vec::new();
+        for (put, shared_count) in puts {
+            // The scheduler names no worker that lacks a deletion, so only other holders need a check.
+            let needs_check =
+                has_pool_scopes && !includes_holders(&steps, &put.steps, shared_count);
+            if !(needs_check && self.may_be_deleted(client, &put, &mut states).await?) {
+                add_holders(&mut holders[..shared_count], &put.steps);
+            }
         }
+        add_holders(&mut holders, &steps);
         Ok(holders)
+    }
+
+    /// `states` has the answers for earlier puts of the call, or `None` where no scheduler gave one.
+    async fn may_be_deleted(
+        &self,
+        client: &DataClient,
+        put: &RecentPut,
+        states: &mut Vec<(u64, Option<ScopeState>)>,
+    ) -> Result<bool, PoolError> {
+        if !states.iter().any(|(salt, _)| *salt == put.salt) {
+            let state = match self.fetch_scope(client, put.salt, put.start_time).await {
+                Err(PoolError::Unavailable(_)) => None,
+                result => Some(result?),
+            };
+            states.push((put.salt, state));
+        }
+        Ok(states.iter().any(|(salt, state)| {
+            *salt == put.salt && state.as_ref().is_none_or(|state| state.may_cover_put(put))
+        }))
     }
 
     /// Returns the worker for each of `blocks`.
@@ -149,26 +203,41 @@ impl Directory {
         })
     }
 
-    pub fn record_put(&self, chain: &Chain, steps: Vec<FetchStep>) {
+    pub fn record_put(&self, put: RecentPut) {
         let mut recent_puts = self.recent_puts.lock();
-        let time = Instant::now();
         while recent_puts
-            .pop_front_if(|put| time - put.time >= RECENT_PUT_AGE)
+            .pop_front_if(|put| put.end_time.elapsed() >= RECENT_PUT_AGE)
             .is_some()
         {}
-        recent_puts.push_back(RecentPut {
-            time,
-            chain: chain.clone(),
-            steps,
-        });
+        recent_puts.push_back(Arc::new(put));
     }
 
+    /// Repeats the query while it leaves open whether a deletion of `salt` has followed `start_time`.
     pub async fn fetch_scope(
         &self,
         client: &DataClient,
         salt: u64,
-    ) -> Result<ScopeAnswer, PoolError> {
-        self.send_query(client, PoolQuery::Scope { salt }).await
+        start_time: Instant,
+    ) -> Result<ScopeState, PoolError> {
+        let mut query_count = 0;
+        loop {
+            let age_at_query = start_time.elapsed();
+            let ScopeAnswer {
+                scope,
+                deletion_age,
+            } = self.send_query(client, PoolQuery::Scope { salt }).await?;
+            query_count += 1;
+            let state = ScopeState {
+                scope,
+                deletion_time: deletion_age.and_then(|age| Instant::now().checked_sub(age)),
+            };
+            if !state.may_be_deleted_after(start_time)
+                || deletion_age.is_some_and(|age| age < age_at_query)
+                || query_count == MAX_SCOPE_QUERIES
+            {
+                return Ok(state);
+            }
+        }
     }
 
     async fn send_query<T: DeserializeOwned>(
@@ -176,14 +245,25 @@ impl Directory {
         client: &DataClient,
         query: PoolQuery<&[PoolKey]>,
     ) -> Result<T, PoolError> {
+        Ok(self.exchange_query(client, query).await?.0)
+    }
+
+    /// Returns the answer, and whether its scheduler answers [`PoolQuery::Scope`].
+    async fn exchange_query<T: DeserializeOwned>(
+        &self,
+        client: &DataClient,
+        query: PoolQuery<&[PoolKey]>,
+    ) -> Result<(T, bool), PoolError> {
         self.call_scheduler(async |address| {
             let (connection, answer): (_, Option<T>) =
                 client.exchange(address.into(), &query).await?;
             if let Some(tenant) = &connection.tenant {
                 self.tenant.lock().clone_from(tenant);
             }
+            let has_pool_scopes = connection.has_pool_scopes;
             client.release(address.into(), connection);
-            answer.ok_or_else(|| io::Error::other("it is not ready"))
+            let answer = answer.ok_or_else(|| io::Error::other("it is not ready"))?;
+            Ok((answer, has_pool_scopes))
         })
         .await
     }
@@ -245,6 +325,20 @@ fn count_shared_keys(left: &Chain, right: &Chain) -> usize {
         .count()
 }
 
+/// Returns whether the sorted, disjoint `steps` name each holder that `put_steps` have for the first
+/// `key_count` keys.
+fn includes_holders(steps: &[FetchStep], put_steps: &[FetchStep], key_count: usize) -> bool {
+    put_steps.iter().all(|put_step| {
+        (put_step.blocks.start..put_step.blocks.end.min(key_count as u32)).all(|block| {
+            let step = steps.get(steps.partition_point(|step| step.blocks.end <= block));
+            step.is_some_and(|step| {
+                step.blocks.contains(&block)
+                    && (put_step.sources.iter()).all(|source| step.sources.contains(source))
+            })
+        })
+    })
+}
+
 fn add_holders(holders: &mut [Holders], steps: &[FetchStep]) {
     for step in steps {
         for holders in holders
@@ -258,5 +352,144 @@ fn add_holders(holders: &mut [Holders], steps: &[FetchStep]) {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use kvfleet_config::{Config, NodeOptions};
+    use kvfleet_protocol::{CacheScope, NO_POOL_SALT, Role, derive_pool_chain};
+    use kvfleet_transport::{Endpoint, PendingPoolQuery};
+
+    use super::*;
+
+    const DELETED_SALT: u64 = 100;
+    const CURRENT_EPOCH: u64 = 7;
+    /// Far longer than the test, so that no result depends on its speed.
+    const DELETION_AGE: Duration = Duration::from_secs(3600);
+    /// The scheduler is not ready for a query about this salt's scope.
+    const UNANSWERED_SALT: u64 = 101;
+
+    fn build_step(blocks: BlockRange, port: u16) -> FetchStep {
+        let worker = NodeId::from(SocketAddr::from(([127, 0, 0, 1], port)));
+        FetchStep {
+            blocks,
+            sources: [worker].into_iter().collect(),
+        }
+    }
+
+    fn answer_scope_query(salt: u64) -> Option<ScopeAnswer> {
+        let is_deleted = [DELETED_SALT, CacheScope::UNKNOWN_SALT].contains(&salt);
+        (salt != UNANSWERED_SALT).then(|| ScopeAnswer {
+            scope: PoolScope {
+                salt,
+                epoch: CURRENT_EPOCH,
+                position: Default::default(),
+            },
+            deletion_age: is_deleted.then_some(DELETION_AGE),
+        })
+    }
+
+    /// Locates two keys after `puts`, each with its salt, epoch, age and step. Returns the ports of the
+    /// keys' holders, and the number of scope queries.
+    async fn locate_after_puts(
+        indexed_steps: Vec<FetchStep>,
+        puts: &[(u64, Option<u64>, Duration, FetchStep)],
+    ) -> (Vec<Vec<u16>>, usize) {
+        let options = NodeOptions {
+            reloader: Default::default(),
+            name: None,
+            listen: Some("127.0.0.1:0".parse().unwrap()),
+            advertise: None,
+            admin_listen: "127.0.0.1:0".parse().unwrap(),
+            schedulers: Vec::new(),
+        };
+        let scheduler = Endpoint::bind(&Config::default(), &options, Role::Scheduler)
+            .await
+            .unwrap();
+        let mut queries = scheduler.accept_pool_queries();
+        let scope_query_count = Arc::new(AtomicUsize::new(0));
+        let query_count = scope_query_count.clone();
+        tokio::spawn(async move {
+            while let Some(query) = queries.recv().await {
+                match query {
+                    PendingPoolQuery::Blocks(.., answer) => {
+                        answer.send(Some(indexed_steps.clone())).unwrap()
+                    }
+                    PendingPoolQuery::Scope(scope, answer) => {
+                        query_count.fetch_add(1, Ordering::Relaxed);
+                        answer.send(answer_scope_query(scope.salt)).unwrap()
+                    }
+                }
+            }
+        });
+        let address = scheduler.info().id.to_address().to_string();
+        let directory = Directory::new(vec![address], Duration::from_secs(60));
+        let wire = vec![PoolKey::from_bytes(b"a"), PoolKey::from_bytes(b"b")];
+        let keys = HashedKeys {
+            chain: derive_pool_chain("tenant", &wire),
+            wire,
+            salt: NO_POOL_SALT,
+        };
+        for (salt, epoch, age, step) in puts.iter().cloned() {
+            directory.record_put(RecentPut {
+                start_time: Instant::now() - age,
+                // The put stays recent for the whole test.
+                end_time: Instant::now() + DELETION_AGE,
+                chain: keys.chain.clone(),
+                steps: vec![step],
+                salt,
+                epoch,
+            });
+        }
+        let connector = Connector::for_pool_client(None).unwrap();
+        let client = DataClient::new(connector, HandshakeRequest::Pool { api_key: None }, 1);
+        let holders = directory.locate_values(&client, &keys).await.unwrap();
+        let list_ports =
+            |holders: &Holders| holders.iter().map(|id| id.to_address().port()).collect();
+        let ports = holders.iter().map(list_ports).collect();
+        (ports, scope_query_count.load(Ordering::Relaxed))
+    }
+
+    #[tokio::test]
+    async fn a_recent_put_has_no_holder_if_a_deletion_may_cover_it() {
+        let (before, after) = (2 * DELETION_AGE, Duration::ZERO);
+        for (salt, epoch, age, is_visible) in [
+            (DELETED_SALT, Some(CURRENT_EPOCH - 1), before, false),
+            // A worker that lacks the deletion has accepted a put in an earlier scope.
+            (DELETED_SALT, Some(CURRENT_EPOCH - 1), after, false),
+            (DELETED_SALT, Some(CURRENT_EPOCH), after, true),
+            (CacheScope::UNKNOWN_SALT, None, before, false),
+            (CacheScope::UNKNOWN_SALT, None, after, true),
+            (NO_POOL_SALT, None, before, true),
+            (UNANSWERED_SALT, Some(CURRENT_EPOCH), after, false),
+        ] {
+            let puts = [(salt, epoch, age, build_step(0..2, 1))];
+            let (ports, _) = locate_after_puts(Vec::new(), &puts).await;
+            let expected = vec![Vec::from_iter(is_visible.then_some(1)); 2];
+            assert_eq!(ports, expected, "{puts:?}");
+        }
+    }
+
+    #[tokio::test]
+    async fn one_query_separates_the_puts_before_a_deletion_from_those_after_it() {
+        let puts = [
+            (DELETED_SALT, None, 2 * DELETION_AGE, build_step(0..2, 1)),
+            (DELETED_SALT, None, Duration::ZERO, build_step(0..1, 2)),
+        ];
+        let result = locate_after_puts(Vec::new(), &puts).await;
+        assert_eq!(result, (vec![vec![2], vec![]], 1));
+    }
+
+    #[tokio::test]
+    async fn a_recent_put_needs_a_query_unless_the_scheduler_names_all_of_its_holders() {
+        let puts = [(DELETED_SALT, None, 2 * DELETION_AGE, build_step(0..2, 1))];
+        let result = locate_after_puts(vec![build_step(0..2, 1)], &puts).await;
+        assert_eq!(result, (vec![vec![1], vec![1]], 0));
+        let steps = vec![build_step(0..1, 1), build_step(1..2, 2)];
+        let result = locate_after_puts(steps, &puts).await;
+        assert_eq!(result, (vec![vec![1], vec![2]], 1));
     }
 }

@@ -2,12 +2,9 @@
 
 use std::time::Instant;
 
-use kvfleet_protocol::{CacheScope, NO_POOL_SALT, PoolScope, ScopeAnswer};
+use kvfleet_protocol::{CacheScope, NO_POOL_SALT, PoolScope};
 
 use super::{PoolClient, PoolError};
-
-/// An answer's delay makes a deletion seem later than it was, so an ambiguous query is repeated.
-const MAX_SCOPE_QUERIES: usize = 3;
 
 /// The hash of a `cache_salt`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,26 +32,16 @@ impl PoolClient {
         salt: PoolSalt,
         start_time: Instant,
     ) -> Result<PoolScope, PoolError> {
-        let mut query_count = 0;
-        loop {
-            let age_at_query = start_time.elapsed();
-            let ScopeAnswer {
-                mut scope,
-                deletion_age,
-            } = (self.interactive_threads).run_call(self.is_interrupted, |threads| {
-                threads
-                    .run_operation(async |client| self.directory.fetch_scope(client, salt.0).await)
-            })?;
-            query_count += 1;
-            let Some(deletion_age) = deletion_age.filter(|&age| age < start_time.elapsed()) else {
-                return Ok(scope);
-            };
-            if deletion_age < age_at_query || query_count == MAX_SCOPE_QUERIES {
-                // A worker refuses a put whose epoch differs from that of its log.
-                scope.epoch = !scope.epoch;
-                return Ok(scope);
-            }
+        let mut state = (self.interactive_threads).run_call(self.is_interrupted, |threads| {
+            threads.run_operation(async |client| {
+                self.directory.fetch_scope(client, salt.0, start_time).await
+            })
+        })?;
+        if state.may_be_deleted_after(start_time) {
+            // A worker refuses a put whose epoch differs from that of its log.
+            state.scope.epoch = !state.scope.epoch;
         }
+        Ok(state.scope)
     }
 
     /// Returns the tenant of the latest answer. A reload can assign the API key to another one.

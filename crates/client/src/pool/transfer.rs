@@ -1,16 +1,18 @@
 //! Splits a call into batches, and moves each between the caller's memory and one worker.
 
 use std::io;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use kvfleet_protocol::{
-    BlockRange, FetchStep, MAX_POOL_VALUE_BYTES, NodeId, PoolRequest, PutOwner, PutReply,
-    ReplyFrame,
+    BlockRange, CacheScope, FetchStep, MAX_POOL_VALUE_BYTES, NodeId, PoolRequest, PutOwner,
+    PutReply, ReplyFrame,
 };
 use kvfleet_transport::{DataClient, FetchStream, MAX_INTERACTIVE_BYTES, count_leading};
 use parking_lot::Mutex;
 use smallvec::{SmallVec, smallvec};
 
+use super::directory::RecentPut;
 use super::threads::CallThreads;
 use super::{HashedKeys, PoolClient, PoolError, count_bytes};
 
@@ -60,6 +62,7 @@ impl PoolClient {
         if values.is_empty() {
             return Ok(());
         }
+        let start_time = Instant::now();
         let blocks = first_index as u32..keys.wire.len() as u32;
         let byte_count = values.iter().map(|value| count_bytes(value) as u64).sum();
         let workers = threads.run_operation(async |client| {
@@ -85,13 +88,17 @@ impl PoolClient {
         });
         let steps = steps.collect();
         let owner = (self.scope.clone()).map_or(PutOwner::Unsalted, PutOwner::Scoped);
+        let is_salt_recorded = AtomicBool::new(true);
         threads.run_for_each(batches, async |client, batch| {
             let attempt = async || put_batch(client, keys, &owner, &batch).await;
             let result =
                 (self.congestion).run_batch(batch.worker, batch.timeout, batch.is_bulk, attempt);
             let reason = match result.await {
-                Ok(Ok(())) => return Ok(()),
-                Ok(Err(reason)) => reason,
+                Ok((Ok(()), has_pool_scopes)) => {
+                    is_salt_recorded.fetch_and(has_pool_scopes, Ordering::Relaxed);
+                    return Ok(());
+                }
+                Ok((Err(reason), _)) => reason,
                 Err(error) => error.to_string(),
             };
             Err(PoolError::NotStored {
@@ -100,7 +107,17 @@ impl PoolClient {
                 reason,
             })
         })?;
-        self.directory.record_put(&keys.chain, steps);
+        self.directory.record_put(RecentPut {
+            start_time,
+            end_time: Instant::now(),
+            chain: keys.chain.clone(),
+            steps,
+            salt: match is_salt_recorded.into_inner() {
+                true => keys.salt,
+                false => CacheScope::UNKNOWN_SALT,
+            },
+            epoch: self.scope.as_ref().map(|scope| scope.epoch),
+        });
         Ok(())
     }
 
@@ -205,12 +222,13 @@ impl PoolClient {
     }
 }
 
+/// Returns the reply, and whether the worker records salts.
 async fn put_batch(
     client: &DataClient,
     keys: &HashedKeys,
     owner: &PutOwner,
     batch: &Batch<'_, &[&[u8]]>,
-) -> io::Result<PutReply> {
+) -> io::Result<(PutReply, bool)> {
     let storage_keys = &keys.chain[batch.blocks.start as usize..];
     let keys = keys.wire[..batch.blocks.end as usize].to_vec();
     let lengths = batch
@@ -233,8 +251,9 @@ async fn put_batch(
     let (connection, reply) = client
         .exchange_with(batch.worker, &request, storage_keys, batch.items)
         .await?;
+    let has_pool_scopes = connection.has_pool_scopes;
     client.release(batch.worker, connection);
-    Ok(reply)
+    Ok((reply, has_pool_scopes))
 }
 
 /// The outer error is the worker's and means a miss. The inner one is the caller's.
