@@ -6,6 +6,7 @@ hash chains is computed for both.
 """
 
 import functools
+import sys
 from typing import Any
 
 from sglang.srt.mem_cache import utils as hashing
@@ -17,6 +18,8 @@ _LOCAL_SALT_PREFIX = "kvfleet-local-"
 _NO_SEED = "none"
 
 _pool_keys = RecentValues[str]()
+# For a salt that SGLang derived from a joined one, the salt that it derives from the pool's.
+_pool_salts = RecentValues[str]()
 
 
 def join_salts(local_digest: str, pool_salt: str | None) -> str:
@@ -25,6 +28,10 @@ def join_salts(local_digest: str, pool_salt: str | None) -> str:
 
 def is_joined_salt(salt: str | None) -> bool:
     return (salt or "").startswith(_LOCAL_SALT_PREFIX)
+
+
+def _extract_pool_salt(joined_salt: str | None) -> str | None:
+    return (joined_salt or "").partition(":")[2] or None
 
 
 def get_pool_key(key: str) -> str:
@@ -39,8 +46,11 @@ def observe_hashes() -> None:
 
     def record_seed(extra_key: str | None, cache_salt: str | None) -> Any:
         seed = compute_seed(extra_key, cache_salt)
-        if cache_salt and is_joined_salt(cache_salt):
-            pool_seed = compute_seed(extra_key, cache_salt.partition(":")[2] or None)
+        pool_salt = _pool_salts.find_value([cache_salt or ""])
+        if pool_salt or is_joined_salt(cache_salt):
+            pool_seed = compute_seed(
+                extra_key, pool_salt or _extract_pool_salt(cache_salt)
+            )
             _pool_keys.record_value([seed], pool_seed or _NO_SEED)
         return seed
 
@@ -57,3 +67,31 @@ def observe_hashes() -> None:
         return keys
 
     hashing.storage_namespace_seed, hashing.get_native_hash = record_seed, record_keys
+
+
+def observe_salts() -> None:
+    """A process that has not imported the module has no requests."""
+    if module := sys.modules.get("sglang.srt.managers.req"):
+        _observe_bindings(module.Req)
+
+
+@functools.cache
+def _observe_bindings(request_class: Any) -> None:
+    """SGLang adds a request's media to its salt. Its own code does that for the pool's salt too."""
+    bind_namespace = request_class.bind_multimodal_cache_namespace
+
+    @functools.wraps(bind_namespace)
+    def bind_both_salts(request: Any, **options: Any) -> None:
+        salt, pool_salt = request._user_cache_salt, None
+        if request.multimodal_inputs and is_joined_salt(salt):
+            request._user_cache_salt = _extract_pool_salt(salt)
+            try:
+                bind_namespace(request, **options)
+            finally:
+                request._user_cache_salt = salt
+            pool_salt = request.cache_salt
+        bind_namespace(request, **options)
+        if pool_salt:
+            _pool_salts.record_value([request.cache_salt], pool_salt)
+
+    request_class.bind_multimodal_cache_namespace = bind_both_salts

@@ -21,7 +21,7 @@ from kvfleet import UNKNOWN_SALT, PoolClient, PoolError
 from kvfleet._lazy_client import LazyClient
 from kvfleet._scopes import RecentValues
 from kvfleet._sglang_epochs import EPOCH_QUEUE, observe_messages
-from kvfleet._sglang_keys import get_pool_key, observe_hashes
+from kvfleet._sglang_keys import get_pool_key, observe_hashes, observe_salts
 from kvfleet._sglang_model import hash_model
 from kvfleet._sglang_plugin import WEIGHT_UPDATES
 from kvfleet._sglang_requests import REQUEST_START_TIMES, observe_requests
@@ -92,6 +92,7 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         self._scopes = RecentValues[str]()
         self._start_time = time.monotonic()
         observe_hashes()
+        observe_salts()
         observe_requests()
         observe_messages()
         EPOCH_QUEUE.pools.append(self._pool)

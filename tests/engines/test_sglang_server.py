@@ -358,18 +358,15 @@ def test_a_truncation_changes_no_pool_keys(tmp_path: Path, radix_cache) -> None:
         assert backend.batch_set_v1(earlier_keys, indices) == [False] * 2
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: multimodal requests miss the pool after the log is truncated or replaced",
-)
 def test_multimodal_requests_have_equal_pool_keys_after_a_pool_replacement(
     pool: Cluster, tmp_path: Path, radix_cache
 ) -> None:
-    def build_image_chain(queue: EpochQueue) -> list[str]:
-        request = receive_request(queue, pool, "image")
+    def build_image_chain(
+        queue: EpochQueue, image_key: str = "image", salt: str = "image"
+    ) -> list[str]:
+        request = receive_request(queue, pool, salt)
         request.multimodal_inputs = SimpleNamespace(
-            mm_items=[SimpleNamespace(cache_key="image")],
+            mm_items=[SimpleNamespace(cache_key=image_key)],
             has_causal_image_positions=False,
         )
         request.bind_multimodal_cache_namespace()
@@ -382,3 +379,10 @@ def test_multimodal_requests_have_equal_pool_keys_after_a_pool_replacement(
     with start_pool(tmp_path, "1GiB") as replaced_pool:
         receive_request(earlier_queue, replaced_pool, "image")
     assert build_image_chain(earlier_queue) == expected
+    assert build_image_chain(earlier_queue, image_key="other")[0] != expected[0]
+    assert build_image_chain(earlier_queue, salt="other")[0] != expected[0]
+    delete_salt(pool, "image")
+    # A request that follows a deletion by less than a scheduler's delay may count as covered.
+    time.sleep(0.5)
+    new_chain = build_image_chain(EpochQueue())
+    assert build_image_chain(earlier_queue) == new_chain != expected
