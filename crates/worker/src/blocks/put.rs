@@ -13,7 +13,7 @@ pub enum PutError {
     Draining,
     #[error("the blocks extend past the end of their chain")]
     OutsideChain,
-    #[error("a deletion of the tenant or the salt covers the blocks")]
+    #[error("a deletion of the tenant or the salt may cover the blocks")]
     Deleted,
 }
 
@@ -70,9 +70,13 @@ impl Put {
             return Err(PutError::OutsideChain);
         }
         let view = store.get_log_view();
+        // A worker that has not joined the scope's cluster may lack a deletion that is complete.
+        let may_be_deleted = |position: &LogPosition| {
+            (position.cluster.is_some() && view.cluster.is_none())
+                || view.is_obsolete(self.owner, position)
+        };
         if view.log.is_covered(Some(self.owner))
-            || (self.position.as_ref())
-                .is_some_and(|position| view.is_obsolete(self.owner, position))
+            || self.position.as_ref().is_some_and(may_be_deleted)
             || store.has_covered_blocks(chain)
         {
             return Err(PutError::Deleted);

@@ -2,8 +2,10 @@
 
 use kvfleet_config::Config;
 use kvfleet_protocol::*;
+use kvfleet_worker::PutError;
 
 use crate::cluster::*;
+use crate::handover::create_chain;
 
 const SCOPE: CacheScope = CacheScope {
     tenant: TenantId(1),
@@ -306,4 +308,30 @@ fn a_fetch_gives_a_holders_ownerless_blocks_to_the_requests_owner() {
         cluster.run_for(milliseconds(1000));
         assert_eq!(has_extents(&cluster, 2), is_kept, "{is_requested}, {salt}");
     }
+}
+
+#[test]
+fn a_worker_stores_a_scoped_put_only_after_it_has_joined_the_scopes_cluster() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let put_value = |cluster: &mut Cluster, cluster_id| {
+        let scope = PoolScope {
+            salt: SCOPE.salt,
+            epoch: 0,
+            position: LogPosition {
+                cluster: cluster_id,
+                ..LogPosition::default()
+            },
+        };
+        let (worker, chain) = (&mut cluster.nodes[0].worker, create_chain(1, 1));
+        let put = worker.begin_put(cluster.now, SCOPE, 16).unwrap();
+        let blocks = vec![Block::seal(chain[0], vec![1; 16].into())];
+        let put = put.with_request_scope(Some(scope));
+        worker.handle_put(cluster.now, put, &chain, 0, blocks)
+    };
+    assert_eq!(put_value(&mut cluster, CLUSTER), Err(PutError::Deleted));
+    assert_eq!(count_stored_extents(&mut cluster), 0);
+    // Schedulers without a data directory have no log.
+    assert_eq!(put_value(&mut cluster, None), Ok(()));
+    let mut cluster = start_cluster(&DeletionLog::default());
+    assert_eq!(put_value(&mut cluster, CLUSTER), Ok(()));
 }
