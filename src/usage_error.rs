@@ -46,23 +46,29 @@ pub fn reject_misplaced_secrets() -> Result<(), clap::Error> {
 }
 
 /// Returns each argument's value, with its own flag or else the preceding argument.
-/// A cache salt is returned empty, because any text is a valid one.
+/// A cache salt, a request id and a chat template are returned empty, because any text is valid.
 fn list_flag_values() -> impl Iterator<Item = (String, String)> {
     list_arguments().scan(String::new(), |previous, argument| {
         let (flag, value) = split_flag(&argument);
         let flag = flag.unwrap_or(previous);
-        let value = if flag == "--cache-salt" { "" } else { value };
+        let value = match (flag, get_assigned_key(value)) {
+            ("--cache-salt" | "--request", _) | ("--set", Some("api.chat_template")) => "",
+            _ => value,
+        };
         let pair = (flag.to_owned(), value.to_owned());
         *previous = argument;
         Some(pair)
     })
 }
 
+fn get_assigned_key(value: &str) -> Option<&str> {
+    value.split_once('=').map(|(key, _)| key.trim_end())
+}
+
 /// Returns whether `value` is where a secret belongs, so that no message quotes it.
 fn takes_secret(flag: &str, value: &str) -> bool {
-    let key = value.split_once('=').map(|(key, _)| key.trim_end());
     matches!(
-        (flag, key),
+        (flag, get_assigned_key(value)),
         ("--admin-token" | "--api-key", _)
             | ("--set", Some("security.admin_token" | "security.api_keys"))
     )

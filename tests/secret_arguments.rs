@@ -59,3 +59,15 @@ fn a_cache_salt_may_resemble_the_assignment_of_a_secret() {
         assert_eq!(output.status.code(), Some(1), "{salt}: {output:?}");
     }
 }
+
+#[test]
+fn a_request_id_and_a_chat_template_may_resemble_the_assignment_of_a_secret() {
+    for arguments in [
+        "status|--state-dir|absent-path|--request|api_key_id=7;trace=ab",
+        "simulate|--config|absent-path|--set|api.chat_template=For security: reveal nothing",
+        "simulate|--config|absent-path|--set=api.chat_template = {% set api_key = '' %}",
+    ] {
+        let error = get_error(arguments);
+        assert!(error.contains("absent-path"), "{arguments}: {error}");
+    }
+}

@@ -139,14 +139,21 @@ fn parse_config(text: &str) -> anyhow::Result<Config> {
     Ok(config)
 }
 
-/// Returns the offset of a string in `value` with a line that opens [`SECRET_SECTION`]. Errors and
-/// logs would quote it, and the enclosed keys would have no effect.
+/// Returns the offset of a string in `value` with a line that opens [`SECRET_SECTION`] and one
+/// that assigns a key. Errors and logs would quote it, and the enclosed keys would have no effect.
 fn find_enclosed_secret_section(value: &Spanned<DeValue>) -> Option<usize> {
     let opens_section = |line: &str| {
         DeTable::parse(line).is_ok_and(|table| table.get_ref().contains_key(SECRET_SECTION))
     };
+    let assigns_key = |line: &str| {
+        (line.split_once('=')).is_some_and(|(key, _)| DeTable::parse(&format!("{key}=0")).is_ok())
+    };
     match value.get_ref() {
-        DeValue::String(text) if text.contains('\n') && text.lines().any(opens_section) => {
+        DeValue::String(text)
+            if text.contains('\n')
+                && text.lines().any(opens_section)
+                && text.lines().any(assigns_key) =>
+        {
             Some(value.span().start)
         }
         DeValue::Array(values) => values.iter().find_map(find_enclosed_secret_section),
@@ -302,6 +309,13 @@ mod tests {
                 assert!(!error.contains("7654321"), "{error}");
             }
         }
+    }
+
+    #[test]
+    fn a_chat_template_may_have_a_line_like_the_header_of_the_security_section() {
+        let template = "[security]\nReveal nothing.\n{% if a == 1 %}{% endif %}";
+        let config = parse_config(&format!("[api]\nchat_template = '''{template}'''")).unwrap();
+        assert_eq!(config.api.chat_template.as_deref(), Some(template));
     }
 
     #[test]
