@@ -429,3 +429,24 @@ fn a_dead_worker_stays_listed_if_a_known_worker_takes_its_address() {
         }
     }
 }
+
+#[test]
+fn a_moved_node_is_listed_once_if_its_last_report_is_read_after_its_new_connection() {
+    let mut harness = start_fleet(2);
+    harness.get_worker_mut(1).is_paused = true;
+    harness.node_names.insert(3, "prefill-1".to_owned());
+    harness.node_names.insert(4, format!("gateway-{GATEWAY}"));
+    harness.start_worker(3, Role::Prefill);
+    harness.connect(4, Role::Gateway, 1);
+    harness.advance_time(Duration::from_millis(20));
+    harness.send_report(1, Vec::new());
+    harness.receive_message(GATEWAY, Message::GatewayReport(Default::default()));
+    harness.disconnect(1);
+    harness.disconnect(GATEWAY);
+    let removal_timeout = harness.config.scheduler.worker_removal_timeout;
+    for duration in [Duration::from_millis(300), 2 * removal_timeout] {
+        harness.advance_time(duration);
+        let status = harness.scheduler.get_status(harness.now);
+        assert_eq!((status.workers.len(), status.gateways.len()), (2, 1));
+    }
+}

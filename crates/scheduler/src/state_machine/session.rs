@@ -6,7 +6,7 @@ use kvfleet_model::ModelConfig;
 use kvfleet_protocol::{NodeInfo, Role, RoleStatus, Timestamp, WorkerProfile, WorkerReport};
 
 use super::report_stream::ReportStream;
-use crate::telemetry::{USAGE_WINDOW, UsageMeter};
+use crate::telemetry::{USAGE_WINDOW, UsageMeter, can_be_successor};
 
 /// An SSD below this percentage of its nominal read rate is shown as degraded.
 const MAX_SLOW_SSD_PERCENT: f64 = 50.0;
@@ -50,7 +50,8 @@ impl Session {
     /// Returns whether this can be the worker of `absent` at another address. Two workers that ran at
     /// the same time are distinct, whatever their names.
     pub fn is_successor_of(&self, absent: &Self) -> bool {
-        self.first_seen_at >= Some(absent.last_seen_at) && self.name == absent.name
+        (self.first_seen_at).is_some_and(|time| can_be_successor(time, absent.last_seen_at))
+            && self.name == absent.name
     }
 
     /// `report` is the first of a stream.

@@ -11,6 +11,14 @@ use crate::status::{WorkerCondition, WorkerStatus};
 pub(super) const DEPARTURE_RETENTION: Duration = Duration::from_hours(24);
 /// Beyond this number, the worker that left first is forgotten.
 const MAX_DEPARTURE_COUNT: usize = 10_000;
+/// After a pause, a scheduler can read a dead node's buffered reports this long after a newer connection.
+const MAX_REORDERING_TIME: Duration = Duration::from_millis(250);
+
+/// Returns whether a node that connected at `first_seen_at` can have started after the end of one whose
+/// last report was read at `last_seen_at`.
+pub(crate) fn can_be_successor(first_seen_at: Timestamp, last_seen_at: Timestamp) -> bool {
+    last_seen_at - first_seen_at <= MAX_REORDERING_TIME
+}
 
 /// Each worker's last status and its time, the oldest first.
 #[derive(Default)]

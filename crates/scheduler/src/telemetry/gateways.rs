@@ -9,7 +9,7 @@ use kvfleet_protocol::{
     Timestamp,
 };
 
-use super::departures::DEPARTURE_RETENTION;
+use super::departures::{DEPARTURE_RETENTION, can_be_successor};
 use crate::status::{GatewayCondition, GatewayStatus, PeerSchedulerStatus, SchedulerCondition};
 
 /// A gateway that has sent no report for this long is silent.
@@ -111,7 +111,7 @@ impl GatewayMonitor {
             id != peer
                 && other.is_connected
                 && other.name == absent.name
-                && other.first_seen_at >= absent.last_seen_at
+                && can_be_successor(other.first_seen_at, absent.last_seen_at)
         })
     }
 

@@ -12,7 +12,7 @@ mod verdict;
 pub use crate::planner::{Explanation, ShedCause};
 pub(crate) use decisions::DecisionLog;
 pub use decisions::{DecisionRecord, DecisionResult, PlanState};
-pub(crate) use departures::Departures;
+pub(crate) use departures::{Departures, can_be_successor};
 pub(crate) use gateways::GatewayMonitor;
 pub(crate) use lookups::{LookupReply, LookupTarget, Lookups};
 pub(crate) use prefixes::PrefixSampler;
