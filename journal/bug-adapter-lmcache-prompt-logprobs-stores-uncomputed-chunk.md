@@ -5,10 +5,10 @@
 **Symptom.** Such a request was queued until its lookup had hit one chunk, and a prefill step ended inside the last block of another. A plain request on a second
 engine then hit 1,024 tokens in the pool and got wrong tokens, for 3 of 3 prompts.
 
-**Cause.** vLLM discards the hit of such a request, but LMCache still counts its hit plus the scheduled tokens as computed. By reading, the same happens after
-a failed load that follows a local hit, when the server turns unhealthy during a wait, and for a request that was queued during a weight reload.
+**Cause.** vLLM discards the hit of such a request, but LMCache still counts its hit plus the scheduled tokens as computed. The same tester showed it for
+a failed load that follows a local hit (`adapter-lmcache-failed-load-stores-uncomputed-chunk.py`). By reading, it also happens when the server turns unhealthy during a wait, and for a request that was queued during a weight reload.
 
-**Fix.** Before each step, the connector sets LMCache's count from vLLM's. The script then gets the right tokens for all three prompts.
+**Fix.** Before each step, the connector sets LMCache's count from vLLM's. Both scripts then get the right answers for all three prompts.
 
 **Limit.** LMCache's own connector still has the bug. With `assume_fixed_weights` its chunks reach the pool, whose adapter cannot tell them from valid ones.
 
