@@ -81,8 +81,12 @@ impl<P: Payload> Store<P> {
             let has_values =
                 run.byte_count != u64::from(run.block_count) * self.options.block_bytes;
             let log = &self.coverage.log;
-            run.owner =
-                (run.owner).map(|owner| log.convert_released_owner(owner, has_values, false));
+            run.owner = run.owner.map(|owner| {
+                // The sender has not erased the values of such a record. They stay ambiguous, which
+                // `is_run_obsolete` refuses.
+                let has_record = log.has_released_salt_record(owner.scope.tenant);
+                log.convert_released_owner(owner, has_values && !has_record, false)
+            });
         }
     }
 
