@@ -23,6 +23,6 @@ no times, but a scheduler may not own its parent. Counting every read as a resto
 `a_return_to_the_original_directory_is_noticed_after_a_change_of_its_entries`. For `noatime` and returns without a rename, see
 `bug-restore-original-files-restore-unnoticed.md`.
 
-**Cost.** A backup beside the directory and a `chown` or `chmod` in one stop now count as a restore in either order. For a majority
+**Cost.** A backup beside the directory and a `chown` or `chmod` after the last write now count as a restore in either order. For a majority
 that means 202 until `confirm-roster`. Two such cases left `a_move_or_a_backup_of_a_stopped_scheduler_does_not_count_as_a_lost_disk`, and
 `a_chmod_before_a_backup_does_not_count_as_a_lost_disk` is now an expected failure.

@@ -149,10 +149,13 @@ impl LocalCluster {
         } in self.get_manifest().get_processes(Role::Scheduler)
         {
             let status: DeletionStatus = client.get_json(admin_url, "/deletions").await?;
-            if names
-                .iter()
-                .all(|name| status.roster.binary_search(name).is_ok())
-            {
+            // A directory of release 0.2.0 may have the only copy of a deletion.
+            let is_adopted = |name: &String| {
+                status.roster.binary_search(name).is_ok()
+                    && (!status.unconverted_workers.contains(name)
+                        || (self.get_manifest().get_workers()).any(|worker| worker.name == *name))
+            };
+            if names.iter().all(is_adopted) {
                 let is_saved: bool = client
                     .request_json(Method::POST, admin_url, "/new-roster")
                     .await?;

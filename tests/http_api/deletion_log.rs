@@ -411,6 +411,30 @@ fn released_directories_are_adopted_with_and_without_a_scheduler_directory() {
 }
 
 #[test]
+fn up_with_fewer_workers_waits_for_the_deletions_in_a_released_directory() {
+    let (mut cluster, _) = start_with_documents("--schedulers 1");
+    cluster.stop();
+    std::fs::remove_dir_all(get_directory(&cluster, "scheduler-0")).unwrap();
+    let directories = WORKERS.map(|name| get_directory(&cluster, name));
+    let stopped_directory = directories[0].with_file_name("decode-1");
+    copy_directory(&directories[0], &stopped_directory);
+    let encode_join = |name: &str| [&[2; 8][..], &[0; 4], &[1], &[0; 4], name.as_bytes()].concat();
+    let mut entries = Vec::from(["decode-0", "decode-1", "prefill-0"].map(encode_join));
+    (directories.iter()).for_each(|directory| write_released_log(directory, &entries));
+    entries.push(encode_released_deletion(0, SALT));
+    write_released_log(&stopped_directory, &entries);
+
+    let client = restart_cluster(&mut cluster, "--prefill 1 --decode 1 --schedulers 1");
+    let progress = client.get("/v1/cache").read_json(200);
+    assert_eq!(progress["is_roster_unconfirmed"], true);
+    assert_eq!(complete_document(&client, 0, SALT), 0);
+
+    let client = restart_cluster(&mut cluster, "--prefill 1 --decode 2 --schedulers 1");
+    wait_for_answer(&client, "GET", |answer| answer["pending"] == false);
+    assert_eq!(list_hits(&client), [0, DOCUMENT_BLOCKS]);
+}
+
+#[test]
 fn no_deleted_block_is_served_while_restarted_nodes_load_a_long_log() {
     const RECORD_COUNT: u32 = 1_000_000;
     let (mut cluster, client) = start_with_documents("--schedulers 1");

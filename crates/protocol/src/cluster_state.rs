@@ -38,6 +38,10 @@ pub struct RosterEntry {
     /// The worker has confirmed at least this many deletions. Only the status reads it.
     pub confirmed_count: u64,
     pub name: Arc<str>,
+    /// `confirmed_count` omits what a worker of release 0.3.0 cannot confirm. A scheduler of that
+    /// release counts those deletions, and drops this field.
+    #[serde(default)]
+    pub is_count_limited: bool,
     /// The worker has confirmed at least these deletions. It is larger than `confirmed_count`, so
     /// only a disconnection saves it.
     #[serde(default)]
@@ -50,6 +54,7 @@ impl RosterEntry {
             generation,
             confirmed_count: 0,
             name,
+            is_count_limited: false,
             confirmed_version: LogVersion::default(),
         }
     }

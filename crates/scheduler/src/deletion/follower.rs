@@ -60,8 +60,6 @@ pub(super) struct Follower {
     pub position_before_read: (Option<ClusterId>, LogVersion, LogVersion),
     /// [`WorkerLogState::is_converted`] of its first state.
     pub is_converted: bool,
-    /// That state had a [`WorkerLogState::released_roster`].
-    pub has_released_roster: bool,
     /// It has been sent the last batch of its verification.
     pub is_verified: bool,
     /// Its last batch was not complete.
@@ -258,6 +256,8 @@ impl Follower {
         {
             let mut entry = RosterEntry {
                 confirmed_count: version.count_records(),
+                // A count of 0 needs no limit, and so no change of the entry.
+                is_count_limited: version.count_records() > 0,
                 ..entry.clone()
             };
             if saves_version {

@@ -109,7 +109,6 @@ impl Followers {
         };
         let mut state = state.clone();
         if let Some(worker) = &mut state.worker {
-            follower.has_released_roster |= !worker.released_roster.is_empty();
             adopt_released_roster(&follower.name, worker, &mut replica.storage);
             follower.is_converted |= worker.is_converted;
         }
@@ -338,12 +337,6 @@ impl Followers {
                 return Verification::Writing { round, generation };
             }
             self.released.check_conversion(replica);
-            // A log that has adopted a roster and all of its directories continues that cluster.
-            if follower.has_released_roster && !self.released.is_awaiting_conversion {
-                for creation in replica.storage.get_state().list_unconfirmed_creations() {
-                    replica.storage.record_loss(creation, true);
-                }
-            }
         }
         match self.is_deferred(&id, replica) {
             true => Verification::Deferred,

@@ -1,5 +1,6 @@
 //! What an operator sees of the log, and declares about the nodes.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use kvfleet_protocol::{HandoverMessage, Message, NetworkCommand, NodeId, RosterEntry};
@@ -7,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::DeletionService;
 use super::follower::Follower;
+use super::released::iter_unconverted_names;
 use super::requests::check_roster;
 
 /// Whether a worker must confirm deletions, as one scheduler sees it.
@@ -47,6 +49,8 @@ pub struct DeletionStatus {
     pub is_roster_new: bool,
     /// Converted directories stay unverified, because others of release 0.2.0 have not joined.
     pub is_awaiting_conversion: bool,
+    /// The workers whose directories of that release may have deletions that the log lacks.
+    pub unconverted_workers: Vec<String>,
     #[serde(flatten)]
     pub totals: DeletionTotals,
 }
@@ -72,16 +76,20 @@ impl DeletionService {
         let missing_members = self.replica.list_missing_members(0);
         let mut unresponsive_members = self.replica.list_missing_members(self.recent_rounds[0]);
         unresponsive_members.retain(|name| !missing_members.contains(name));
-        let has_confirmed = |entry: &RosterEntry| entry.confirmed_count >= accepted_count;
+        let has_confirmed =
+            |entry: &RosterEntry| storage.get_confirmed_count(entry) >= accepted_count;
         let confirmations = check_roster(older_version, has_confirmed, storage, &self.followers);
         let followers = || self.followers.iter().map(|(_, follower)| follower);
         let workers = || followers().filter_map(Follower::get_worker_state);
         let absent_counts = (self.followers.list_absent_members(state).into_iter())
-            .map(|id| state.roster[&id].confirmed_count);
+            .map(|id| storage.get_confirmed_count(&state.roster[&id]));
         let confirmed_counts = (self.followers.iter_members(state))
-            .filter_map(|(_, follower)| follower.get_worker_state())
-            .filter(|worker| !worker.confirmed_version.includes(older_version))
-            .map(|worker| worker.confirmed_version.count_records())
+            .filter_map(|(_, follower)| {
+                let reported = Cow::Borrowed(&follower.get_worker_state()?.confirmed_version);
+                Some(follower.get_erased_version(storage).unwrap_or(reported))
+            })
+            .filter(|version| !version.includes(older_version))
+            .map(|version| version.count_records())
             .chain(absent_counts);
         let member_names = state.memberships.iter().flat_map(|entry| &entry.names);
         let entries = state.roster.values().filter(|entry| entry.is_member());
@@ -101,6 +109,7 @@ impl DeletionService {
             is_roster_unconfirmed: confirmations.is_roster_unconfirmed,
             is_roster_new: state.is_roster_unconfirmed() && !state.has_unconfirmed_loss(),
             is_awaiting_conversion: self.followers.is_awaiting_conversion(),
+            unconverted_workers: iter_unconverted_names(state).map(str::to_owned).collect(),
             totals: DeletionTotals {
                 accepted_count,
                 pending_count: accepted_count

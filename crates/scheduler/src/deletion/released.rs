@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use kvfleet_protocol::{
-    DataDirectory, DeletionMessage, LogBatch, LogVersion, NetworkCommand, NodeId, RosterEntry,
-    WorkerId, WorkerLogState,
+    ClusterState, DataDirectory, DeletionMessage, LogBatch, LogVersion, NetworkCommand, NodeId,
+    RosterEntry, WorkerId, WorkerLogState,
 };
 
 use super::replica::Replica;
@@ -74,15 +74,19 @@ impl ReleasedWorkers {
     pub fn check_conversion(&mut self, replica: &Replica) {
         let state = replica.storage.get_state();
         self.is_awaiting_conversion = match replica.has_disk() {
-            true => {
-                state.is_roster_unconfirmed()
-                    && state.roster.iter().any(|(&id, entry)| {
-                        entry.is_member() && id == WorkerId::from_released_name(&entry.name)
-                    })
-            }
+            true => state.is_roster_unconfirmed() && iter_unconverted_names(state).next().is_some(),
             false => !self.workers.is_empty(),
         };
     }
+}
+
+/// Yields the members that are known only by their names in release 0.2.0.
+pub(super) fn iter_unconverted_names(state: &ClusterState) -> impl Iterator<Item = &str> {
+    (state.roster.iter())
+        .filter(|&(&id, entry)| {
+            entry.is_member() && id == WorkerId::from_released_name(&entry.name)
+        })
+        .map(|(_, entry)| &*entry.name)
 }
 
 /// Adds the roster that the worker `name` brings. That roster does not say which workers had a

@@ -112,7 +112,7 @@ impl Requests {
         {
             let has_confirmed = |entry: &RosterEntry| {
                 open.request == DeletionRequest::GetStatus
-                    && (entry.confirmed_count >= open.record_count
+                    && (replica.storage.get_confirmed_count(entry) >= open.record_count
                         || entry.confirmed_version.includes(&open.version))
             };
             outputs.push_back(open.create_reply(replica, || {

@@ -122,7 +122,24 @@ fn a_converted_directory_waits_for_the_deletions_of_the_others() {
     schedulers.send_message(102, 0, DeletionMessage::Records(batch));
     schedulers.run_ticks();
     assert_eq!(schedulers.count_verified_workers(), 2);
-    assert!(!schedulers.services[0].get_status().is_roster_unconfirmed);
+    // Another worker may have joined that release while these two were stopped.
+    assert!(schedulers.services[0].get_status().is_roster_unconfirmed);
+}
+
+/// Known issue: these directories equal those of a cluster that never had another worker.
+#[test]
+#[should_panic(expected = "the deleted blocks are served")]
+fn converted_directories_wait_for_the_deletion_of_a_worker_that_their_rosters_lack() {
+    let mut schedulers = Schedulers::start(1);
+    // A third worker has joined release 0.2.0 and saved a deletion while these two were stopped.
+    for worker in [101, 102] {
+        schedulers.join_converted_worker(worker, &DeletionLog::default());
+    }
+    assert_eq!(
+        schedulers.count_verified_workers(),
+        0,
+        "the deleted blocks are served"
+    );
 }
 
 #[test]

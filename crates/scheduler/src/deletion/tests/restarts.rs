@@ -242,6 +242,18 @@ fn a_return_to_the_original_directory_is_noticed_after_a_change_of_its_entries()
     check_return_to_original("touch data/note");
 }
 
+/// Known issue: the file times equal those of a directory that was only moved.
+#[test]
+#[should_panic(expected = "left: [false, false]")]
+fn a_return_to_an_original_directory_that_was_not_read_is_noticed() {
+    // The stand-in is not a copy of the original's present log.
+    check_file_operations(
+        "mv data original && mkdir data && touch data/kvfleet-v3.log",
+        "rm -r data && mv original data",
+        true,
+    );
+}
+
 /// Known issue: the file times equal those after a return to the original directory and a backup.
 #[test]
 #[should_panic(expected = "left: [true, true]")]

@@ -340,11 +340,17 @@ fn a_worker_of_release_0_3_0_confirms_no_deletion_of_a_salt() {
         let worker = state.worker.as_mut().unwrap();
         (worker.confirmed_version, worker.records_value_salts) =
             (bounds.end.clone(), records_value_salts);
+        let bounds_end = bounds.end.clone();
         state.bounds = Some(bounds);
         schedulers.send_message(WORKER, 0, DeletionMessage::State(state));
         assert_eq!(
             schedulers.services[0].lacks_deletion(to_node_id(WORKER), scope),
             !is_expected
+        );
+        schedulers.services[0].recent_versions[0] = bounds_end;
+        assert_eq!(
+            schedulers.services[0].get_status().totals.pending_count,
+            u64::from(!is_expected)
         );
         // First with the worker connected, and then from its roster entry.
         for _ in 0..2 {
@@ -352,6 +358,32 @@ fn a_worker_of_release_0_3_0_confirms_no_deletion_of_a_salt() {
             assert_eq!(confirmations.is_complete(), is_expected);
             schedulers.apply_event(0, NetworkEvent::Disconnected(to_node_id(WORKER)));
         }
+    }
+}
+
+#[test]
+fn a_count_from_a_scheduler_of_release_0_3_0_confirms_no_deletion_of_a_salt() {
+    for (is_count_limited, salt, is_expected) in
+        [(false, 1, false), (false, 0, true), (true, 1, true)]
+    {
+        let mut schedulers = Schedulers::start_confirmed(1);
+        let storage = &mut schedulers.services[0].replica.storage;
+        storage.append_record(CacheScope {
+            salt,
+            ..CacheScope::default()
+        });
+        let entry = kvfleet_protocol::RosterEntry {
+            confirmed_count: 1,
+            is_count_limited,
+            ..kvfleet_protocol::RosterEntry::new("absent".into(), 0)
+        };
+        storage.merge_roster_entry(WorkerId(1), entry);
+        schedulers.run_ticks();
+        let confirmations = schedulers.request_confirmations(DeletionRequest::GetStatus);
+        assert_eq!(confirmations.is_complete(), is_expected);
+        let status = schedulers.services[0].get_status();
+        assert_eq!(status.unconfirmed_workers.is_empty(), is_expected);
+        assert_eq!(status.totals.pending_count, u64::from(!is_expected));
     }
 }
 

@@ -1,0 +1,9 @@
+# The count of pending deletions omitted those that wait for workers of 0.3.0
+
+**Found by** an independent tester (a model) of upgrades and the operator's tools. Script: `steward-status-pending-count-zero.py`.
+
+**Symptom.** After a salt's deletion with upgraded schedulers and workers of 0.3.0, `status` and the gauge showed 0 pending deletions.
+
+**Cause.** `get_status` counted the version that a worker reports. **Fix.** It uses `get_erased_version`, like the list of unconfirmed workers.
+
+**Test.** A new assertion in `a_worker_of_release_0_3_0_confirms_no_deletion_of_a_salt`. No cost.
