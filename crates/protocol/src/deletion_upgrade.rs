@@ -57,9 +57,10 @@ impl DeletionLog {
         let ambiguous = owner.with_salt(CacheScope::AMBIGUOUS_SALT);
         match owner.scope.salt {
             0 | CacheScope::UNKNOWN_SALT | CacheScope::AMBIGUOUS_SALT
-                if !is_log_applied && self.has_truncated_tagged_record() =>
+                if !is_log_applied && self.covers_released_values(owner.scope.tenant) =>
             {
-                // A truncated record may be of any tenant. The log covers any other epoch than its own.
+                // The log covers any other epoch than its own. Unlike the stored epoch, this one
+                // does not match again once the record is truncated.
                 let epoch = !self.get_epoch(ambiguous.scope);
                 BlockOwner { epoch, ..ambiguous }
             }

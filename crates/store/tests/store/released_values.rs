@@ -107,6 +107,23 @@ fn an_upgrade_applies_the_new_schedulers_records_that_the_old_worker_has_saved()
     }
 }
 
+#[test]
+fn an_upgrade_applies_a_saved_record_that_the_first_batch_truncates() {
+    let (directory, mut log) = (tempdir().unwrap(), DeletionLog::default());
+    log.append(create_issuer(1), CacheScope::new("a", Some("x")));
+    let chains = create_released_directory(directory.path(), &log);
+    let mut tiers = Tiers::open(directory.path(), create_options(1000, 1000));
+    tiers.store.mark_unverified();
+    log.truncate(&log.get_version().clone(), 1);
+    send_log(&mut tiers, &log, 1);
+    tiers.store.mark_verified();
+    tiers.purge();
+    assert_eq!(
+        chains.map(|chain| is_on_disk(directory.path(), &chain)),
+        [false, false, true]
+    );
+}
+
 /// Deletes a salt through a scheduler of release 0.3.0 after the worker's upgrade. Returns whether
 /// the disk has an old model-sized value, an old value of another size, and a new value of the salt.
 fn delete_through_released_scheduler() -> [bool; 3] {
