@@ -59,6 +59,8 @@ pub(crate) enum ControlEvent {
         peer: NodeId,
         dialer_id: u32,
     },
+    /// Two dialers' ids and names. Each name resolves to the address of the other's connection.
+    SchedulersSwapped(Box<[(u32, String); 2]>),
 }
 
 /// What the tasks of one endpoint share.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use kvfleet_protocol::{NodeId, NodeInfo, RedialSchedule, Role};
 #[cfg(not(test))]
 use tokio::net::lookup_host;
-use tokio::sync::{Mutex, Notify, oneshot};
+use tokio::sync::{Mutex, Notify, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::control::{ControlContext, ControlEvent, Origin, spawn_control_task};
@@ -42,6 +42,7 @@ impl DialPacer {
 struct PeerClaim {
     peer: NodeInfo,
     address: SocketAddr,
+    target: Target,
     /// Signals that `address` may be from a stale DNS record.
     resolution_request: Notify,
 }
@@ -67,9 +68,9 @@ impl SchedulerClaims {
         }
     }
 
-    fn is_address_claimed(&self, address: SocketAddr) -> bool {
+    fn find_claim(&self, addresses: &[SocketAddr]) -> Option<Arc<PeerClaim>> {
         (self.connected.lock().iter().filter_map(Weak::upgrade))
-            .any(|claim| claim.address == address)
+            .find(|claim| addresses.contains(&claim.address))
     }
 
     fn claim_scheduler(
@@ -101,12 +102,13 @@ impl SchedulerClaims {
     }
 }
 
+#[derive(Clone)]
 pub(crate) enum Target {
     Node(NodeId),
-    /// `address` is resolved again for each attempt.
+    /// `address` is resolved again for each attempt. Two dialers may exchange theirs.
     Scheduler {
         dialer_id: u32,
-        address: String,
+        address: watch::Receiver<String>,
     },
 }
 
@@ -150,6 +152,7 @@ pub(crate) async fn run_dialer(target: Target, shared: Arc<DialerContext>) {
                 if is_notable && logged_error_kind.replace(error.kind()) != Some(error.kind()) {
                     match &target {
                         Target::Scheduler { address, .. } => {
+                            let address = address.borrow().clone();
                             tracing::warn!(%address, %error, "cannot connect to a scheduler");
                         }
                         Target::Node(address) => {
@@ -165,7 +168,9 @@ pub(crate) async fn run_dialer(target: Target, shared: Arc<DialerContext>) {
 
 /// Closes the connection if the target's name now has only other addresses. Without a request, one of
 /// them must be another dialer's, because a resolver may return changing subsets. A failed lookup keeps
-/// the connection. Never returns, because the claim must last until the connection ends.
+/// the connection. Two dialers that have each other's scheduler exchange their names instead, because
+/// closing both connections could leave the node none. Never returns, because the claim must last until
+/// the connection ends.
 async fn close_stale_connection(target: &Target, claim: &PeerClaim, shared: &DialerContext) {
     let Target::Scheduler { dialer_id, address } = target else {
         return std::future::pending().await;
@@ -179,19 +184,52 @@ async fn close_stale_connection(target: &Target, claim: &PeerClaim, shared: &Dia
                 false
             }
         };
-        let is_claimed = |&current| shared.scheduler_claims.is_address_claimed(current);
-        if let Ok(addresses) = lookup_host(address).await.map(Vec::from_iter)
-            && !addresses.contains(&claim.address)
-            && (is_requested || addresses.iter().any(is_claimed))
-        {
-            tracing::info!(%address, previous = %claim.address, "a scheduler's name has a new address");
-            let event = ControlEvent::SchedulerMoved {
+        let address = address.borrow().clone();
+        let Some(addresses) = find_other_addresses(&address, claim.address).await else {
+            continue;
+        };
+        let other_claim = shared.scheduler_claims.find_claim(&addresses);
+        if !is_requested && other_claim.is_none() {
+            continue;
+        }
+        tracing::info!(%address, previous = %claim.address, "a scheduler's name has a new address");
+        let event = match find_swapped_dialer(other_claim, claim.address).await {
+            Some(other) => {
+                ControlEvent::SchedulersSwapped(Box::new([(*dialer_id, address), other]))
+            }
+            None => ControlEvent::SchedulerMoved {
                 peer: claim.peer.id,
                 dialer_id: *dialer_id,
-            };
-            let _ = shared.control.events.send(event).await;
-        }
+            },
+        };
+        let _ = shared.control.events.send(event).await;
     }
+}
+
+/// Returns the addresses of `name`, unless the lookup fails or they include `connected_address`.
+async fn find_other_addresses(
+    name: &str,
+    connected_address: SocketAddr,
+) -> Option<Vec<SocketAddr>> {
+    let addresses = Vec::from_iter(lookup_host(name).await.ok()?);
+    (!addresses.contains(&connected_address)).then_some(addresses)
+}
+
+/// Returns the id and name of the dialer of `claim`, if that name has moved to `new_address`.
+async fn find_swapped_dialer(
+    claim: Option<Arc<PeerClaim>>,
+    new_address: SocketAddr,
+) -> Option<(u32, String)> {
+    // The claim is dropped before the lookup, because it must end with its connection.
+    let (target, connected_address) = claim.map(|claim| (claim.target.clone(), claim.address))?;
+    let Target::Scheduler { dialer_id, address } = target else {
+        return None;
+    };
+    let name = address.borrow().clone();
+    let addresses = find_other_addresses(&name, connected_address).await?;
+    addresses
+        .contains(&new_address)
+        .then_some((dialer_id, name))
 }
 
 /// Returns the connection's end, and the claim on its peer.
@@ -205,7 +243,8 @@ async fn open_connection(
         Target::Node(node) => (node.to_address(), Origin::Dialed),
         Target::Scheduler { dialer_id, address } => {
             // Sorted, so that attempts visit every address even if the resolver rotates them.
-            let mut addresses: Vec<SocketAddr> = lookup_host(address).await?.collect();
+            let address = address.borrow().clone();
+            let mut addresses: Vec<SocketAddr> = lookup_host(&address).await?.collect();
             addresses.sort_unstable();
             let index = attempt_index.checked_rem(addresses.len());
             let index = index.ok_or_else(|| io::Error::other("the host name has no address"))?;
@@ -227,6 +266,7 @@ async fn open_connection(
     let claim = Arc::new(PeerClaim {
         peer: peer.clone(),
         address,
+        target: target.clone(),
         resolution_request: Notify::new(),
     });
     if let Target::Scheduler { .. } = target {

@@ -292,12 +292,7 @@ impl Endpoint {
                 .find_map(|(&peer, connection)| (connection.origin == origin).then_some(peer))
         };
         (self.schedulers.iter_addresses())
-            .map(|(address, dialer_id)| {
-                (
-                    address.to_owned(),
-                    find_peer(Origin::Scheduler { dialer_id }),
-                )
-            })
+            .map(|(address, dialer_id)| (address, find_peer(Origin::Scheduler { dialer_id })))
             .collect()
     }
 
@@ -437,12 +432,30 @@ impl Endpoint {
                     self.close_connection(peer);
                 }
             }
+            ControlEvent::SchedulersSwapped(dialers) => {
+                let context = self.dialer_context.clone();
+                self.change_schedulers(|schedulers| {
+                    // After a reload, the remaining dialer may still have the wrong scheduler.
+                    if !schedulers.swap_dialers(&dialers) {
+                        context.scheduler_claims.request_resolution();
+                    }
+                });
+            }
             ControlEvent::Received(..) | ControlEvent::Closed(..) => {}
         }
         None
     }
 
     fn update_schedulers(&mut self) {
+        let addresses = self.scheduler_addresses.borrow().clone();
+        let (context, runtime) = (self.dialer_context.clone(), self.runtime.clone());
+        self.change_schedulers(|schedulers| {
+            schedulers.set_addresses(addresses, &context, &runtime)
+        });
+    }
+
+    /// Applies `change`, and then closes or reranks the connections that it has affected.
+    fn change_schedulers(&mut self, change: impl FnOnce(&mut SchedulerList)) {
         let connected: Vec<_> = (self.connections.iter())
             .filter_map(|(&peer, connection)| match connection.origin {
                 Origin::Scheduler { dialer_id } => {
@@ -451,8 +464,7 @@ impl Endpoint {
                 Origin::Accepted | Origin::Dialed => None,
             })
             .collect();
-        let addresses = self.scheduler_addresses.borrow().clone();
-        (self.schedulers).set_addresses(addresses, &self.dialer_context, &self.runtime);
+        change(&mut self.schedulers);
         for (peer, dialer_id, old_rank) in connected {
             match self.schedulers.find_rank(dialer_id) {
                 None => {

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use kvfleet_config::Config;
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::dialer::{DialerContext, Target, run_dialer};
 
 struct SchedulerDialer {
     id: u32,
-    address: String,
+    address: watch::Sender<String>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -32,14 +33,15 @@ impl SchedulerList {
         let mut old_dialers = std::mem::take(&mut self.dialers);
         for address in addresses {
             let kept = old_dialers
-                .extract_if(.., |dialer| dialer.address == address)
+                .extract_if(.., |dialer| *dialer.address.borrow() == address)
                 .next();
             self.dialers.push(kept.unwrap_or_else(|| {
                 self.last_dialer_id += 1;
                 let id = self.last_dialer_id;
+                let address = watch::Sender::new(address);
                 let target = Target::Scheduler {
                     dialer_id: id,
-                    address: address.clone(),
+                    address: address.subscribe(),
                 };
                 let _task =
                     AbortOnDropHandle::new(runtime.spawn(run_dialer(target, context.clone())));
@@ -48,9 +50,26 @@ impl SchedulerList {
         }
     }
 
+    /// Makes two dialers exchange their addresses and ranks. Returns false if either has another address
+    /// by now, or has left the list.
+    pub fn swap_dialers(&mut self, dialers: &[(u32, String); 2]) -> bool {
+        let indices = dialers.each_ref().map(|(id, address)| {
+            (self.dialers.iter())
+                .position(|dialer| dialer.id == *id && *dialer.address.borrow() == *address)
+        });
+        let [Some(first), Some(second)] = indices else {
+            return false;
+        };
+        self.dialers.swap(first, second);
+        for (index, (_, address)) in [first, second].into_iter().zip(dialers) {
+            self.dialers[index].address.send_replace(address.clone());
+        }
+        true
+    }
+
     /// Yields each address with its dialer's id.
-    pub fn iter_addresses(&self) -> impl Iterator<Item = (&str, u32)> {
-        (self.dialers.iter()).map(|dialer| (dialer.address.as_str(), dialer.id))
+    pub fn iter_addresses(&self) -> impl Iterator<Item = (String, u32)> {
+        (self.dialers.iter()).map(|dialer| (dialer.address.borrow().clone(), dialer.id))
     }
 
     /// Returns `None` if the dialer's address has left the list.

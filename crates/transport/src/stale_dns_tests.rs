@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use kvfleet_config::{Config, NodeOptions};
-use kvfleet_protocol::Role;
+use kvfleet_protocol::{NetworkEvent, Role};
 use parking_lot::Mutex;
 
 use crate::Endpoint;
@@ -94,6 +94,34 @@ async fn dialers_restore_the_ranks_of_schedulers_that_have_swapped_addresses() {
         set_record(names[1], schedulers[1]);
         wait_for_peers(&mut worker, &schedulers).await;
     }
+}
+
+#[tokio::test]
+async fn a_swap_of_two_addresses_changes_the_ranks_and_closes_no_connection() {
+    let (first, _) = bind_node(Role::Scheduler, &[]).await;
+    let (second, _) = bind_node(Role::Scheduler, &[]).await;
+    let names = ["exchanged-first:1", "exchanged-second:1"];
+    set_record(names[0], &second);
+    set_record(names[1], &first);
+    let (mut worker, _) = bind_node(Role::Decode, &names).await;
+    wait_for_peers(&mut worker, &[&second, &first]).await;
+    set_record(names[0], &first);
+    set_record(names[1], &second);
+    let mut ranks = BTreeMap::new();
+    for _ in 0..2 {
+        match tokio::time::timeout(Duration::from_secs(60), worker.receive()).await {
+            Ok(NetworkEvent::SchedulerRankChanged { peer, rank }) => ranks.insert(rank, peer),
+            event => panic!("expected a new rank: {event:?}"),
+        };
+    }
+    let ids = [first.info().id, second.info().id];
+    assert_eq!(Vec::from_iter(ranks.into_values()), ids);
+    let expected = [0, 1].map(|rank| (names[rank].to_owned(), Some(ids[rank])));
+    assert_eq!(worker.list_schedulers(), expected);
+    // A dialer reconnects by the name that it has taken over.
+    worker.execute(kvfleet_protocol::NetworkCommand::Reset(ids[0]));
+    wait_for_peers(&mut worker, &[&first, &second]).await;
+    assert_eq!(worker.list_schedulers(), expected);
 }
 
 #[tokio::test]
