@@ -136,3 +136,10 @@ fn an_elastic_fleet_recovers_from_deletions_in_overload() {
 fn a_fleet_of_four_fixed_workers_recovers_with_tight_deadlines() {
     check_seed(8_119_152);
 }
+
+/// Known issue: after a refill in overload, a small fleet with tight deadlines can keep refusing requests.
+#[test]
+#[should_panic(expected = "of 68 requests completed and 0 failed, against")]
+fn a_small_fleet_recovers_from_a_refill_with_tight_deadlines() {
+    check_seed(9_320_012);
+}
