@@ -28,4 +28,5 @@ and `the_only_scheduler_that_replies_before_the_cutoff_gets_most_requests` fail 
 
 **Cost.** A gateway learns a standby's round trip only by asking it, so it still refuses some requests once for each connection: 13 and 50 in the first halves of those runs.
 If the first scheduler is beyond the cutoff and the best standby is 20 ms away, the tenth of the requests that try the first are still refused, because their hedges are too late.
+`distant_standbys_take_all_requests_from_a_scheduler_that_replies_after_the_cutoff` is an expected failure for that.
 A scheduler that is over 5 ms away is marked overdue up to 29 ms later. The fault seeds are in [the previous entry](bug-deadline-distant-scheduler-fails-every-request.md).

@@ -171,3 +171,14 @@ fn the_only_scheduler_that_replies_before_the_cutoff_gets_most_requests() {
         assert!(started_count >= 89, "{started_count}, every {interval} ms");
     }
 }
+
+/// Known issue: a tenth of the requests try the first scheduler, and their hedges arrive after the cutoff.
+#[test]
+#[should_panic(expected = "requests were refused with distant standbys")]
+fn distant_standbys_take_all_requests_from_a_scheduler_that_replies_after_the_cutoff() {
+    let started_count = count_started_requests(50, [45, 20, 20], 0);
+    assert_eq!(
+        started_count, 100,
+        "requests were refused with distant standbys"
+    );
+}
