@@ -11,7 +11,7 @@ worker.
 
 **Fix.** A new log is unconfirmed (`bug-new-log-passes-for-complete.md`). It confirms itself once it has adopted a
 roster of 0.2.0 and every directory on it, so the upgrade needs no new step. Like 0.2.0 itself, that trusts the rosters
-of the directories that have joined. `bug-steward-stale-released-roster-confirms-log.md` removed that confirmation.
+of the directories that have joined. `bug-steward-stale-released-roster-confirms-log.md` limits that confirmation to rolling upgrades.
 
 **Test.** `crates/scheduler/src/deletion/tests/`: `a_converted_directory_waits_for_the_deletions_of_the_others` and
 `a_new_log_completes_no_deletion_before_its_roster_is_confirmed`. The test that fails on 0.3.0 is that of the file named

@@ -6,9 +6,12 @@
 
 **Cause.** A new log confirmed itself once every directory on the adopted rosters had joined. Those rosters can be outdated.
 
-**Fix.** It no longer does, so the answer is 202 until `confirm-roster`. Test: the last assertion of `a_converted_directory_waits_for_the_deletions_of_the_others`, which required the opposite.
+**Fix.** It does so only if a roster came from a worker that this scheduler saw running 0.2.0. Otherwise the answer is 202 until `confirm-roster`. Test: the last assertion of `a_converted_directory_waits_for_the_deletions_of_the_others`, which required the opposite.
+
+**What failed.** Removing the confirmation altogether left every rolling upgrade at 202, which `deletions/operator-upgrade-on-full-volume.py` showed.
+Test: `a_rolling_upgrade_confirms_the_roster_once_every_directory_has_joined`. A worker with an outdated roster that is started on 0.2.0 is still trusted, as 0.2.0 trusts it.
 
 **Still open.** The documents hit until one of the other workers joins. The first two directories equal those of a cluster that never had another worker, whose blocks must hit.
 Expected failure: `converted_directories_wait_for_the_deletion_of_a_worker_that_their_rosters_lack`.
 
-**Cost.** An upgrade from 0.2.0 without `kvfleet up` needs `confirm-roster`, like one from 0.1.0.
+**Cost.** A stop-and-start upgrade from 0.2.0 without `kvfleet up` needs `confirm-roster`, like one from 0.1.0.

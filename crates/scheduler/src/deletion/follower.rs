@@ -60,6 +60,8 @@ pub(super) struct Follower {
     pub position_before_read: (Option<ClusterId>, LogVersion, LogVersion),
     /// [`WorkerLogState::is_converted`] of its first state.
     pub is_converted: bool,
+    /// That state had a [`WorkerLogState::released_roster`].
+    pub has_released_roster: bool,
     /// It has been sent the last batch of its verification.
     pub is_verified: bool,
     /// Its last batch was not complete.

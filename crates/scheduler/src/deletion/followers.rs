@@ -109,6 +109,10 @@ impl Followers {
         };
         let mut state = state.clone();
         if let Some(worker) = &mut state.worker {
+            if !worker.released_roster.is_empty() {
+                follower.has_released_roster = true;
+                self.released.record_roster_source(&follower.name);
+            }
             adopt_released_roster(&follower.name, worker, &mut replica.storage);
             follower.is_converted |= worker.is_converted;
         }
@@ -134,7 +138,8 @@ impl Followers {
         follower.update_roster(&mut replica.storage);
         if follower.is_previous_release() {
             if let (Some(_), Some(state)) = (follower.get_worker_id(), &follower.state) {
-                self.released.set_version(sender, &state.released_version);
+                self.released
+                    .set_version(sender, &follower.name, &state.released_version);
             }
         } else if !can_verify {
             self.set_verification(sender, None);
@@ -337,6 +342,12 @@ impl Followers {
                 return Verification::Writing { round, generation };
             }
             self.released.check_conversion(replica);
+            // A log that has adopted a current roster and all of its directories continues that cluster.
+            if follower.has_released_roster && self.released.is_conversion_complete() {
+                for creation in replica.storage.get_state().list_unconfirmed_creations() {
+                    replica.storage.record_loss(creation, true);
+                }
+            }
         }
         match self.is_deferred(&id, replica) {
             true => Verification::Deferred,

@@ -2,7 +2,7 @@
 //!
 //! Any one of those directories may have the only copy of an accepted deletion.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kvfleet_protocol::{
@@ -29,14 +29,27 @@ pub(super) struct ReleasedWorkers {
     workers: BTreeMap<NodeId, ReleasedWorker>,
     /// The records that any such worker has had.
     known_version: LogVersion,
+    /// The names of all that have been connected.
+    seen_names: BTreeSet<Arc<str>>,
+    /// One of them has brought its roster. That of a stopped worker lacks those that joined later.
+    has_current_roster: bool,
     /// The result of the last [`Self::check_conversion`].
     pub is_awaiting_conversion: bool,
 }
 
 impl ReleasedWorkers {
-    pub fn set_version(&mut self, id: NodeId, version: &LogVersion) {
+    pub fn set_version(&mut self, id: NodeId, name: &Arc<str>, version: &LogVersion) {
+        self.seen_names.insert(name.clone());
         self.workers.entry(id).or_default().version.merge(version);
         self.known_version.merge(version);
+    }
+
+    pub fn record_roster_source(&mut self, name: &str) {
+        self.has_current_roster |= self.seen_names.contains(name);
+    }
+
+    pub fn is_conversion_complete(&self) -> bool {
+        self.has_current_roster && !self.is_awaiting_conversion
     }
 
     pub fn remove_worker(&mut self, id: NodeId) {

@@ -126,6 +126,17 @@ fn a_converted_directory_waits_for_the_deletions_of_the_others() {
     assert!(schedulers.services[0].get_status().is_roster_unconfirmed);
 }
 
+#[test]
+fn a_rolling_upgrade_confirms_the_roster_once_every_directory_has_joined() {
+    let mut schedulers = Schedulers::start(1);
+    assert!(schedulers.join_released_worker(101, &ReleasedState::default()));
+    for worker in [101, 102] {
+        assert!(schedulers.services[0].get_status().is_roster_unconfirmed);
+        schedulers.join_converted_worker(worker, &DeletionLog::default());
+    }
+    assert!(!schedulers.services[0].get_status().is_roster_unconfirmed);
+}
+
 /// Known issue: these directories equal those of a cluster that never had another worker.
 #[test]
 #[should_panic(expected = "the deleted blocks are served")]
