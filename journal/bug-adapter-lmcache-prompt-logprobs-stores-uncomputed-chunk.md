@@ -10,8 +10,8 @@ a failed load that follows a local hit (`adapter-lmcache-failed-load-stores-unco
 
 **Fix.** Before each step, the connector sets LMCache's count from vLLM's. Both scripts then get the right answers for all three prompts.
 
-**Limit.** LMCache's own connector still has the bug. With `assume_fixed_weights` its chunks reach the pool, whose adapter cannot tell them from valid ones.
+**Limit.** LMCache's own connector needed [another fix](bug-stock-lmcache-stores-uncomputed-chunk.md).
 
-**Test.** `test_a_chunk_is_stored_in_the_step_that_completes_it` in `tests/engines/test_lmcache_stores.py`. Its case for LMCache's own connector is an expected failure.
+**Test.** `test_a_chunk_is_stored_in_the_step_that_completes_it` in `tests/engines/test_lmcache_stores.py`.
 
 **Cost.** One more loop over each step's requests, which was not measured.

@@ -15,8 +15,12 @@ which was not run. In the script, the request then adds no block and the later o
 **Rejected by reading.** The log's start in the keys would empty the pool for all salts at each truncation. The LMCache server cannot decide, because
 its L2 adapter does not learn a store's request. A limit on a request's age needs `pool.max_idle_age`, which no client receives.
 
-**Limit.** A store that reaches the pool over `pool.max_idle_age` after its check can still restore a document. So can, by reading, a beam step or tool call that
-starts after its request's record was dropped, with any adapter: `open_scope_since` then finds no deletion.
+**Limit.** A store that reaches the pool over `pool.max_idle_age` after its check can still restore a document.
+
+**A wrong guess.** A beam step or tool call that starts after its request's record was dropped seemed to count as a new request. It does not:
+`DeletionLog::has_record_after` counts every dropped record as covering, so the scheduler reports the time at which it got the last of them, and
+`open_scope_since` refuses the puts of an older request. `test_steps_that_start_after_their_deletion_record_is_dropped_store_nothing` shows
+that for both connectors, with a real pool and mock engines, and passed without any change.
 
 **Test.** `test_a_request_that_outlives_its_deletion_record_stores_no_shared_object` in `tests/engines/test_dropped_records.py`.
 

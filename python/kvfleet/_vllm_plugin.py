@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from vllm.config import KVTransferConfig, VllmConfig
+from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.engine.arg_utils import EngineArgs
 from vllm.v1.executor import Executor
 from vllm.v1.worker.worker_base import WorkerBase
@@ -20,6 +21,7 @@ def register_hooks() -> None:
     create_config = EngineArgs.create_engine_config
     initialize_rank = WorkerBase.__init__
     initialize_caches = Executor.initialize_from_config
+    create_connector = KVConnectorFactory.create_connector.__func__
 
     @functools.wraps(create_config)
     def observe_front_end(arguments: EngineArgs, *args: Any, **kwargs: Any) -> Any:
@@ -52,8 +54,8 @@ def register_hooks() -> None:
     @functools.wraps(initialize_caches)
     def observe_executor(executor: Executor, kv_cache_configs: list[Any]) -> Any:
         if _uses_kvfleet(executor.vllm_config.kv_transfer_config):
+            from kvfleet._vllm_preemptions import observe_preemptions
             from kvfleet.vllm.fingerprint import distribute_settings_digest
-            from kvfleet.vllm.preemptions import observe_preemptions
             from kvfleet.vllm.reloads import observe_reloads
             from kvfleet.vllm.weights import distribute_weights_digest
 
@@ -67,9 +69,33 @@ def register_hooks() -> None:
                 )
         return initialize_caches(executor, kv_cache_configs)
 
+    @functools.wraps(create_connector)
+    def observe_connector(*args: Any, **kwargs: Any) -> Any:
+        connector = create_connector(*args, **kwargs)
+        _guard_lmcache_connectors(connector)
+        return connector
+
+    KVConnectorFactory.create_connector = classmethod(observe_connector)
     Executor.initialize_from_config = observe_executor
     EngineArgs.create_engine_config = observe_front_end
     WorkerBase.__init__ = observe_rank
+
+
+def _guard_lmcache_connectors(connector: Any) -> None:
+    """LMCache's own connector may be a part of a `MultiConnector`."""
+    for part in getattr(connector, "sub_connectors", []):
+        _guard_lmcache_connectors(part)
+    module = sys.modules.get("lmcache.integration.vllm.lmcache_mp_connector")
+    if (
+        module
+        and isinstance(connector, module.LMCacheMPConnector)
+        # A rank's connector has none.
+        and hasattr(connector, "scheduler_adapter")
+        and not hasattr(connector, "corrects_token_counts")
+    ):
+        from kvfleet._lmcache_counts import guard_stock_connector
+
+        guard_stock_connector(connector)
 
 
 def _uses_kvfleet(transfer: KVTransferConfig | dict[str, Any] | None) -> bool:

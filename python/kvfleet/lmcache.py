@@ -19,6 +19,7 @@ import numpy as np
 
 from kvfleet import UNKNOWN_SALT, PoolClient, PoolError, hash_salt
 from kvfleet._lazy_client import LazyClient
+from kvfleet._lmcache_counts import register_probe_handler
 from kvfleet._lmcache_scopes import ScopeService
 from kvfleet._local_model import LocalModel
 from kvfleet._scopes import RecentValues, parse_epoch
@@ -132,6 +133,7 @@ class KvfleetL2Adapter:
         if module := sys.modules.get("lmcache.v1.multiprocess.engine_context"):
             ScopeService(self._pool).register_handler()
             if assume_fixed_weights:
+                register_probe_handler()
                 self._observe_engines(module.LayoutDescRegistry)
         self._lock_seconds = _read_lock_seconds()
         self._has_last_call_failed = False

@@ -1,5 +1,6 @@
 """Local caches after the log has dropped or lost a deletion's record, which restores an earlier epoch."""
 
+import copy
 import json
 import time
 from collections.abc import Iterator
@@ -12,7 +13,7 @@ from harness import Cluster, start_pool, wait_until
 from kvfleet import PoolClient
 from kvfleet._lazy_client import LazyClient
 from kvfleet._scopes import EpochSelector, parse_epoch
-from kvfleet.lmcache import LOCAL_SALT_PREFIX
+from kvfleet.lmcache import LOCAL_SALT_PREFIX, KvfleetL2Adapter
 from kvfleet.vllm.lmcache import LMCacheMPConnector
 from kvfleet.vllm.lmcache_stores import StoreGuard
 from lmcache.v1.distributed.api import MemoryLayoutDesc, ObjectKey
@@ -22,7 +23,16 @@ from lmcache.v1.distributed.l1_manager.dram import DramL1Manager
 from lmcache.v1.multiprocess.modules.management import ManagementModule
 from test_vllm_configuration import base_config, config  # noqa: F401
 from test_vllm_requests import MockEngine, build_request, pool_config  # noqa: F401
-from test_vllm_steps import lmcache_scheduler, wait_for_tracker  # noqa: F401
+from test_vllm_steps import (  # noqa: F401
+    STEP_COUNT,
+    call_tools,
+    lmcache_scheduler,
+    run_client_request,
+    search_beams,
+    start_front_end,
+    store_chunk,
+    wait_for_tracker,
+)
 from vllm.v1.request import Request
 
 
@@ -226,3 +236,42 @@ def test_a_failed_store_check_is_repeated_only_after_a_new_scope(pool: Cluster) 
     open_scope.assert_called_once()
     guard.record_scope("new", "outage", scope, start_time)
     assert guard.find_outdated_requests({"old", "unknown"}) == {"unknown"}
+
+
+@pytest.mark.parametrize("start_steps", [search_beams, call_tools])
+def test_steps_that_start_after_their_deletion_record_is_dropped_store_nothing(
+    pool: Cluster,
+    pool_config,  # noqa: F811
+    lmcache_scheduler,  # noqa: F811
+    l1_manager: DramL1Manager,
+    start_steps,
+) -> None:
+    def store_step(request: Request) -> tuple[int, list[bool]]:
+        lmcache_request, engine = copy.copy(request), MockEngine(pool_config)
+        lmcache_request.block_hashes = list(request.block_hashes)
+        engine.start_request(request)
+        engine.finish_request(request)
+        lmcache_scheduler.on_new_request(lmcache_request)
+        return (
+            engine.count_loadable_blocks(build_request(cache_salt=salt)),
+            store_chunk(adapter, lmcache_scheduler, lmcache_request, "a"),
+        )
+
+    def handle_step(request: Request) -> tuple[int, list[bool]]:
+        result = store_step(request)
+        if not request.trace_headers:
+            delete_salt(pool, salt)
+            wait_until(
+                "the record is dropped",
+                lambda: parse_epoch(client.open_scope(salt)) == 0,
+            )
+        return result
+
+    salt, client = start_steps.__name__, PoolClient(pool.get_schedulers(), timeout=60)
+    adapter = KvfleetL2Adapter("late", schedulers=pool.get_schedulers(), timeout=60)
+    first_step, *later_steps = run_client_request(
+        start_steps, handle_step, cache_salt=salt
+    )
+    assert first_step == (3, [True])
+    assert later_steps == [(0, [False])] * (STEP_COUNT - 1)
+    assert store_step(build_request(cache_salt=salt)) == (3, [True])

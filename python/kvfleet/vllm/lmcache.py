@@ -23,6 +23,7 @@ from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.request import Request
 
 from kvfleet import hash_salt
+from kvfleet._lmcache_counts import correct_token_counts
 from kvfleet._lmcache_scopes import SCOPE_TIMEOUT_SECONDS, request_scope
 from kvfleet.lmcache import (
     DERIVED_SALT_PREFIX,
@@ -65,6 +66,9 @@ class _ScopedRequest:
 
 class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
     """Keys have the salt's epoch, which the LMCache server's L2 adapter gets from the pool."""
+
+    # The plugin corrects them in other subclasses of `LMCacheMPConnector`.
+    corrects_token_counts = True
 
     def __init__(
         self,
@@ -285,7 +289,7 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         return tracker
 
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> Any:
-        self._correct_token_counts(scheduler_output)
+        correct_token_counts(self, scheduler_output)
         step = super().build_connector_meta(scheduler_output)
         self._reject_outdated_stores(step.requests)
         self._finish_aborted_lookups()
@@ -303,20 +307,6 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         }
         step.adapter_uses = set(filter(None, map(self._adapter_uses.get, request_ids)))
         return step
-
-    def _correct_token_counts(self, scheduler_output: SchedulerOutput) -> None:
-        """LMCache stores up to its hit plus the scheduled tokens, so that must be vLLM's own count.
-
-        vLLM computes a hit again if it discards it, as for `prompt_logprobs`, or if its load fails.
-        """
-        cached = scheduler_output.scheduled_cached_reqs
-        counts = dict(zip(cached.req_ids, cached.num_computed_tokens, strict=True))
-        for request in scheduler_output.scheduled_new_reqs:
-            counts[request.req_id] = request.num_computed_tokens
-        for request_id, computed_count in counts.items():
-            tracker = self.request_trackers[request_id]
-            hit_count = max(tracker.num_vllm_hit_tokens, tracker.num_lmcache_hit_tokens)
-            tracker.num_scheduled_tokens = computed_count - hit_count
 
     def _reject_outdated_stores(self, transfers: list[Any]) -> None:
         """Give them salts that no request has, since LMCache awaits every transfer."""
