@@ -112,6 +112,15 @@ def test_an_lmcache_reset_changes_the_block_hashes_if_vllm_keeps_its_cache(
     assert (start_request(scheduler).block_hashes[0] != old_hash) == (usage > 0)
 
 
+def test_an_lmcache_reset_invalidates_the_hashes_of_deferred_stores(scheduler) -> None:
+    old_hash = start_request(scheduler).block_hashes[0]
+    scheduler.request_trackers.clear()
+    scheduler._kv_cache_manager, scheduler.lazy_offload = Mock(usage=0.0), True
+    assert scheduler.reset_cache()
+    scheduler.lazy_offload = False
+    assert start_request(scheduler).block_hashes[0] != old_hash
+
+
 @pytest.mark.parametrize("method_name", ["prepare_weight_reload", "reset_cache"])
 def test_a_preempted_lmcache_request_gets_the_new_keys(
     scheduler, method_name: str

@@ -109,7 +109,8 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
     def reset_cache(self) -> bool:
         # While a block is allocated, vLLM calls this but keeps its own cache and its requests.
         # A tracker keeps its salt, because LMCache holds locks under it.
-        if self.request_trackers or self._kv_cache_manager.usage:
+        # A deferred store checks only its blocks' hashes, which new weights must not reproduce.
+        if self.request_trackers or self._kv_cache_manager.usage or self.lazy_offload:
             self.prepare_weight_reload()
         else:
             self._namespaces.abandon_blocks()
