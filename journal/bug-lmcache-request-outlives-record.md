@@ -25,4 +25,4 @@ that for both connectors, with a real pool and mock engines, and passed without 
 **Test.** `test_a_request_that_outlives_its_deletion_record_stores_no_shared_object` in `tests/engines/test_dropped_records.py`.
 
 **Cost.** A check blocks vLLM's scheduler for one round trip through the LMCache server, and for at most 1 s a step. After a failed one, none is made until a new request
-gets a scope. A truncation ends the stores of all older salted requests. The engine keeps the salts of its last 131,072 requests. None of this was measured.
+gets a scope or [a delay passes](bug-chunk-lmcache-failed-check-disables-batch.md). A truncation ends the stores of all older salted requests. The engine keeps the salts of its last 131,072 requests. None of this was measured.

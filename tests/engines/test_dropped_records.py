@@ -275,3 +275,22 @@ def test_steps_that_start_after_their_deletion_record_is_dropped_store_nothing(
     assert first_step == (3, [True])
     assert later_steps == [(0, [False])] * (STEP_COUNT - 1)
     assert store_step(build_request(cache_salt=salt)) == (3, [True])
+
+
+def test_store_checks_resume_without_a_new_request(
+    pool: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    selector, client = EpochSelector(), PoolClient(pool.get_schedulers(), timeout=60)
+    scope = selector.open_scope(lambda: client.open_scope("batch"))
+    check_times, now = [], 0
+
+    def open_scope(*_) -> str | None:
+        check_times.append(now)
+        return scope if now >= 100 else None
+
+    monkeypatch.setattr("kvfleet.vllm.lmcache_stores.time", Mock(monotonic=lambda: now))
+    guard = StoreGuard(selector, open_scope)
+    guard.record_scope("queued", "batch", scope, -60)
+    for now in range(128):
+        assert bool(guard.find_outdated_requests({"queued"})) == (now < 126)
+    assert check_times == [0, 2, 6, 14, 30, 62, 94, 126]

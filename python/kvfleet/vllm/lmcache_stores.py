@@ -14,6 +14,9 @@ from kvfleet._scopes import EpochSelector, RecentValues
 _SCOPE_LIFETIME_SECONDS = 2.0
 # The checks of one step delay it by at most this.
 _CHECK_TIMEOUT_SECONDS = 1.0
+# The delay after a failed check, which doubles with each further failure.
+_MIN_RETRY_DELAY_SECONDS = 2.0
+_MAX_RETRY_DELAY_SECONDS = 32.0
 
 
 @dataclass
@@ -37,7 +40,7 @@ class StoreGuard:
         self._open_scope = open_scope
         # With lazy offloading, a request's stores may follow its end by any time.
         self._scopes = RecentValues[_StoreScope]()
-        self._has_last_check_failed = False
+        self._reset_backoff()
 
     def record_scope(
         self, request_id: str, cache_salt: str, scope: str, start_time: float
@@ -46,7 +49,10 @@ class StoreGuard:
         self._scopes.record_value(
             [request_id], _StoreScope(cache_salt, derived_salt, start_time)
         )
-        self._has_last_check_failed = False
+        self._reset_backoff()
+
+    def _reset_backoff(self) -> None:
+        self._retry_time, self._retry_delay = 0.0, _MIN_RETRY_DELAY_SECONDS
 
     def find_outdated_requests(self, request_ids: set[str]) -> set[str]:
         """Return those of `request_ids` whose keys may name a deleted document."""
@@ -64,11 +70,15 @@ class StoreGuard:
         # The dropped deletions of a whole tenant stay in its epoch.
         if not state.cache_salt or now < state.check_time + _SCOPE_LIFETIME_SECONDS:
             return True
-        # A stalled pool must not stall every step, so checks resume once a new request has a scope.
-        if self._has_last_check_failed:
+        # A stalled pool must not stall every step.
+        if now < self._retry_time:
             return False
         scope = self._open_scope(state.cache_salt, now, deadline)
-        self._has_last_check_failed = scope is None
+        if scope is None:
+            self._retry_time = time.monotonic() + self._retry_delay
+            self._retry_delay = min(2 * self._retry_delay, _MAX_RETRY_DELAY_SECONDS)
+        else:
+            self._reset_backoff()
         # Without a scope, the derived salt is unique.
         if self._selector.derive_salt(state.cache_salt, scope) != state.derived_salt:
             return False
