@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -118,10 +119,42 @@ fn write_config(mut config: Config, path: &Path) -> anyhow::Result<()> {
     {
         *tokenizer = local_path.display().to_string();
     }
+    let text = config.to_toml()?;
+    // A replacement needs a free block, and a restart must work on a full volume.
+    if path.metadata().is_ok_and(|file| file.mode() & 0o077 == 0)
+        && std::fs::read(path).is_ok_and(|content| content == text.as_bytes())
+    {
+        return Ok(());
+    }
     // The next start would take a partly written file for an edit that removes `[security]`.
     // A temporary file has mode 0600.
     let mut file = NamedTempFile::new_in(path.with_file_name("."))?;
-    file.write_all(config.to_toml()?.as_bytes())?;
+    file.write_all(text.as_bytes())?;
     file.persist(path)?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn a_config_file_is_replaced_only_if_its_content_or_mode_differs() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, mut config) = (directory.path().join(CONFIG_FILE_NAME), Config::default());
+        let write_file = |config: &Config| {
+            write_config(config.clone(), &path).unwrap();
+            let metadata = path.metadata().unwrap();
+            assert_eq!(metadata.mode() & 0o777, 0o600);
+            metadata.ino()
+        };
+        let inode = write_file(&config);
+        assert_eq!(write_file(&config), inode);
+        config.gateway.http_threads += 1;
+        assert_ne!(write_file(&config), inode);
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o644)).unwrap();
+        write_file(&config);
+    }
 }
