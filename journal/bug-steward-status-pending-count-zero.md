@@ -7,3 +7,6 @@
 **Cause.** `get_status` counted the version that a worker reports. **Fix.** It uses `get_erased_version`, like the list of unconfirmed workers.
 
 **Test.** A new assertion in `a_worker_of_release_0_3_0_confirms_no_deletion_of_a_salt`. No cost.
+
+**The advice.** `status` also said to start these workers or to declare them absent. It now lists connected workers of 0.3.0 separately and asks for their upgrade.
+The tests are one more assertion in that test, and `an_outdated_worker_needs_an_upgrade_and_no_decommissioning`.

@@ -44,6 +44,8 @@ pub struct DeletionStatus {
     pub roster: Vec<String>,
     /// Those of them that have not confirmed every accepted deletion.
     pub unconfirmed_workers: Vec<String>,
+    /// Those of `unconfirmed_workers` that run release 0.3.0, and confirm only after an upgrade.
+    pub outdated_workers: Vec<String>,
     pub is_roster_unconfirmed: bool,
     /// The roster is unconfirmed only because the log is new.
     pub is_roster_new: bool,
@@ -91,6 +93,14 @@ impl DeletionService {
             .filter(|version| !version.includes(older_version))
             .map(|version| version.count_records())
             .chain(absent_counts);
+        let outdated_workers = (self.followers.iter_members(state))
+            .filter_map(|(_, follower)| {
+                let confirmed = follower.get_confirmed_version(state.get_cluster_id())?;
+                let is_outdated = !follower.get_erased_version(storage)?.includes(confirmed);
+                is_outdated.then(|| follower.name.to_string())
+            })
+            .filter(|name| confirmations.unconfirmed_workers.contains(name))
+            .collect();
         let member_names = state.memberships.iter().flat_map(|entry| &entry.names);
         let entries = state.roster.values().filter(|entry| entry.is_member());
         let mut roster = Vec::from_iter(entries.map(|entry| entry.name.to_string()));
@@ -106,6 +116,7 @@ impl DeletionService {
             unresponsive_members,
             roster,
             unconfirmed_workers: confirmations.unconfirmed_workers,
+            outdated_workers,
             is_roster_unconfirmed: confirmations.is_roster_unconfirmed,
             is_roster_new: state.is_roster_unconfirmed() && !state.has_unconfirmed_loss(),
             is_awaiting_conversion: self.followers.is_awaiting_conversion(),

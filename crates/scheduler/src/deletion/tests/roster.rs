@@ -352,6 +352,8 @@ fn a_worker_of_release_0_3_0_confirms_no_deletion_of_a_salt() {
             schedulers.services[0].get_status().totals.pending_count,
             u64::from(!is_expected)
         );
+        let outdated_workers = schedulers.services[0].get_status().outdated_workers;
+        assert_eq!(outdated_workers.len(), usize::from(!is_expected));
         // First with the worker connected, and then from its roster entry.
         for _ in 0..2 {
             let confirmations = schedulers.request_confirmations(DeletionRequest::GetStatus);
