@@ -30,6 +30,6 @@ No request was refused in these four runs.
 and `a_fall_of_the_totals_is_subtracted_from_later_demand`. All fail without the fix.
 
 **Remaining.** A refused estimate is never tokenized, and counts as uncached. Load shedding also ranks a text by its estimate, whose booking
-holds that capacity until the prompt arrives.
+holds that capacity until the prompt arrives. `a_refused_estimate_of_a_cached_text_adds_no_uncached_demand` is an expected failure for the first of these.
 
 **Cost.** A table of 768 KiB in each scheduler, and one write to it for each admitted request.

@@ -124,6 +124,34 @@ async fn a_swap_of_two_addresses_changes_the_ranks_and_closes_no_connection() {
     assert_eq!(worker.list_schedulers(), expected);
 }
 
+/// Known issue: dialers exchange their names only in pairs.
+#[tokio::test]
+#[should_panic(expected = "a working connection was closed")]
+async fn a_rotation_of_three_addresses_closes_no_connection() {
+    let names = ["rotated-first:1", "rotated-second:1", "rotated-third:1"];
+    let (first, _) = bind_node(Role::Scheduler, &[]).await;
+    let (second, _) = bind_node(Role::Scheduler, &[]).await;
+    let (third, _) = bind_node(Role::Scheduler, &[]).await;
+    let set_records = |schedulers: [&Endpoint; 3]| {
+        (names.into_iter().zip(schedulers)).for_each(|(name, node)| set_record(name, node));
+    };
+    set_records([&second, &third, &first]);
+    let (mut worker, _) = bind_node(Role::Decode, &names).await;
+    wait_for_peers(&mut worker, &[&second, &third, &first]).await;
+    set_records([&first, &second, &third]);
+    let expected = [&first, &second, &third].map(|scheduler| Some(scheduler.info().id));
+    while (worker.list_schedulers().into_iter())
+        .map(|(_, peer)| peer)
+        .ne(expected)
+    {
+        let event = tokio::time::timeout(Duration::from_secs(60), worker.receive()).await;
+        assert!(
+            !matches!(event.unwrap(), NetworkEvent::Disconnected(_)),
+            "a working connection was closed"
+        );
+    }
+}
+
 #[tokio::test]
 async fn a_periodic_lookup_keeps_the_connection_if_no_other_dialer_uses_the_new_address() {
     let (scheduler, _) = bind_node(Role::Scheduler, &[]).await;

@@ -131,6 +131,13 @@ fn credited_requests_do_not_fail_with_a_scheduler_round_trip_of_450_milliseconds
     count_started_requests_with_credit(250, [450; 3], 0, Some(100));
 }
 
+/// Known issue: retries spend their time on standbys that send heartbeats but no replies.
+#[test]
+#[should_panic(expected = "Failed(RetriesExhausted)")]
+fn credited_requests_do_not_fail_with_a_distant_scheduler_and_silent_standbys() {
+    count_started_requests_with_credit(250, [300, 1_000_000, 1_000_000], 0, Some(100));
+}
+
 #[test]
 fn silent_standbys_do_not_replace_a_scheduler_that_replies_before_the_cutoff() {
     assert_eq!(count_started_requests(50, [26, 100_000, 100_000], 0), 100);
