@@ -12,8 +12,7 @@ which omits the workers that lack a deletion.
 and any put if no scheduler answers that query. A new field of the handshake identifies nodes of 0.3.0: every deletion of the tenant covers a put to such a worker, and such a scheduler is not asked.
 Both scripts now see no hit, in two runs each. Sending the holders with the lookup would save the query, but its answer has no room for a rejection, and was not built.
 
-**What stays.** A client of 0.3.0 still has the bug. A client that reaches no scheduler still reads its puts of the last second from a worker that lacks the deletion, like any nodes that are cut off together.
-From reading the code, a scheduler also places a put on a worker that lacks a deletion. In a deleted scope, the client now ignores that put. An unscoped one stays visible, so a get can return the earlier value of the same key.
+**What stays.** A client of 0.3.0 still has the bug. Three gaps in this fix are closed in [a later one](bug-verify-put-on-worker-that-lacks-deletion.md).
 
 **Tests.** The three tests in `crates/client/src/pool/directory.rs` fail without the check. `a_client_reads_its_puts_after_a_deletion_but_not_those_before_it` guards the reading of a client's own puts.
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{BlockKey, BlockRange, CacheScope, Chain, FetchStep, LogPosition};
+use crate::{BlockKey, BlockRange, CacheScope, Chain, FetchStep, LogPosition, NodeId};
 
 /// The most keys in a pool client's chain.
 pub const MAX_POOL_KEYS: usize = 1 << 16;
@@ -37,6 +37,9 @@ pub struct ScopeAnswer {
     /// The scheduler has had every deletion that may cover the salt for at least this long. `None`
     /// if there is none.
     pub deletion_age: Option<Duration>,
+    /// Those of the query's `workers` that may lack such a deletion.
+    #[serde(default)]
+    pub lagging_workers: Vec<NodeId>,
 }
 
 /// A hash of one of a client's opaque keys.
@@ -91,9 +94,18 @@ pub enum PoolQuery<K = Chain> {
         chain: K,
         blocks: BlockRange,
         byte_count: u64,
+        /// If a deletion may have covered it, the answer is one step without blocks, which names
+        /// the first block's worker.
+        #[serde(default)]
+        scope: Option<PoolScope>,
     },
     /// Answered by a [`ScopeAnswer`], if the scheduler is ready.
-    Scope { salt: u64 },
+    Scope {
+        salt: u64,
+        /// At most [`MAX_POOL_KEYS`]. See [`ScopeAnswer::lagging_workers`].
+        #[serde(default)]
+        workers: Vec<NodeId>,
+    },
 }
 
 fn get_unknown_salt() -> u64 {

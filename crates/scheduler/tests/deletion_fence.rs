@@ -5,7 +5,7 @@ mod common;
 use std::sync::Arc;
 use std::time::Duration;
 
-use common::harness::{GATEWAY, Harness};
+use common::harness::{GATEWAY, Harness, get_node_id};
 use common::{create_stored_event, extend_chain};
 use kvfleet_protocol::*;
 use kvfleet_scheduler::Scheduler;
@@ -72,6 +72,59 @@ fn a_request_under_an_obsolete_epoch_gets_no_plan() {
         };
         assert_eq!(replies.into_iter().any(is_plan), !is_obsolete);
     }
+}
+
+#[test]
+fn no_worker_gets_a_put_in_a_deleted_scope() {
+    let ((mut harness, log), empty_log) = (start_scheduler(), DeletionLog::default());
+    let mut later_log = log.clone();
+    later_log.append(1, SCOPE);
+    // A scope that is ahead of the scheduler is left to the worker.
+    for (log, salt, expected_count) in [
+        (&empty_log, SCOPE.salt, 0),
+        (&empty_log, CacheScope::UNKNOWN_SALT, 0),
+        (&empty_log, 3, 1000),
+        (&log, SCOPE.salt, 1000),
+        (&later_log, SCOPE.salt, 1000),
+    ] {
+        let query = PoolQuery::Place {
+            chain: extend_chain(&[], 1, 1000).into(),
+            blocks: 0..1000,
+            byte_count: 1,
+            scope: Some(PoolScope {
+                salt,
+                epoch: log.get_epoch(CacheScope { salt, ..SCOPE }),
+                position: LogView { cluster: None, log }.get_position(),
+            }),
+        };
+        let steps = harness
+            .scheduler
+            .handle_pool_query(SCOPE.tenant, &query)
+            .unwrap();
+        let block_count: usize = steps.iter().map(|step| step.blocks.len()).sum();
+        assert_eq!(block_count, expected_count, "salt {salt}");
+        assert!(block_count > 0 || steps.len() == 1, "{steps:?}");
+    }
+}
+
+#[test]
+fn a_scope_answer_names_the_queried_workers_that_lack_a_deletion() {
+    let (mut harness, log) = start_scheduler();
+    let list_lagging_workers = |harness: &Harness, salt| {
+        let (scope, workers) = (CacheScope { salt, ..SCOPE }, [1, 2, 3].map(get_node_id));
+        let answer = harness
+            .scheduler
+            .answer_scope_query(Timestamp::ZERO, scope, workers.into());
+        answer.unwrap().lagging_workers
+    };
+    // Worker 3 is not connected.
+    assert_eq!(
+        list_lagging_workers(&harness, SCOPE.salt),
+        [2, 3].map(get_node_id)
+    );
+    assert_eq!(list_lagging_workers(&harness, NO_POOL_SALT), []);
+    send_state(&mut harness, 2, &log);
+    assert_eq!(list_lagging_workers(&harness, SCOPE.salt), [get_node_id(3)]);
 }
 
 #[test]

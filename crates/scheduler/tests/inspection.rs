@@ -205,6 +205,7 @@ fn a_put_goes_to_existing_homes_and_spreads_over_available_workers() {
         chain: chain.into(),
         blocks: 10..5000,
         byte_count: 1,
+        scope: None,
     };
     let steps = harness
         .scheduler
@@ -239,6 +240,7 @@ fn pool_clients_are_served_without_a_role_unless_another_scheduler_reaches_it() 
             chain: extend_chain(&[], 2, 10).into(),
             blocks: 0..10,
             byte_count: 1,
+            scope: None,
         },
     ];
     for (remaining_port, lost_port) in [(1, 2), (2, 1)] {

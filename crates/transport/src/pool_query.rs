@@ -3,7 +3,7 @@
 use std::io;
 
 use kvfleet_protocol::{
-    CacheScope, Chain, MAX_POOL_FRAME_BYTES, MAX_POOL_KEYS, PoolAnswer, PoolKey, PoolQuery,
+    CacheScope, Chain, MAX_POOL_FRAME_BYTES, MAX_POOL_KEYS, NodeId, PoolAnswer, PoolKey, PoolQuery,
     ScopeAnswer, TenantId, derive_pool_chain,
 };
 use tokio::sync::{mpsc, oneshot};
@@ -17,7 +17,11 @@ const QUERY_QUEUE_CAPACITY: usize = 256;
 /// A valid query with derived keys, and the channel for its answer.
 pub enum PendingPoolQuery {
     Blocks(TenantId, PoolQuery, oneshot::Sender<PoolAnswer>),
-    Scope(CacheScope, oneshot::Sender<Option<ScopeAnswer>>),
+    Scope(
+        CacheScope,
+        Vec<NodeId>,
+        oneshot::Sender<Option<ScopeAnswer>>,
+    ),
 }
 
 impl Endpoint {
@@ -65,21 +69,31 @@ async fn forward_queries(
                 chain,
                 blocks,
                 byte_count,
+                scope,
             } => {
                 let keys = chain.get(..blocks.end as usize).unwrap_or_default();
                 PoolQuery::Place {
                     chain: derive_requested_chain(&tenant, keys, blocks.len())?,
                     blocks,
                     byte_count,
+                    scope,
                 }
             }
-            PoolQuery::Scope { salt } => {
+            PoolQuery::Scope { salt, workers } => {
+                if workers.len() > MAX_POOL_KEYS {
+                    let message = format!(
+                        "a scope query names {} workers; the limit is {MAX_POOL_KEYS}",
+                        workers.len()
+                    );
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+                }
                 let scope = CacheScope {
                     salt,
                     ..CacheScope::new(&tenant, None)
                 };
-                let answer =
-                    request_answer(&queries, |sender| PendingPoolQuery::Scope(scope, sender));
+                let answer = request_answer(&queries, |sender| {
+                    PendingPoolQuery::Scope(scope, workers, sender)
+                });
                 connection.queue_frame(&answer.await?)?;
                 continue;
             }

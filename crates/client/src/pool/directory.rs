@@ -43,11 +43,19 @@ pub(super) struct RecentPut {
     pub epoch: Option<u64>,
 }
 
+impl RecentPut {
+    fn iter_workers(&self) -> impl Iterator<Item = NodeId> {
+        self.steps.iter().flat_map(|step| &step.sources).copied()
+    }
+}
+
 /// What a scheduler knows of the deletions of one salt.
 pub(super) struct ScopeState {
     pub scope: PoolScope,
     /// The scheduler has had all of them since this time, if there is any.
     deletion_time: Option<Instant>,
+    /// The queried workers that may lack one of them.
+    lagging_workers: Vec<NodeId>,
 }
 
 impl ScopeState {
@@ -58,7 +66,12 @@ impl ScopeState {
     fn may_cover_put(&self, put: &RecentPut) -> bool {
         match put.epoch {
             Some(epoch) => epoch != self.scope.epoch,
-            None => self.may_be_deleted_after(put.start_time),
+            // A worker that lacks a deletion accepts a put without a scope, and keeps the key's
+            // deleted value.
+            None => {
+                self.may_be_deleted_after(put.start_time)
+                    || (put.iter_workers()).any(|worker| self.lagging_workers.contains(&worker))
+            }
         }
     }
 }
@@ -114,7 +127,7 @@ impl Directory {
         result
     }
 
-    /// Returns the holders of each key. Without a scheduler, only recent puts have any.
+    /// Returns the holders of each key. Without a scheduler to check for deletions, there are none.
     pub async fn locate_values(
         &self,
         client: &DataClient,
@@ -140,17 +153,25 @@ impl Directory {
             Ok(answer) => answer,
             Err(error @ PoolError::Unavailable(_)) => {
                 tracing::warn!(%error, "a lookup counts as a miss");
-                (Vec::new(), false)
+                return Ok(holders);
             }
             Err(error) => return Err(error),
         };
         // Puts come first, because the index may still name a holder that has evicted the value.
         let mut states = Vec::new();
+        let unscoped_puts = puts.iter().filter(|(put, _)| put.epoch.is_none());
+        let mut workers = Vec::from_iter(unscoped_puts.flat_map(|(put, _)| put.iter_workers()));
+        workers.sort_unstable();
+        workers.dedup();
         for (put, shared_count) in puts {
             // The scheduler names no worker that lacks a deletion, so only other holders need a check.
             let needs_check =
                 has_pool_scopes && !includes_holders(&steps, &put.steps, shared_count);
-            if !(needs_check && self.may_be_deleted(client, &put, &mut states).await?) {
+            if !(needs_check
+                && self
+                    .may_be_deleted(client, &put, &workers, &mut states)
+                    .await?)
+            {
                 add_holders(&mut holders[..shared_count], &put.steps);
             }
         }
@@ -159,14 +180,19 @@ impl Directory {
     }
 
     /// `states` has the answers for earlier puts of the call, or `None` where no scheduler gave one.
+    /// `workers` has those of all of the call's puts without a scope.
     async fn may_be_deleted(
         &self,
         client: &DataClient,
         put: &RecentPut,
+        workers: &[NodeId],
         states: &mut Vec<(u64, Option<ScopeState>)>,
     ) -> Result<bool, PoolError> {
         if !states.iter().any(|(salt, _)| *salt == put.salt) {
-            let state = match self.fetch_scope(client, put.salt, put.start_time).await {
+            let state = match self
+                .fetch_scope(client, put.salt, put.start_time, workers)
+                .await
+            {
                 Err(PoolError::Unavailable(_)) => None,
                 result => Some(result?),
             };
@@ -184,15 +210,27 @@ impl Directory {
         keys: &HashedKeys,
         blocks: BlockRange,
         byte_count: u64,
+        scope: Option<PoolScope>,
     ) -> Result<Vec<NodeId>, PoolError> {
         let mut holders = vec![Holders::new(); blocks.end as usize];
         let first_index = blocks.start as usize;
         let query = PoolQuery::Place {
             chain: &keys.wire[..],
-            blocks,
+            blocks: blocks.clone(),
             byte_count,
+            scope,
         };
-        let steps: Vec<_> = self.send_query(client, query).await?;
+        let steps: Vec<FetchStep> = self.send_query(client, query).await?;
+        if let [step] = &steps[..]
+            && step.blocks.is_empty()
+            && let Some(&worker) = step.sources.first()
+        {
+            return Err(PoolError::NotStored {
+                worker,
+                blocks,
+                reason: "a deletion of the tenant or the salt may cover the scope".to_owned(),
+            });
+        }
         add_holders(&mut holders, &steps);
         let workers: Option<_> = holders[first_index..]
             .iter()
@@ -218,18 +256,24 @@ impl Directory {
         client: &DataClient,
         salt: u64,
         start_time: Instant,
+        workers: &[NodeId],
     ) -> Result<ScopeState, PoolError> {
         let mut query_count = 0;
         loop {
             let age_at_query = start_time.elapsed();
+            let workers = workers.to_vec();
             let ScopeAnswer {
                 scope,
                 deletion_age,
-            } = self.send_query(client, PoolQuery::Scope { salt }).await?;
+                lagging_workers,
+            } = self
+                .send_query(client, PoolQuery::Scope { salt, workers })
+                .await?;
             query_count += 1;
             let state = ScopeState {
                 scope,
                 deletion_time: deletion_age.and_then(|age| Instant::now().checked_sub(age)),
+                lagging_workers,
             };
             if !state.may_be_deleted_after(start_time)
                 || deletion_age.is_some_and(|age| age < age_at_query)
@@ -360,7 +404,7 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering};
 
     use kvfleet_config::{Config, NodeOptions};
-    use kvfleet_protocol::{CacheScope, NO_POOL_SALT, Role, derive_pool_chain};
+    use kvfleet_protocol::{CacheScope, NO_POOL_SALT, PoolAnswer, Role, derive_pool_chain};
     use kvfleet_transport::{Endpoint, PendingPoolQuery};
 
     use super::*;
@@ -371,6 +415,8 @@ mod tests {
     const DELETION_AGE: Duration = Duration::from_secs(3600);
     /// The scheduler is not ready for a query about this salt's scope.
     const UNANSWERED_SALT: u64 = 101;
+    /// The worker with this port lacks the deletions.
+    const LAGGING_PORT: u16 = 9;
 
     fn build_step(blocks: BlockRange, port: u16) -> FetchStep {
         let worker = NodeId::from(SocketAddr::from(([127, 0, 0, 1], port)));
@@ -380,7 +426,8 @@ mod tests {
         }
     }
 
-    fn answer_scope_query(salt: u64) -> Option<ScopeAnswer> {
+    fn answer_scope_query(salt: u64, mut workers: Vec<NodeId>) -> Option<ScopeAnswer> {
+        workers.retain(|worker| worker.to_address().port() == LAGGING_PORT);
         let is_deleted = [DELETED_SALT, CacheScope::UNKNOWN_SALT].contains(&salt);
         (salt != UNANSWERED_SALT).then(|| ScopeAnswer {
             scope: PoolScope {
@@ -389,15 +436,12 @@ mod tests {
                 position: Default::default(),
             },
             deletion_age: is_deleted.then_some(DELETION_AGE),
+            lagging_workers: workers,
         })
     }
 
-    /// Locates two keys after `puts`, each with its salt, epoch, age and step. Returns the ports of the
-    /// keys' holders, and the number of scope queries.
-    async fn locate_after_puts(
-        indexed_steps: Vec<FetchStep>,
-        puts: &[(u64, Option<u64>, Duration, FetchStep)],
-    ) -> (Vec<Vec<u16>>, usize) {
+    /// Returns a scheduler that answers with `indexed_steps`, its directory, and its count of scope queries.
+    async fn start_scheduler(indexed_steps: PoolAnswer) -> (Endpoint, Directory, Arc<AtomicUsize>) {
         let options = NodeOptions {
             reloader: Default::default(),
             name: None,
@@ -416,23 +460,45 @@ mod tests {
             while let Some(query) = queries.recv().await {
                 match query {
                     PendingPoolQuery::Blocks(.., answer) => {
-                        answer.send(Some(indexed_steps.clone())).unwrap()
+                        answer.send(indexed_steps.clone()).unwrap()
                     }
-                    PendingPoolQuery::Scope(scope, answer) => {
+                    PendingPoolQuery::Scope(scope, workers, answer) => {
                         query_count.fetch_add(1, Ordering::Relaxed);
-                        answer.send(answer_scope_query(scope.salt)).unwrap()
+                        answer
+                            .send(answer_scope_query(scope.salt, workers))
+                            .unwrap()
                     }
                 }
             }
         });
         let address = scheduler.info().id.to_address().to_string();
         let directory = Directory::new(vec![address], Duration::from_secs(60));
+        (scheduler, directory, scope_query_count)
+    }
+
+    fn build_keys() -> HashedKeys {
         let wire = vec![PoolKey::from_bytes(b"a"), PoolKey::from_bytes(b"b")];
-        let keys = HashedKeys {
+        HashedKeys {
             chain: derive_pool_chain("tenant", &wire),
             wire,
             salt: NO_POOL_SALT,
-        };
+        }
+    }
+
+    fn build_client() -> DataClient {
+        let connector = Connector::for_pool_client(None).unwrap();
+        DataClient::new(connector, HandshakeRequest::Pool { api_key: None }, 1)
+    }
+
+    /// Locates two keys after `puts`, each with its salt, epoch, age and step. Returns the ports of the
+    /// keys' holders, and the number of scope queries.
+    async fn locate_after_puts(
+        indexed_steps: impl Into<PoolAnswer>,
+        puts: &[(u64, Option<u64>, Duration, FetchStep)],
+    ) -> (Vec<Vec<u16>>, usize) {
+        let (_scheduler, directory, scope_query_count) =
+            start_scheduler(indexed_steps.into()).await;
+        let (client, keys) = (build_client(), build_keys());
         for (salt, epoch, age, step) in puts.iter().cloned() {
             directory.record_put(RecentPut {
                 start_time: Instant::now() - age,
@@ -444,8 +510,6 @@ mod tests {
                 epoch,
             });
         }
-        let connector = Connector::for_pool_client(None).unwrap();
-        let client = DataClient::new(connector, HandshakeRequest::Pool { api_key: None }, 1);
         let holders = directory.locate_values(&client, &keys).await.unwrap();
         let list_ports =
             |holders: &Holders| holders.iter().map(|id| id.to_address().port()).collect();
@@ -471,6 +535,45 @@ mod tests {
             let expected = vec![Vec::from_iter(is_visible.then_some(1)); 2];
             assert_eq!(ports, expected, "{puts:?}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_later_put_without_a_scope_has_no_holder_if_its_worker_lacks_the_deletion() {
+        let puts = [
+            (
+                DELETED_SALT,
+                None,
+                Duration::ZERO,
+                build_step(1..2, LAGGING_PORT),
+            ),
+            (DELETED_SALT, None, Duration::ZERO, build_step(0..1, 1)),
+        ];
+        let result = locate_after_puts(Vec::new(), &puts).await;
+        assert_eq!(result, (vec![vec![1], vec![]], 1));
+        // The worker has compared the epoch of a scope with its own.
+        let step = build_step(0..2, LAGGING_PORT);
+        let puts = [(DELETED_SALT, Some(CURRENT_EPOCH), Duration::ZERO, step)];
+        let (ports, _) = locate_after_puts(Vec::new(), &puts).await;
+        assert_eq!(ports, [[LAGGING_PORT]; 2]);
+    }
+
+    #[tokio::test]
+    async fn a_recent_put_has_no_holder_if_no_scheduler_answers() {
+        let puts = [(DELETED_SALT, None, 2 * DELETION_AGE, build_step(0..2, 1))];
+        let (ports, _) = locate_after_puts(None, &puts).await;
+        assert_eq!(ports, [[0; 0]; 2]);
+    }
+
+    #[tokio::test]
+    async fn a_put_is_not_stored_if_the_scheduler_places_no_block() {
+        let (_scheduler, directory, _) = start_scheduler(Some(vec![build_step(0..0, 1)])).await;
+        let result = directory
+            .place_values(&build_client(), &build_keys(), 0..2, 1, None)
+            .await;
+        assert!(
+            matches!(&result, Err(PoolError::NotStored { blocks, .. }) if *blocks == (0..2)),
+            "{result:?}"
+        );
     }
 
     #[tokio::test]

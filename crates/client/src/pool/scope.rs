@@ -34,7 +34,9 @@ impl PoolClient {
     ) -> Result<PoolScope, PoolError> {
         let mut state = (self.interactive_threads).run_call(self.is_interrupted, |threads| {
             threads.run_operation(async |client| {
-                self.directory.fetch_scope(client, salt.0, start_time).await
+                self.directory
+                    .fetch_scope(client, salt.0, start_time, &[])
+                    .await
             })
         })?;
         if state.may_be_deleted_after(start_time) {

@@ -67,7 +67,7 @@ impl PoolClient {
         let byte_count = values.iter().map(|value| count_bytes(value) as u64).sum();
         let workers = threads.run_operation(async |client| {
             self.directory
-                .place_values(client, keys, blocks, byte_count)
+                .place_values(client, keys, blocks, byte_count, self.scope.clone())
                 .await
         })?;
         let routes: Vec<_> = workers

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{CacheScope, LogBatch, LogVersion, LogView, NodeId, PlanRequest, Timestamp};
+use kvfleet_protocol::{
+    CacheScope, LogBatch, LogVersion, LogView, NodeId, PlanRequest, PoolScope, TenantId, Timestamp,
+};
 
 use super::DeletionService;
 
@@ -65,6 +67,14 @@ impl DeletionService {
             self.get_log_view()
                 .is_obsolete(request.get_owner(), position)
         })
+    }
+
+    /// Returns whether a deletion that followed the opening of `scope` may cover it.
+    pub(crate) fn is_scope_obsolete(&self, tenant: TenantId, scope: &PoolScope) -> bool {
+        let (view, salt) = (self.get_log_view(), scope.salt);
+        let mut owner = view.log.get_owner(CacheScope { tenant, salt });
+        owner.epoch = scope.epoch;
+        view.is_obsolete(owner, &scope.position)
     }
 
     /// Returns whether `worker` may lack a deletion of `scope`. The keys of pool values have no

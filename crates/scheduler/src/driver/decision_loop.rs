@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{Clock, NetworkCommand, NetworkEvent, ScopeAnswer, Timestamp};
+use kvfleet_protocol::{Clock, NetworkCommand, NetworkEvent, Timestamp};
 use kvfleet_transport::{Endpoint, PendingPoolQuery};
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
@@ -93,10 +93,7 @@ impl DecisionLoop {
                 }
                 Some(query) = pool_queries.recv() => match query {
                     PendingPoolQuery::Blocks(tenant, query, answer) => _ = answer.send(self.scheduler.handle_pool_query(tenant, &query)),
-                    PendingPoolQuery::Scope(scope, answer) => {
-                        let deletion_age = self.scheduler.get_deletions().get_deletion_age(self.clock.now(), scope);
-                        _ = answer.send(self.scheduler.get_pool_scope(scope).map(|scope| ScopeAnswer { scope, deletion_age }));
-                    }
+                    PendingPoolQuery::Scope(scope, workers, answer) => _ = answer.send(self.scheduler.answer_scope_query(self.clock.now(), scope, workers)),
                 },
                 () = async {}, if is_busy || timeout.is_none() => tokio::task::consume_budget().await,
                 event = self.gateways.receive(), if has_capacity => self.handle_gateway_event(event),

@@ -26,8 +26,8 @@ use std::time::Duration;
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
     CacheScope, MembershipUpdate, Message, NetworkCommand, NetworkEvent, NodeId, NodeInfo, Plan,
-    PlanReply, PlanRequest, PoolAnswer, PoolQuery, PoolScope, RefusalReason, Role, TenantId,
-    Timestamp, WorkerReport,
+    PlanReply, PlanRequest, PoolAnswer, PoolQuery, PoolScope, RefusalReason, Role, ScopeAnswer,
+    TenantId, Timestamp, WorkerReport,
 };
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -251,6 +251,20 @@ impl Scheduler {
         })
     }
 
+    pub fn answer_scope_query(
+        &self,
+        now: Timestamp,
+        scope: CacheScope,
+        mut workers: Vec<NodeId>,
+    ) -> Option<ScopeAnswer> {
+        workers.retain(|&worker| self.deletions.lacks_deletion(worker, scope));
+        Some(ScopeAnswer {
+            scope: self.get_pool_scope(scope)?,
+            deletion_age: self.deletions.get_deletion_age(now, scope),
+            lagging_workers: workers,
+        })
+    }
+
     pub fn handle_pool_query(&mut self, tenant: TenantId, query: &PoolQuery) -> PoolAnswer {
         if !self.readiness.can_answer_pool_queries {
             return None;
@@ -264,14 +278,25 @@ impl Scheduler {
                 .lacks_deletion(worker, CacheScope { tenant, salt }),
             _ => true,
         };
-        pool_queries::answer_pool_query(
+        let mut steps = pool_queries::answer_pool_query(
             &self.fleet,
             &self.pool,
             query,
             is_holder,
             stripe_blocks,
             seed,
-        )
+        )?;
+        // A worker that lacks the deletion would accept the put.
+        if let PoolQuery::Place {
+            scope: Some(scope), ..
+        } = query
+            && self.deletions.is_scope_obsolete(tenant, scope)
+        {
+            steps.truncate(1);
+            let blocks = &mut steps.first_mut()?.blocks;
+            blocks.end = blocks.start;
+        }
+        Some(steps)
     }
 
     pub(crate) fn start_timeout(&mut self, now: Timestamp) {
