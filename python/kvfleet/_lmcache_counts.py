@@ -60,6 +60,18 @@ def guard_stock_connector(connector: Any) -> None:
             observe_preemptions()
             connector.build_connector_meta = build_corrected_metadata
 
-    for server in connector.scheduler_adapter.req_clients.values():
+    def send_probe(server: Any) -> None:
         probe = server.server_module_call(ServerModuleCallRequest(_METHOD_NAME, b""))
         probe.add_done_callback(handle_answer)
+
+    adapter = connector.scheduler_adapter
+    for server in adapter.req_clients.values():
+        send_probe(server)
+    # A server may have gained the L2 adapter in its restart.
+    if recover_server := getattr(adapter, "_recover_server_chunk_size", None):
+
+        def probe_recovered_server(url: str, server: Any) -> Any:
+            send_probe(server)
+            return recover_server(url, server)
+
+        adapter._recover_server_chunk_size = probe_recovered_server

@@ -1,5 +1,6 @@
 """Requests whose LMCache hit vLLM computes again."""
 
+import threading
 from functools import partial
 from unittest.mock import MagicMock, Mock
 
@@ -8,6 +9,7 @@ from harness import Cluster
 from kvfleet._vllm_plugin import register_hooks
 from kvfleet.lmcache import KvfleetL2Adapter
 from kvfleet.vllm.lmcache import KvfleetLMCacheConnector, LMCacheMPConnector
+from lmcache.integration.vllm.vllm_multi_process_adapter import HeartbeatThread
 from lmcache.v1.multiprocess.engine_context import LayoutDescRegistry
 from lmcache.v1.multiprocess.ext_server_module import build_server_module_router
 from lmcache.v1.multiprocess.futures import MessagingFuture
@@ -96,6 +98,7 @@ def test_a_chunk_is_stored_in_the_step_that_completes_it(
     assert stored_ends == expected_ends
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
 @pytest.mark.parametrize("is_nested", [False, True])
 @pytest.mark.parametrize(
     ("assume_fixed_weights", "does_server_answer"),
@@ -107,10 +110,11 @@ def test_the_plugin_corrects_the_stock_connector_only_if_it_stores_in_the_pool(
     assume_fixed_weights: bool,
     does_server_answer: bool,
     is_nested: bool,
+    is_restarted: bool,
 ) -> None:
     def call_server(request) -> MessagingFuture:
         future = MessagingFuture()
-        if does_server_answer:
+        if does_server_answer and not is_restarted:
             future.set_result(router.server_module_call(request))
         return future
 
@@ -134,6 +138,12 @@ def test_the_plugin_corrects_the_stock_connector_only_if_it_stores_in_the_pool(
     )
     register_hooks()
     KVConnectorFactory.create_connector(Mock(), KVConnectorRole.SCHEDULER, None)
+    if is_restarted:
+        observe.assert_not_called()
+        is_restarted = False
+        assert scheduler.scheduler_adapter._recover_server_chunk_size(
+            "url", servers["url"]
+        )
     assert observe.called == assume_fixed_weights
     if assume_fixed_weights:
         assert run_prefill_steps(
@@ -158,3 +168,23 @@ def test_a_request_that_reads_no_cache_waits_for_its_lookup(
     assert not request.skip_reading_prefix_cache
     lmcache_scheduler.build_connector_meta(MagicMock())
     assert request.skip_reading_prefix_cache
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Known issue: LMCache's heartbeat misses a restart of the server between two pings",
+)
+def test_a_rank_registers_again_with_a_server_that_does_not_know_it(
+    pool: Cluster,
+) -> None:
+    KvfleetL2Adapter("restart", schedulers=pool.get_schedulers())
+    server = object.__new__(ManagementModule)
+    server._liveness_targets = []
+    client = Mock(ping=lambda rank_id: Mock(result=lambda **_: server.ping(rank_id)))
+    (health_event := threading.Event()).set()
+    heartbeat = HeartbeatThread(client, health_event, instance_id=1)
+    heartbeat.register_recover_callback(register_rank := Mock())
+    for _ in range(2):
+        heartbeat._execute()
+    register_rank.assert_called()
