@@ -452,3 +452,34 @@ fn a_moved_node_is_listed_once_if_its_last_report_is_read_after_its_new_connecti
         assert_eq!((status.workers.len(), status.gateways.len()), (2, 1));
     }
 }
+
+#[test]
+fn a_worker_that_moves_back_is_listed_once_although_another_took_its_second_address() {
+    for does_return in [true, false] {
+        let mut harness = start_fleet(2);
+        for (old_port, new_port, name, role) in [
+            (1, 3, "prefill-1", Role::Prefill),
+            (2, 3, "decode-2", Role::Decode),
+        ] {
+            harness.disconnect(old_port);
+            if role == Role::Decode {
+                harness.disconnect(new_port);
+            }
+            harness.node_names.insert(new_port, name.to_owned());
+            harness.start_worker(new_port, role);
+            harness.advance_time(Duration::from_millis(300));
+        }
+        if does_return {
+            harness.start_worker(1, Role::Prefill);
+        }
+        harness.advance_time(2 * harness.config.scheduler.worker_removal_timeout);
+        let workers = harness.scheduler.get_status(harness.now).workers;
+        let mut names = Vec::from_iter(workers.iter().map(|worker| &*worker.name));
+        names.sort_unstable();
+        assert_eq!(
+            names,
+            ["decode-2", "prefill-1"],
+            "does_return {does_return}"
+        );
+    }
+}

@@ -415,6 +415,16 @@ impl Scheduler {
         {
             let status = inspection::get_worker_status(now, &self.fleet, worker);
             self.telemetry.departures.record_removal(now, status);
+            // The departure replaces the entries at its earlier addresses, which lose their successor.
+            let session = self.fleet.get_session(worker);
+            let predecessors = Vec::from_iter(workers.iter().filter_map(|(other, entry)| {
+                (other != worker && session.is_successor_of(self.fleet.get_session(other)))
+                    .then_some((other, entry.id))
+            }));
+            for (other, id) in predecessors {
+                self.outputs.push_back(NetworkCommand::Reset(id));
+                self.remove_worker(other);
+            }
         }
     }
 
