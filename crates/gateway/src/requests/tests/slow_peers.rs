@@ -19,8 +19,23 @@ fn count_started_requests_with_credit(
     worker_delay: u32,
     credit_request_count: Option<u32>,
 ) -> usize {
+    count_started_requests_with_varying_delays(
+        interval,
+        |_| scheduler_delays,
+        worker_delay,
+        credit_request_count,
+    )
+}
+
+/// `get_scheduler_delays` takes the time in ms at which a message is sent.
+fn count_started_requests_with_varying_delays(
+    interval: u32,
+    get_scheduler_delays: impl Fn(u32) -> [u32; 3],
+    worker_delay: u32,
+    credit_request_count: Option<u32>,
+) -> usize {
     let mut harness = Harness::new();
-    for rank in (0..3).filter(|&rank| scheduler_delays[usize::from(rank)] == ABSENT) {
+    for rank in (0..3).filter(|&rank| get_scheduler_delays(0)[usize::from(rank)] == ABSENT) {
         let event = NetworkEvent::Disconnected(get_scheduler(rank));
         harness.manager.handle_network_event(harness.now, event);
     }
@@ -40,6 +55,7 @@ fn count_started_requests_with_credit(
                 continue;
             };
             let rank = (0..3).find(|&rank| get_scheduler(rank) == peer);
+            let scheduler_delays = get_scheduler_delays(time);
             let due_at = time + rank.map_or(worker_delay, |rank| scheduler_delays[rank as usize]);
             match message {
                 Message::PlanRequest(request) => {
@@ -187,5 +203,31 @@ fn distant_standbys_take_all_requests_from_a_scheduler_that_replies_after_the_cu
     assert_eq!(
         started_count, 100,
         "requests were refused with distant standbys"
+    );
+}
+
+/// Every scheduler is `initial_delay` ms away for 6 s and near for 3 s. Then the first one's delay varies.
+fn count_started_requests_with_jitter(initial_delay: u32) -> usize {
+    let get_delays = |time| match time / 50 {
+        ..120 => [initial_delay; 3],
+        120..180 => [0; 3],
+        index => [index * 37 % 51, 0, 0],
+    };
+    count_started_requests_with_varying_delays(50, get_delays, 0, None)
+}
+
+#[test]
+fn near_standbys_take_over_from_a_scheduler_with_jitter() {
+    assert_eq!(count_started_requests_with_jitter(0), 100);
+}
+
+/// Known issue: a standby's round trip is sampled only when it is asked, so a high mean persists.
+#[test]
+#[should_panic(expected = "requests were refused with near standbys")]
+fn standbys_that_were_distant_take_over_from_a_scheduler_with_jitter() {
+    let started_count = count_started_requests_with_jitter(150);
+    assert_eq!(
+        started_count, 100,
+        "requests were refused with near standbys"
     );
 }

@@ -137,6 +137,39 @@ fn a_rolling_upgrade_confirms_the_roster_once_every_directory_has_joined() {
     assert!(!schedulers.services[0].get_status().is_roster_unconfirmed);
 }
 
+/// Known issue: workers of release 0.2.0 keep no trace of an earlier log of the schedulers.
+#[test]
+#[should_panic(expected = "the replacement of a lost log is confirmed")]
+fn a_rolling_upgrade_does_not_confirm_the_replacement_of_a_lost_log() {
+    // The lost log alone listed a third worker, which is stopped.
+    let mut schedulers = Schedulers::start(1);
+    assert!(schedulers.join_released_worker(101, &ReleasedState::default()));
+    for worker in [101, 102] {
+        schedulers.join_converted_worker(worker, &DeletionLog::default());
+    }
+    assert!(
+        schedulers.services[0].get_status().is_roster_unconfirmed,
+        "the replacement of a lost log is confirmed"
+    );
+}
+
+/// Known issue: the version of release 0.2.0 counts roster changes and deletions alike.
+#[test]
+#[should_panic(expected = "the worker gets no work")]
+fn a_released_worker_that_lacks_only_roster_changes_is_admitted() {
+    let mut schedulers = Schedulers::start(1);
+    // Its only record is that of its own join.
+    let state = ReleasedState {
+        version: [(7, 1)].into(),
+        ..Default::default()
+    };
+    assert!(schedulers.join_released_worker(101, &state));
+    assert!(
+        schedulers.join_released_worker(102, &ReleasedState::default()),
+        "the worker gets no work"
+    );
+}
+
 /// Known issue: these directories equal those of a cluster that never had another worker.
 #[test]
 #[should_panic(expected = "the deleted blocks are served")]
