@@ -318,6 +318,13 @@ mod tests {
         assert_eq!(config.api.chat_template.as_deref(), Some(template));
     }
 
+    /// Known issue: the text equals that of a section which a missing quote has enclosed.
+    #[test]
+    #[should_panic(expected = "a multi-line string encloses")]
+    fn a_chat_template_may_have_that_header_and_an_assignment() {
+        parse_config("[api]\nchat_template = '''[security]\nlevel = high'''").unwrap();
+    }
+
     #[test]
     fn line_endings_and_unit_case_do_not_change_the_result() {
         let expected = parse_config("[hardware]\ndram_capacity = \"64GB\"\n").unwrap();

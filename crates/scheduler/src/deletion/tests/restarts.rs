@@ -275,6 +275,22 @@ fn a_chown_after_a_backup_and_a_change_of_the_parent_does_not_count_as_a_lost_di
     check_file_operations("true", &commands.join(" && sleep 0.05 && "), false);
 }
 
+/// Known issue: a read, a change of the parent and a change of the directory count in any order.
+#[test]
+#[should_panic(expected = "left: [true, true]")]
+fn a_chmod_after_a_backup_does_not_count_as_a_lost_disk() {
+    let command = "cp -a data backup && sleep 0.05 && chmod 700 data";
+    check_file_operations("true", command, false);
+}
+
+/// Known issue: as above, with the change of the parent last.
+#[test]
+#[should_panic(expected = "left: [true, true]")]
+fn a_change_of_the_parent_after_a_backup_and_a_chown_does_not_count_as_a_lost_disk() {
+    let command = "cp -a data backup && sleep 0.05 && chown -R $(id -u) data && touch pid";
+    check_file_operations("true", command, false);
+}
+
 #[test]
 fn a_copied_log_of_release_0_3_0_counts_as_a_lost_disk_until_a_write_saves_that() {
     let directory = tempfile::TempDir::new().unwrap();
