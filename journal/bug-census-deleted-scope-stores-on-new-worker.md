@@ -12,4 +12,5 @@ The script and its control exit 0.
 
 **Test.** `a_worker_stores_a_scoped_put_only_after_it_has_joined_the_scopes_cluster`, which fails without the fix.
 
-**Cost.** A new worker takes no scoped puts while the schedulers have no majority. With a majority, none of 6,153 puts failed while eight workers joined.
+**Cost.** A worker takes no scoped puts until it is verified. A second tester saw them all fail while a directory of 0.2.0 awaited conversion, and on workers
+without a directory after a crash, with two of three schedulers back. In a healthy cluster, none of 6,153 puts failed while eight workers joined.

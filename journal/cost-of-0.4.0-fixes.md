@@ -54,4 +54,27 @@ unencrypted and with `--tls`.
 
 Puts of 64 KiB are 8 to 10% slower. No get is slower, so the README's 24 GB/s stands. Mooncake Store was not run again.
 
+## With the last fixes of the scheduler and the gateway
+
+ad1a28e against b5cc9bd, three alternating runs of 8+12 real workers with 20 s of warm-up and 40 s scored. Four clusters at a time had 8 cores each.
+Ids use seed 5. No admitted request failed, and `bench` exited 0 in every run.
+
+| Measurement | 0.3.0 | b5cc9bd |
+| --- | --- | --- |
+| Ids, load 1.0: % good | 100, 100, 100 | 100, 100, 100 |
+| The same: p99 TTFT, s | 1.75, 1.72, 1.73 | 1.72, 1.73, 1.73 |
+| Ids, `hot-prefix` | 100, 100, 100 | 99.95, 99.95, 100 |
+| Ids, load 1.5 | 85.5, 85.4, 85.7 | 86.0, 85.4, 85.6 |
+| Ids, load 3 | 49.3, 49.7, 49.6 | 49.7, 48.5, 49.2 |
+| Text, 60 requests/s, with and without `--hot-prefix` | 100, 100, 100 | 100, 100, 100 |
+| Text, 90 requests/s | 89.9, 90.4, 89.9 | 90.2, 89.8, 90.3 |
+| Text, 180 requests/s | 52.9, 53.2, 53.0 | 52.6, 53.3, 54.3 |
+| `bench-pool --clients 4 --seconds 2 --tls`, 4 KiB: put, GB/s | 1.78, 1.83, 2.03 | 0.37, 0.33, 0.31 |
+| The same: get | 2.20, 2.30, 2.19 | 2.43, 2.02, 2.00 |
+| 1 MiB: put | 13.7, 13.8, 16.2 | 16.6, 14.8, 11.9 |
+| 1 MiB: get | 25.9, 27.4, 30.8 | 33.4, 28.7, 21.1 |
+
+Encrypted puts of 4 KiB have a sixth of the throughput, at twice the CPU time for each byte. No earlier comparison covered that case. Without TLS
+they were 11% slower in one pair of runs. The cause was not traced, and is in 0f0e904 already.
+
 No GPU was available for the connector's copy code, so it has still not run (K8).

@@ -9,7 +9,9 @@ planner's thread and the changes of random-losses.md. The page as of
 | --- | --- | --- |
 | `rated` at 400+600 on 50 GB/s, all three rows | 01f0057 | 9201 |
 | Its first row again, with the same figures: 100% good, and 507 ms | 6126e68 | 9201 |
-| The same on 12.5 GB/s | 01f0057 | 8201 |
+| Its other rows again: 100% and 1.29 s without splitting, 99.46% and 1.56 s with `mooncake` | 0f0e904 | 9201 |
+| The README's capacities on 8+12 again, at 50 and 12.5 GB/s: 1.16 and 1.10, and 1.05 and 0.44 with `mooncake`. All are within one step of 2.5 to 5% | 0f0e904 | 8102 |
+| `rated` at 400+600 on 12.5 GB/s | 01f0057 | 8201 |
 | The same at load 1.12; the deletion of a tenth | 1ab23a5 | 8202; 8203 |
 | `random` | see random-losses.md | 47000 to 47099 |
 | 40+60 with 45 minutes of warm-up, and the plot | see priced-homes.md | 8201, 8101, 8102 |
@@ -29,6 +31,9 @@ answer, lost outcome or deleted block after a 200. It shared saturated cores wit
 with `gateway_overload`, which its script counts as a failure. 111 refusals took over 50 ms at its client, and two by the
 gateway's clock. On reserved cores, none of 1,101 did at the gateway, and two took 78 ms at the client.
 The same check of a development build of 5ec34fb, on an idle machine, found no violation in 13,635 requests, 183 faults and 929 deletions.
+
+On 0f0e904, the plot's run gave `kvfleet` 1.16 at 25 GB/s, 0.86 at 6.25 GB/s (0.91 in the plot) and 0.05 at 3.125 GB/s (0.45). The last is on the
+criterion's edge: at that speed and load 0.3, both 0.3.0 and 0f0e904 are 99.05% good, and refuse the same number of long prompts.
 
 ## Earlier releases
 
