@@ -14,6 +14,7 @@ it would leave less to the application in a large fleet. A client that needs mor
 **Checked again** with a new script of the same name, because one later run had still opened 10,050 connections. With 800 open files, 10,000 gets opened 10 to 18 connections
 with 3 or 8 threads. With 16 threads, the default on 16 cores, they opened 653 to 8,995: the client's event loops take 128 descriptors, which leaves 88, and it would keep 80 connections.
 That is the limit above, and every get hit. Sharing idle connections among the threads would raise it, and was not built.
+Expected failure: `connections_that_fit_in_the_free_descriptors_are_kept`.
 
 **Test.** The second part of `idle_connections_leave_descriptors_for_the_application`.
 

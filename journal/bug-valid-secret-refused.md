@@ -12,4 +12,4 @@
 
 **Test.** `a_secret_may_contain_the_name_of_a_setting`.
 
-**Cost.** A secret that contains `,api_key=` or the like still needs the config file or the environment. Nothing on the request path.
+**Cost.** A secret that contains `,api_key=` or the like still needs the config file or the environment, which an expected failure shows. Nothing on the request path.

@@ -71,3 +71,19 @@ fn a_request_id_and_a_chat_template_may_resemble_the_assignment_of_a_secret() {
         assert!(error.contains("absent-path"), "{arguments}: {error}");
     }
 }
+
+/// Known issue: the text equals that of two settings which a comma has joined.
+#[test]
+#[should_panic(expected = "joins several arguments")]
+fn a_secret_may_contain_a_comma_before_the_name_of_a_setting() {
+    let error = get_error("status|--state-dir|absent-path|--admin-token|a,api_key=7654321");
+    assert!(error.contains("absent-path"), "{error}");
+}
+
+/// Known issue: nothing marks such a value as a secret.
+#[test]
+#[should_panic(expected = "7654321")]
+fn a_secret_that_is_the_value_of_another_setting_is_not_quoted() {
+    let error = get_error("simulate|--set|policy.name=key-7654321");
+    assert!(!error.contains("7654321"), "{error}");
+}
