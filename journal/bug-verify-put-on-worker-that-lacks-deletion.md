@@ -25,3 +25,6 @@ With this fix, 19,266 puts and their gets all succeeded during 200 deletions of 
 `a_later_put_without_a_scope_has_no_holder_if_its_worker_lacks_the_deletion` and `a_recent_put_has_no_holder_if_no_scheduler_answers`. All fail without the fix.
 
 **Cost.** Three new fields, which 0.3.0 skips, and no further round trip. A client misses its own unscoped put on a worker that lacks a deletion, as other clients did, and all of its puts while no scheduler answers.
+
+A later tester's 71,914 pairs of puts and gets, under deletions and faults, read no deleted value. With two of three workers on 0.3.0, 1,039 reads of the
+client's own unscoped put missed, against 24 before the fix.

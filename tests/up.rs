@@ -353,3 +353,14 @@ fn a_secret_is_recognized_by_a_misspelled_key() {
         }
     }
 }
+
+/// Known issue: `cluster.json` is removed at a stop, and a new one needs a free block.
+#[test]
+#[should_panic(expected = "`up` exited")]
+fn up_starts_again_on_a_volume_without_a_free_block() {
+    let mut cluster = TestCluster::start(&SMALL_CLUSTER);
+    cluster.stop();
+    let temporary_path = cluster.state_directory.path().join("cluster.json.tmp");
+    std::os::unix::fs::symlink("/dev/full", temporary_path).unwrap();
+    cluster.restart(&SMALL_CLUSTER);
+}
