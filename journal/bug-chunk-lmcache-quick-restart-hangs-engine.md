@@ -12,3 +12,7 @@ Its `prepare_store` then raises and sends no reply, so by reading the rank waits
 That needs error replies in LMCache's transport. `docs/python.md` says how to restart a server.
 
 **Test.** `test_a_rank_registers_again_with_a_server_that_does_not_know_it` in `tests/engines/test_lmcache_stores.py` is an expected failure.
+
+**A second trigger.** Another independent tester (a model) of the plugin restarted the server before an engine's first store, with either connector
+(`probe-restart-before-first-store-hangs-engine.py`). The length of that outage does not matter, because a rank's heartbeat starts with its first store or load.
+It has no test of its own.

@@ -6,6 +6,7 @@ from unittest.mock import MagicMock, Mock
 
 import pytest
 from harness import Cluster
+from kvfleet._lmcache_counts import guard_stock_connector
 from kvfleet._vllm_plugin import register_hooks
 from kvfleet.lmcache import KvfleetL2Adapter
 from kvfleet.vllm.lmcache import KvfleetLMCacheConnector, LMCacheMPConnector
@@ -151,6 +152,29 @@ def test_the_plugin_corrects_the_stock_connector_only_if_it_stores_in_the_pool(
         ) == [[], [2], [3]]
     else:
         assert "build_connector_meta" not in vars(scheduler)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Known issue: no probe follows a restart that the scheduler's heartbeat misses",
+)
+def test_the_plugin_corrects_the_stock_connector_after_an_unnoticed_restart(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    scheduler = object.__new__(LMCacheMPConnector)
+    scheduler.request_trackers, scheduler.lazy_offload = {}, False
+    scheduler._vllm_config = Mock()
+    server = Mock(server_module_call=lambda _: MessagingFuture())
+    scheduler.scheduler_adapter = Mock(req_clients={"url": server})
+    monkeypatch.setattr("kvfleet._vllm_preemptions.observe_preemptions", Mock())
+    guard_stock_connector(scheduler)
+    # The restarted server has the adapter, and would confirm a probe.
+    (confirmation := MessagingFuture()).set_result(Mock(success=True))
+    server.server_module_call = lambda _: confirmation
+    assert run_prefill_steps(
+        scheduler, scheduler.build_connector_meta, build_request(5), 0, monkeypatch
+    ) == [[], [2], [3]]
 
 
 def test_a_request_that_reads_no_cache_waits_for_its_lookup(
