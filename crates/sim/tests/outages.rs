@@ -143,3 +143,10 @@ fn a_fleet_of_four_fixed_workers_recovers_with_tight_deadlines() {
 fn a_small_fleet_recovers_from_a_refill_with_tight_deadlines() {
     check_seed(9_320_012);
 }
+
+/// Known issue: after faults in overload, a baseline on one prefill worker can keep refusing requests.
+#[test]
+#[should_panic(expected = "of 20 requests completed and 0 failed, against")]
+fn a_baseline_with_one_prefill_worker_recovers_from_faults_in_overload() {
+    check_seed(12_107_892);
+}
