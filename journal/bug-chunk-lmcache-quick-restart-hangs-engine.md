@@ -1,4 +1,4 @@
-# A restart of the LMCache server between two heartbeats blocks vLLM (open)
+# A restart of the LMCache server between two heartbeats blocked vLLM
 
 **Found by** an independent tester (a model) of the connectors' latest fixes. Script: the tester's `chunk-lmcache-quick-restart-hangs-engine.py`.
 
@@ -8,11 +8,18 @@ blocked for 148 s, until the tester stopped it. LMCache's own connector shows it
 **Cause.** It is in LMCache. A rank registers again only after a failed ping, and the server answers the ping of an unknown rank with success.
 Its `prepare_store` then raises and sends no reply, so by reading the rank waits for `lmcache.mp.mq_timeout` (300 s).
 
-**No fix was tried.** The adapter could make the server fail the ping of an unknown rank, but a store before the next ping would still block.
-That needs error replies in LMCache's transport. `docs/python.md` says how to restart a server.
-
-**Test.** `test_a_rank_registers_again_with_a_server_that_does_not_know_it` in `tests/engines/test_lmcache_stores.py` is an expected failure.
-
 **A second trigger.** Another independent tester (a model) of the plugin restarted the server before an engine's first store, with either connector
 (`probe-restart-before-first-store-hangs-engine.py`). The length of that outage does not matter, because a rank's heartbeat starts with its first store or load.
-It has no test of its own.
+
+**Fix.** The adapter makes its server fail one ping of an unknown rank, which then registers after its next ping. Until then, the server answers that rank's CPU transfers
+with failures, as LMCache does for GPUs. Failing every ping would prevent the registration, which follows only a successful one.
+A new script killed the server of a real CPU engine for under 3 s. No request then took over 0.9 s, and hits returned after 19 s, with and without shared memory.
+LMCache 0.5.6 behaved the same. GPUs were not run.
+
+**Open: a transfer in progress.** By reading, a call that the server received before its exit never gets a reply, and a CPU rank waits `lmcache.mp.mq_timeout` for it.
+The new server does not know that call. A fix would have to cancel futures inside LMCache's transport in the engine, and was not tried.
+
+**Tests.** `tests/engines/test_lmcache_restarts.py` has the second trigger with a real engine and server, the ping and the replies.
+`test_a_failed_heartbeat_ends_a_transfer` is an expected failure.
+
+**Cost.** After an outage that a rank has noticed by itself, it can register one heartbeat interval later than before.

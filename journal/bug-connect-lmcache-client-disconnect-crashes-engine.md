@@ -10,8 +10,8 @@ Found by an independent tester (a model) of the connectors. The script is `finds
 
 **Rejected by reading.** Dropping the first of two reports would leak blocks, because LMCache sometimes sends only one while its server is unhealthy.
 
-**Limit.** LMCache's own connector still has the bug, with or without kvfleet.
+**Limit.** LMCache's own connector needs [the package's plugin](bug-stock-lmcache-connector-crashes-on-disconnect.md).
 
 **Test.** `test_lmcache_reports_an_aborted_request_once` in `tests/engines/test_vllm_steps.py`.
 
-**Cost.** Each step's metadata has one more set, which is usually empty.
+**Cost.** The metadata of the step after such an abort has one more set.

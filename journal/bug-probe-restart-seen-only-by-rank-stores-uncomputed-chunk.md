@@ -1,4 +1,4 @@
-# No probe follows a restart that only a rank notices (open)
+# No probe followed a restart that only a rank noticed
 
 **Found by** an independent tester (a model) of the vLLM plugin. Script: the tester's `probe-restart-seen-only-by-rank-stores-uncomputed-chunk.py`.
 
@@ -8,9 +8,9 @@ After a queued request with `prompt_logprobs`, a second engine answered 3 of 3 p
 **Cause.** The rank's heartbeat failed and it registered again, but the scheduler's ping was answered in time. So the probe of
 [the earlier fix](bug-stock-lmcache-stores-uncomputed-chunk.md) was not repeated.
 
-**Status.** No further fix was tried. A periodic probe leaves a window, and makes every server without the adapter log errors. Correcting every
-`LMCacheMPConnector` would close it, but changes engines that do not use kvfleet, and there was no time to test that. It remains to be tried.
+**Fix.** The plugin corrects every `LMCacheMPConnector`, and the probe is gone. A periodic probe would have left a window.
+A new script repeated the case with two real CPU engines, their servers and a pool: 3 of 3 answers were wrong by 0.3 to 1.5 before the fix, and none after it.
 
-**Test.** `test_the_plugin_corrects_the_stock_connector_after_an_unnoticed_restart` is an expected failure.
+**Test.** `test_the_plugin_corrects_every_stock_connector` in `tests/engines/test_lmcache_stores.py`, whose connector reaches no server.
 
-**Cost.** None.
+**Cost.** The correction also runs in engines that have the package but do not use the pool.

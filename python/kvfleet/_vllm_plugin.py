@@ -15,6 +15,9 @@ from vllm.engine.arg_utils import EngineArgs
 from vllm.v1.executor import Executor
 from vllm.v1.worker.worker_base import WorkerBase
 
+# LMCache has copies of its connector in several modules. The second name is that of vLLM's copy.
+_LMCACHE_CLASS_NAMES = {"LMCacheMPConnector", "LMCacheMPConnectorUpstream"}
+
 
 @functools.cache
 def register_hooks() -> None:
@@ -85,17 +88,15 @@ def _guard_lmcache_connectors(connector: Any) -> None:
     """LMCache's own connector may be a part of a `MultiConnector`."""
     for part in getattr(connector, "sub_connectors", []):
         _guard_lmcache_connectors(part)
-    module = sys.modules.get("lmcache.integration.vllm.lmcache_mp_connector")
-    if (
-        module
-        and isinstance(connector, module.LMCacheMPConnector)
-        # A rank's connector has none.
-        and hasattr(connector, "scheduler_adapter")
-        and not hasattr(connector, "corrects_token_counts")
-    ):
-        from kvfleet._lmcache_counts import guard_stock_connector
+    if any(base.__name__ in _LMCACHE_CLASS_NAMES for base in type(connector).__mro__):
+        from kvfleet._lmcache_corrections import add_corrections
 
-        guard_stock_connector(connector)
+        add_corrections(connector)
+        # A rank's connector has none.
+        if hasattr(connector, "scheduler_adapter"):
+            from kvfleet._vllm_preemptions import observe_preemptions
+
+            observe_preemptions()
 
 
 def _uses_kvfleet(transfer: KVTransferConfig | dict[str, Any] | None) -> bool:

@@ -19,7 +19,7 @@ import numpy as np
 
 from kvfleet import UNKNOWN_SALT, PoolClient, PoolError, hash_salt
 from kvfleet._lazy_client import LazyClient
-from kvfleet._lmcache_counts import register_probe_handler
+from kvfleet._lmcache_restarts import reject_unknown_ranks
 from kvfleet._lmcache_scopes import ScopeService
 from kvfleet._local_model import LocalModel
 from kvfleet._scopes import RecentValues, parse_epoch
@@ -132,8 +132,8 @@ class KvfleetL2Adapter:
         # Only a server has imported this, and only a server has engines.
         if module := sys.modules.get("lmcache.v1.multiprocess.engine_context"):
             ScopeService(self._pool).register_handler()
+            reject_unknown_ranks()
             if assume_fixed_weights:
-                register_probe_handler()
                 self._observe_engines(module.LayoutDescRegistry)
         self._lock_seconds = _read_lock_seconds()
         self._has_last_call_failed = False

@@ -1,25 +1,19 @@
 """Requests whose LMCache hit vLLM computes again."""
 
-import threading
 from functools import partial
 from unittest.mock import MagicMock, Mock
 
 import pytest
-from harness import Cluster
-from kvfleet._lmcache_counts import guard_stock_connector
 from kvfleet._vllm_plugin import register_hooks
-from kvfleet.lmcache import KvfleetL2Adapter
 from kvfleet.vllm.lmcache import KvfleetLMCacheConnector, LMCacheMPConnector
-from lmcache.integration.vllm.vllm_multi_process_adapter import HeartbeatThread
-from lmcache.v1.multiprocess.engine_context import LayoutDescRegistry
-from lmcache.v1.multiprocess.ext_server_module import build_server_module_router
-from lmcache.v1.multiprocess.futures import MessagingFuture
-from lmcache.v1.multiprocess.modules.management import ManagementModule
 from test_vllm_configuration import base_config, config  # noqa: F401
 from test_vllm_requests import BLOCK_TOKENS, build_request, pool_config  # noqa: F401
 from test_vllm_steps import lmcache_scheduler, wait_for_tracker  # noqa: F401
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
-from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1
+from vllm.distributed.kv_transfer.kv_connector.v1.lmcache_mp_connector import (
+    LMCacheMPConnectorUpstream,
+)
 from vllm.v1.core.sched.output import SchedulerOutput
 
 
@@ -41,8 +35,12 @@ def run_prefill_steps(
     scheduler.scheduler_adapter.lmcache_tokens_per_chunk = BLOCK_TOKENS
     tracker = scheduler._get_or_create_request_tracker(request)
     request_id = request.request_id
-    tracker.num_stored_tokens = tracker.num_lmcache_hit_tokens = BLOCK_TOKENS
-    tracker.allocated_block_ids = {0: [0, 1, 2, 3, 4]}
+    if isinstance(scheduler, LMCacheMPConnectorUpstream):
+        tracker.num_stored_blocks = tracker.num_lmcache_hit_blocks = 1
+        tracker.allocated_block_ids = [0, 1, 2, 3, 4]
+    else:
+        tracker.num_stored_tokens = tracker.num_lmcache_hit_tokens = BLOCK_TOKENS
+        tracker.allocated_block_ids = {0: [0, 1, 2, 3, 4]}
     # Each step ends inside a block.
     step_tokens, stored_ends = BLOCK_TOKENS + 1, []
     for step_index in range(3):
@@ -99,37 +97,8 @@ def test_a_chunk_is_stored_in_the_step_that_completes_it(
     assert stored_ends == expected_ends
 
 
-@pytest.mark.parametrize("is_restarted", [False, True])
-@pytest.mark.parametrize("is_nested", [False, True])
-@pytest.mark.parametrize(
-    ("assume_fixed_weights", "does_server_answer"),
-    [(True, True), (False, True), (False, False)],
-)
-def test_the_plugin_corrects_the_stock_connector_only_if_it_stores_in_the_pool(
-    pool: Cluster,
-    monkeypatch: pytest.MonkeyPatch,
-    assume_fixed_weights: bool,
-    does_server_answer: bool,
-    is_nested: bool,
-    is_restarted: bool,
-) -> None:
-    def call_server(request) -> MessagingFuture:
-        future = MessagingFuture()
-        if does_server_answer and not is_restarted:
-            future.set_result(router.server_module_call(request))
-        return future
-
-    # The adapter replaces these for the whole process.
-    monkeypatch.setattr(ManagementModule, "answer_kvfleet_probe", None, raising=False)
-    monkeypatch.setattr(LayoutDescRegistry, "register", LayoutDescRegistry.register)
-    KvfleetL2Adapter("stock", assume_fixed_weights, schedulers=pool.get_schedulers())
-    router = build_server_module_router(None, [object.__new__(ManagementModule)])
-    scheduler = object.__new__(LMCacheMPConnector)
-    scheduler.request_trackers, scheduler.lazy_offload = {}, False
-    scheduler._vllm_config = Mock()
-    servers = {"url": Mock(server_module_call=call_server)}
-    scheduler.scheduler_adapter = Mock(req_clients=servers)
-    connector = Mock(sub_connectors=[scheduler]) if is_nested else scheduler
+def apply_plugin(connector, monkeypatch: pytest.MonkeyPatch) -> Mock:
+    """Pass `connector` through vLLM's factory, and return the mock of `observe_preemptions`."""
     connector_class = Mock(__name__="Connector", return_value=connector)
     monkeypatch.setattr(
         KVConnectorFactory, "get_connector_class", lambda _: connector_class
@@ -138,43 +107,70 @@ def test_the_plugin_corrects_the_stock_connector_only_if_it_stores_in_the_pool(
         "kvfleet._vllm_preemptions.observe_preemptions", observe := Mock()
     )
     register_hooks()
-    KVConnectorFactory.create_connector(Mock(), KVConnectorRole.SCHEDULER, None)
-    if is_restarted:
-        observe.assert_not_called()
-        is_restarted = False
-        assert scheduler.scheduler_adapter._recover_server_chunk_size(
-            "url", servers["url"]
-        )
-    assert observe.called == assume_fixed_weights
-    if assume_fixed_weights:
-        assert run_prefill_steps(
-            scheduler, scheduler.build_connector_meta, build_request(5), 0, monkeypatch
-        ) == [[], [2], [3]]
-    else:
-        assert "build_connector_meta" not in vars(scheduler)
+    KVConnectorFactory.create_connector(Mock(), Mock(), None)
+    return observe
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: no probe follows a restart that the scheduler's heartbeat misses",
+def build_stock_scheduler(connector_class: type = LMCacheMPConnector):
+    scheduler = object.__new__(connector_class)
+    vars(scheduler).update(
+        request_trackers={},
+        lazy_offload=False,
+        vllm_block_size=BLOCK_TOKENS,
+        _vllm_config=Mock(),
+        # No server tells it whether the pool is used.
+        scheduler_adapter=Mock(req_clients={}, num_blocks_per_chunk=lambda: 1),
+    )
+    return scheduler
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+@pytest.mark.parametrize(
+    "connector_class", [LMCacheMPConnector, LMCacheMPConnectorUpstream]
 )
-def test_the_plugin_corrects_the_stock_connector_after_an_unnoticed_restart(
+@pytest.mark.parametrize(
+    ("first_computed_count", "expected_ends"),
+    [(0, [[], [2], [3]]), (BLOCK_TOKENS, [[2], [3], [4]])],
+)
+def test_the_plugin_corrects_every_stock_connector(
     monkeypatch: pytest.MonkeyPatch,
+    first_computed_count: int,
+    expected_ends: list[list[int]],
+    connector_class: type,
+    is_nested: bool,
 ) -> None:
-    scheduler = object.__new__(LMCacheMPConnector)
-    scheduler.request_trackers, scheduler.lazy_offload = {}, False
-    scheduler._vllm_config = Mock()
-    server = Mock(server_module_call=lambda _: MessagingFuture())
-    scheduler.scheduler_adapter = Mock(req_clients={"url": server})
-    monkeypatch.setattr("kvfleet._vllm_preemptions.observe_preemptions", Mock())
-    guard_stock_connector(scheduler)
-    # The restarted server has the adapter, and would confirm a probe.
-    (confirmation := MessagingFuture()).set_result(Mock(success=True))
-    server.server_module_call = lambda _: confirmation
-    assert run_prefill_steps(
-        scheduler, scheduler.build_connector_meta, build_request(5), 0, monkeypatch
-    ) == [[], [2], [3]]
+    # vLLM's copy passes the fields of an older release of LMCache.
+    monkeypatch.setattr(
+        f"{LMCacheMPConnectorUpstream.__module__}.LoadStoreOp", MagicMock
+    )
+    scheduler = build_stock_scheduler(connector_class)
+    connector = Mock(sub_connectors=[scheduler]) if is_nested else scheduler
+    observe_preemptions = apply_plugin(connector, monkeypatch)
+    stored_ends = run_prefill_steps(
+        scheduler,
+        scheduler.build_connector_meta,
+        build_request(5),
+        first_computed_count,
+        monkeypatch,
+    )
+    assert stored_ends == expected_ends
+    observe_preemptions.assert_called()
+    assert type(scheduler).__name__ == connector_class.__name__
+
+
+@pytest.mark.parametrize("attributes", [{}, {"request_trackers": {"id": object()}}])
+def test_the_plugin_accepts_an_unknown_release_of_lmcache(
+    monkeypatch: pytest.MonkeyPatch, attributes: dict[str, object]
+) -> None:
+    metadata = object()
+    methods = dict.fromkeys(KVConnectorBase_V1.__abstractmethods__, lambda *_: metadata)
+    connector = object.__new__(
+        type("LMCacheMPConnector", (KVConnectorBase_V1,), methods | attributes)
+    )
+    apply_plugin(connector, monkeypatch)
+    output = SchedulerOutput.make_empty()
+    output.scheduled_new_reqs = [Mock(req_id="id", num_computed_tokens=0)]
+    assert connector.build_connector_meta(output) is metadata
 
 
 def test_a_request_that_reads_no_cache_waits_for_its_lookup(
@@ -192,23 +188,3 @@ def test_a_request_that_reads_no_cache_waits_for_its_lookup(
     assert not request.skip_reading_prefix_cache
     lmcache_scheduler.build_connector_meta(MagicMock())
     assert request.skip_reading_prefix_cache
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: LMCache's heartbeat misses a restart of the server between two pings",
-)
-def test_a_rank_registers_again_with_a_server_that_does_not_know_it(
-    pool: Cluster,
-) -> None:
-    KvfleetL2Adapter("restart", schedulers=pool.get_schedulers())
-    server = object.__new__(ManagementModule)
-    server._liveness_targets = []
-    client = Mock(ping=lambda rank_id: Mock(result=lambda **_: server.ping(rank_id)))
-    (health_event := threading.Event()).set()
-    heartbeat = HeartbeatThread(client, health_event, instance_id=1)
-    heartbeat.register_recover_callback(register_rank := Mock())
-    for _ in range(2):
-        heartbeat._execute()
-    register_rank.assert_called()

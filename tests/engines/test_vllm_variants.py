@@ -244,9 +244,11 @@ def test_a_lora_adapter_is_shared_until_its_files_change(
 
 
 @contextmanager
-def start_lmcache_server(pool: Cluster, log_path: Path) -> Iterator[dict[str, Any]]:
+def start_lmcache_server(
+    pool: Cluster, log_path: Path, port: int | None = None
+) -> Iterator[dict[str, Any]]:
     """Yield the configuration of LMCache's own connector for a server whose L2 tier is `pool`."""
-    port = find_free_port()
+    port = port or find_free_port()
     command = [
         *(
             sys.executable,

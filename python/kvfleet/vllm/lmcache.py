@@ -23,7 +23,7 @@ from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.request import Request
 
 from kvfleet import hash_salt
-from kvfleet._lmcache_counts import correct_token_counts
+from kvfleet._lmcache_corrections import LMCacheCorrectionMixin
 from kvfleet._lmcache_scopes import SCOPE_TIMEOUT_SECONDS, request_scope
 from kvfleet.lmcache import (
     DERIVED_SALT_PREFIX,
@@ -64,11 +64,8 @@ class _ScopedRequest:
         return not self.scope.done() and time.monotonic() < self.deadline
 
 
-class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
+class KvfleetLMCacheConnector(LMCacheCorrectionMixin, LMCacheMPConnector):  # type: ignore[misc]
     """Keys have the salt's epoch, which the LMCache server's L2 adapter gets from the pool."""
-
-    # The plugin corrects them in other subclasses of `LMCacheMPConnector`.
-    corrects_token_counts = True
 
     def __init__(
         self,
@@ -89,9 +86,6 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         # The requests whose eager prefetch has not been started, in the order of their arrival.
         self._new_requests: deque[Request] = deque()
         self._delayer = RequestDelayer()
-        self._loading_ids: set[str] = set()
-        # The requests that were aborted during their loads since the last step.
-        self._aborted_load_ids: set[str] = set()
         # The requests that were aborted during their lookups, until those end.
         self._aborted_lookups: dict[str, Request] = {}
         if role == KVConnectorRole.SCHEDULER:
@@ -214,11 +208,7 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             self._aborted_lookups[request.request_id] = request
             # LMCache's ranks report the request as sent, as if it had finished there too.
             return self._can_store and not self.lazy_offload, None
-        awaits_stores, parameters = super().request_finished(request, block_ids)
-        if request.request_id not in self._loading_ids:
-            return awaits_stores, parameters
-        self._aborted_load_ids.add(request.request_id)
-        return False, parameters
+        return super().request_finished(request, block_ids)
 
     def _release_lookup_locks(self, request: Request) -> bool:
         """Return False while the lookup runs, because the server would then ignore the release.
@@ -245,18 +235,6 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
     def has_pending_push_work(self) -> bool:
         """vLLM runs steps while this is true, even without requests."""
         return bool(self._aborted_lookups or super().has_pending_push_work())
-
-    def update_connector_output(self, connector_output: Any) -> None:
-        self._loading_ids.difference_update(connector_output.finished_recving or ())
-        super().update_connector_output(connector_output)
-
-    def get_finished(self, finished_req_ids: set[str]) -> Any:
-        """vLLM frees an aborted request at its first report, so that must be the end of its load.
-
-        LMCache would also report each of `finished_req_ids` as sent.
-        """
-        aborted_ids = self._get_connector_metadata().aborted_load_ids
-        return super().get_finished(finished_req_ids - aborted_ids)
 
     def _get_or_create_request_tracker(self, request: Request) -> Any:
         previous_tracker = self.request_trackers.get(request.request_id)
@@ -290,18 +268,11 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         return tracker
 
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> Any:
-        correct_token_counts(self, scheduler_output)
         step = super().build_connector_meta(scheduler_output)
         self._reject_outdated_stores(step.requests)
         self._finish_aborted_lookups()
         self._start_prefetches()
         self._delayer.restore_flags()
-        step.aborted_load_ids, self._aborted_load_ids = self._aborted_load_ids, set()
-        self._loading_ids.update(
-            transfer.request_id
-            for transfer in step.requests
-            if transfer.direction == "RETRIEVE"
-        )
         request_ids = {
             *scheduler_output.num_scheduled_tokens,
             *(transfer.request_id for transfer in step.requests),

@@ -1,0 +1,101 @@
+"""Corrects two bugs of `LMCacheMPConnector`: stores of uncomputed chunks, and a crash after an aborted load.
+
+An engine cannot tell whether its LMCache server uses the pool, so the plugin corrects every such
+connector. This module therefore imports nothing from LMCache, and assumes none of its attributes.
+"""
+
+from functools import cached_property
+from typing import Any
+
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1
+from vllm.logger import init_logger
+
+logger = init_logger("vllm.kvfleet")
+
+
+class LMCacheCorrectionMixin(KVConnectorBase_V1):  # type: ignore[misc]
+    """It must precede `LMCacheMPConnector` among the bases.
+
+    It has no `__init__`, because the plugin adds it to the class of an existing instance.
+    """
+
+    @cached_property
+    def _loading_ids(self) -> set[str]:
+        return set()
+
+    @cached_property
+    def _aborted_load_ids(self) -> set[str]:
+        """The requests that were aborted during their loads since the last step."""
+        return set()
+
+    def build_connector_meta(self, scheduler_output: Any) -> Any:
+        self._limit_token_counts(scheduler_output)
+        step = super().build_connector_meta(scheduler_output)
+        if self._aborted_load_ids:
+            step.aborted_load_ids = self._aborted_load_ids
+            self._aborted_load_ids = set()
+        self._loading_ids.update(
+            transfer.request_id
+            for transfer in getattr(step, "requests", ())
+            if getattr(transfer, "direction", None) == "RETRIEVE"
+        )
+        return step
+
+    def _limit_token_counts(self, scheduler_output: Any) -> None:
+        """LMCache stores up to its hit plus the scheduled tokens, so that must not exceed vLLM's count.
+
+        vLLM computes a hit again if it discards it, as for `prompt_logprobs`, or if its load fails.
+        """
+        cached = scheduler_output.scheduled_cached_reqs
+        counts = dict(zip(cached.req_ids, cached.num_computed_tokens, strict=True))
+        for request in scheduler_output.scheduled_new_reqs:
+            counts[request.req_id] = request.num_computed_tokens
+        trackers: Any = getattr(self, "request_trackers", {})
+        for request_id, computed_count in counts.items():
+            tracker = trackers.get(request_id)
+            try:
+                tracker.num_scheduled_tokens = min(
+                    tracker.num_scheduled_tokens,
+                    computed_count - self._count_hit_tokens(tracker),
+                )
+            except AttributeError as error:
+                logger.warning_once(
+                    "kvfleet cannot prevent stores of uncomputed chunks "
+                    "with this release of LMCache: %s",
+                    str(error),
+                )
+
+    def _count_hit_tokens(self, tracker: Any) -> int:
+        # vLLM's copy of the connector counts blocks, as does LMCache before 0.4.7.
+        if hasattr(tracker, "num_vllm_hit_blocks"):
+            hit_blocks = max(
+                tracker.num_vllm_hit_blocks, tracker.num_lmcache_hit_blocks
+            )
+            return int(hit_blocks * self.vllm_block_size)
+        return int(max(tracker.num_vllm_hit_tokens, tracker.num_lmcache_hit_tokens))
+
+    def request_finished(self, request: Any, block_ids: list[int]) -> Any:
+        awaits_stores, parameters = super().request_finished(request, block_ids)
+        if request.request_id not in self._loading_ids:
+            return awaits_stores, parameters
+        self._aborted_load_ids.add(request.request_id)
+        return False, parameters
+
+    def update_connector_output(self, connector_output: Any) -> None:
+        self._loading_ids.difference_update(connector_output.finished_recving or ())
+        super().update_connector_output(connector_output)
+
+    def get_finished(self, finished_req_ids: set[str]) -> Any:
+        """vLLM frees an aborted request at its first report, so that must be the end of its load.
+
+        LMCache would also report each of `finished_req_ids` as sent.
+        """
+        aborted_ids = getattr(self._connector_metadata, "aborted_load_ids", ())
+        return super().get_finished(finished_req_ids.difference(aborted_ids))
+
+
+def add_corrections(connector: Any) -> None:
+    if not isinstance(connector, LMCacheCorrectionMixin):
+        base = type(connector)
+        # `MultiConnector` identifies the statistics of its parts by their class names.
+        connector.__class__ = type(base.__name__, (LMCacheCorrectionMixin, base), {})

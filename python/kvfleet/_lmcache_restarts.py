@@ -1,0 +1,66 @@
+"""Lets the ranks of running engines continue after a restart of their LMCache server.
+
+A rank registers again only after a failed ping, but LMCache confirms the pings of unknown ranks.
+It also sends no reply to the transfers of an unknown CPU rank, which block that rank's engine.
+"""
+
+import functools
+from collections.abc import Callable
+from typing import Any
+
+# The attributes in which LMCache's transfer modules keep their CPU and GPU ranks.
+_REGISTRY_NAMES = ["_engine_driven_contexts", "_cache_contexts"]
+
+
+@functools.cache
+def reject_unknown_ranks() -> None:
+    """A server creates its L2 adapters before it collects the handlers of its modules."""
+    from lmcache.v1.multiprocess.modules import engine_driven_transfer as transfers
+    from lmcache.v1.multiprocess.modules.management import ManagementModule
+
+    ManagementModule.ping = _guard_ping(ManagementModule.ping)
+    failure_responses = {
+        "prepare_store": transfers.PrepareStoreResponse({"slots": []}),
+        "commit_store": False,
+        "prepare_retrieve": transfers.PrepareRetrieveResponse(success=False),
+        "commit_retrieve": False,
+    }
+    module_class = transfers.EngineDrivenTransferModule
+    for name, response in failure_responses.items():
+        handler = _guard_transfer(getattr(module_class, name), response)
+        setattr(module_class, name, handler)
+
+
+def _guard_ping(ping: Callable[..., bool]) -> Callable[..., bool]:
+    notified_ids: set[int | None] = set()
+
+    @functools.wraps(ping)
+    def handle_ping(module: Any, instance_id: int | None) -> bool:
+        # A scheduler's ping has no `instance_id`.
+        if instance_id is None or any(
+            instance_id in getattr(target, name, ())
+            for target in module._liveness_targets
+            for name in _REGISTRY_NAMES
+        ):
+            notified_ids.discard(instance_id)
+        elif instance_id not in notified_ids:
+            # Only one ping fails, because the rank registers after its next successful one.
+            notified_ids.add(instance_id)
+            return False
+        return ping(module, instance_id)
+
+    return handle_ping
+
+
+def _guard_transfer(
+    handler: Callable[..., object], failure_response: object
+) -> Callable[..., object]:
+    @functools.wraps(handler)
+    def handle_transfer(
+        module: Any, key: object, instance_id: int, *args: object, **kwargs: object
+    ) -> object:
+        if instance_id not in module._engine_driven_contexts:
+            return failure_response
+        return handler(module, key, instance_id, *args, **kwargs)
+
+    return handle_transfer
