@@ -74,7 +74,7 @@ Ids use seed 5. No admitted request failed, and `bench` exited 0 in every run.
 | 1 MiB: put | 13.7, 13.8, 16.2 | 16.6, 14.8, 11.9 |
 | 1 MiB: get | 25.9, 27.4, 30.8 | 33.4, 28.7, 21.1 |
 
-Encrypted puts of 4 KiB have a sixth of the throughput, at twice the CPU time for each byte. No earlier comparison covered that case. Without TLS
-they were 11% slower in one pair of runs. The cause was not traced, and is in 0f0e904 already.
+Encrypted puts of 4 KiB had a sixth of the throughput, at twice the CPU time for each byte. No earlier comparison covered that case. Without TLS
+they were 11% slower in one pair of runs. The cause was [a bug, which is fixed](bug-encrypted-small-values-trimmed.md).
 
 No GPU was available for the connector's copy code, so it has still not run (K8).

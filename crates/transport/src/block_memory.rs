@@ -24,8 +24,14 @@ pub struct BlockMemory {
 
 impl BlockMemory {
     /// With a `ciphertext` pool, large blocks are stored encrypted, and `plaintext` holds them
-    /// only on their way in and out. The caller must not allocate from `ciphertext`.
+    /// only on their way in and out. The pools must have no buffers yet, and the caller must not
+    /// allocate from `ciphertext`.
     pub fn new(plaintext: BufferPool, ciphertext: Option<BufferPool>) -> Self {
+        if ciphertext.is_some() {
+            // Small values are stored in `plaintext`, whose limit is sized only for blocks in
+            // transit. Beyond it, each freed slot would be trimmed and then fault again.
+            plaintext.exempt_small_buffers();
+        }
         Self {
             plaintext,
             ciphertext,
@@ -48,8 +54,11 @@ impl BlockMemory {
     /// free bytes that cannot be released.
     pub fn balance_pools(&self, heap_bytes: usize) -> usize {
         match &self.ciphertext {
-            // Small values are stored as plaintext.
-            Some(pool) => pool.set_external_bytes(heap_bytes + self.plaintext.get_excess_bytes()),
+            Some(pool) => {
+                // Puts of large values evict small ones without an allocation from this pool.
+                self.plaintext.set_external_bytes(0);
+                pool.set_external_bytes(heap_bytes + self.plaintext.get_overflow_bytes());
+            }
             None => self.plaintext.set_external_bytes(heap_bytes),
         }
         self.plaintext.get_fragmented_bytes()
@@ -146,5 +155,46 @@ impl BlockMemory {
         if block.encryption.is_none() {
             self.plaintext.retire_pages(&block.bytes);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TRANSIT_BYTES: usize = 4 << 20;
+    const STORED_BYTES: usize = 16 << 20;
+    const VALUE_BYTES: usize = 4096;
+
+    /// Returns encrypting memory, and the small values that fill it.
+    fn fill_with_small_values() -> (BlockMemory, Vec<Buffer>) {
+        let ciphertext = BufferPool::for_storage(STORED_BYTES);
+        ciphertext.prefault_memory(STORED_BYTES);
+        let memory = BlockMemory::new(BufferPool::for_storage(TRANSIT_BYTES), Some(ciphertext));
+        let lengths = [VALUE_BYTES as u32; STORED_BYTES / VALUE_BYTES];
+        let values = memory.plaintext.allocate_run(&lengths);
+        memory.balance_pools(0);
+        assert!(memory.get_mapped_bytes() <= STORED_BYTES + TRANSIT_BYTES);
+        (memory, values)
+    }
+
+    #[test]
+    fn the_slots_of_evicted_small_values_stay_resident_for_the_next_put() {
+        let (memory, mut values) = fill_with_small_values();
+        values.drain(..100);
+        values.extend(memory.plaintext.allocate_run(&[VALUE_BYTES as u32]));
+        memory.balance_pools(0);
+        assert_eq!(memory.plaintext.get_mapped_bytes(), STORED_BYTES);
+    }
+
+    #[test]
+    fn large_values_get_the_memory_of_evicted_small_values() {
+        let (memory, values) = fill_with_small_values();
+        // These keep every slab in use.
+        let _remaining_values = Vec::from_iter(values.into_iter().step_by(256));
+        let _blocks = [(); STORED_BYTES >> 20]
+            .map(|()| memory.create_block(BlockKey([0; 16]), 1 << 20, |_, _| {}));
+        memory.balance_pools(0);
+        assert!(memory.get_mapped_bytes() <= STORED_BYTES + TRANSIT_BYTES + (1 << 20));
     }
 }

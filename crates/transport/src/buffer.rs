@@ -41,6 +41,7 @@ struct PoolState {
     arena: Arena,
     faulted_bytes: u64,
     is_storage: bool,
+    are_small_buffers_exempt: bool,
     /// The resident bytes of trimmed slots.
     fragmented_bytes: usize,
     /// The starts of the huge pages in which a buffer was dropped since the last wipe.
@@ -112,8 +113,14 @@ impl BufferPool {
         Self::release_excess(state);
     }
 
-    pub(crate) fn get_excess_bytes(&self) -> usize {
-        self.0.lock().arena.get_excess_bytes()
+    /// Stops counting buffers under [`MIN_SLOT_BYTES`] toward `retained_bytes`, for a pool that has
+    /// none yet. The caller must count [`Self::get_overflow_bytes`] toward another pool's limit.
+    pub(crate) fn exempt_small_buffers(&self) {
+        self.0.lock().are_small_buffers_exempt = true;
+    }
+
+    pub(crate) fn get_overflow_bytes(&self) -> usize {
+        self.0.lock().arena.get_overflow_bytes()
     }
 
     /// Returns the free bytes that the pool has failed to release, as they share pages with buffers.
@@ -179,6 +186,9 @@ impl BufferPool {
         let slot_bytes = length.next_multiple_of(granularity);
         let mut state = self.0.lock();
         let (slab_index, address) = state.take_slot(slot_bytes);
+        if state.is_exempt_length(length) {
+            state.arena.exempt_bytes += slot_bytes;
+        }
         let (is_storage, has_excess) = (state.is_storage, state.arena.get_excess_bytes() > 0);
         drop(state);
         let mut buffer = Buffer(Storage::Slot(Slot {
@@ -282,6 +292,10 @@ fn touch_pages(bytes: &mut [u8], page_bytes: usize) {
 }
 
 impl PoolState {
+    fn is_exempt_length(&self, length: usize) -> bool {
+        self.are_small_buffers_exempt && length < MIN_SLOT_BYTES
+    }
+
     /// Returns a slab's index and the address of a slot in it.
     fn take_slot(&mut self, slot_bytes: usize) -> (usize, usize) {
         let available_index = (self.available.get(&slot_bytes))
@@ -406,6 +420,9 @@ impl Drop for Slot {
         let address = self.addresses.start;
         let mut guard = self.pool.0.lock();
         let state = &mut *guard;
+        if state.is_exempt_length(self.addresses.len()) {
+            state.arena.exempt_bytes -= state.slabs[self.slab_index].slot_bytes;
+        }
         let slab = &mut state.slabs[self.slab_index];
         if slab.retired_addresses.remove(&address) {
             let whole_slot = Slot {

@@ -69,6 +69,8 @@ pub(crate) struct Arena {
     pub committed_bytes: usize,
     /// Memory outside the arena that counts toward `retained_bytes`.
     pub external_bytes: usize,
+    /// The part of `committed_bytes` that counts toward another arena's limit instead.
+    pub exempt_bytes: usize,
     /// Free regions stay resident while `committed_bytes` is within this.
     retained_bytes: usize,
 }
@@ -117,7 +119,13 @@ impl Arena {
         self.resident.insert_region(region);
     }
 
+    /// Returns how much memory the arena should release.
     pub fn get_excess_bytes(&self) -> usize {
+        self.get_overflow_bytes().saturating_sub(self.exempt_bytes)
+    }
+
+    /// Returns all memory beyond `retained_bytes`, exempt or not.
+    pub fn get_overflow_bytes(&self) -> usize {
         (self.committed_bytes + self.external_bytes).saturating_sub(self.retained_bytes)
     }
 
