@@ -16,6 +16,16 @@ with 3 or 8 threads. With 16 threads, the default on 16 cores, they opened 653 t
 That is the limit above, and every get hit. Sharing idle connections among the threads would raise it, and was not built.
 Expected failure: `connections_that_fit_in_the_free_descriptors_are_kept`.
 
+**Left open.** A later review found no small fix, and built none of these. Every call still succeeds, so the bug costs only time.
+
+- Keeping all 80 connections leaves the application 8 of 88 descriptors, which is the earlier bug again.
+- A thread could take another thread's idle connection. Moving it to its event loop duplicates the descriptor, and the duplicate gets the lowest free number,
+  which is in the reserve, so the connection is closed after one call. Exempting moved connections removes the reserve's bound, because each thread that loses
+  its last connection keeps a new one. Sharing thus needs another measure of scarcity.
+- Creating the bulk threads' event loops at their first use frees 64 descriptors, which keeps 60 of the 80 connections. A large call could then fail for lack of descriptors.
+
+A smaller `thread_count` or a higher descriptor limit avoids it.
+
 **Test.** The second part of `idle_connections_leave_descriptors_for_the_application`.
 
 **Cost.** Two atomic additions for each request. Not measured.

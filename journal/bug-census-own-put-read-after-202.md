@@ -12,7 +12,7 @@ which omits the workers that lack a deletion.
 and any put if no scheduler answers that query. A new field of the handshake identifies nodes of 0.3.0: every deletion of the tenant covers a put to such a worker, and such a scheduler is not asked.
 Both scripts now see no hit, in two runs each. Sending the holders with the lookup would save the query, but its answer has no room for a rejection, and was not built.
 
-**What stays.** A client of 0.3.0 still has the bug. Three gaps in this fix are closed in [a later one](bug-verify-put-on-worker-that-lacks-deletion.md).
+**What stays.** [A client of 0.3.0 still has the bug](bug-released-client-reads-deleted-value.md). Three gaps in this fix are closed in [a later one](bug-verify-put-on-worker-that-lacks-deletion.md).
 
 **Tests.** The three tests in `crates/client/src/pool/directory.rs` fail without the check. `a_client_reads_its_puts_after_a_deletion_but_not_those_before_it` guards the reading of a client's own puts.
 

@@ -11,3 +11,6 @@
 **Test.** `a_count_from_a_scheduler_of_release_0_3_0_confirms_no_deletion_of_a_salt`.
 
 **Cost.** One field in a roster entry, which 0.3.0 skips. An upgraded worker whose last count is from such a scheduler can count as unconfirmed until it returns.
+
+**What stays.** If the scheduler of 0.3.0 itself answers `GET /v1/cache`, it takes the confirmation of a worker of 0.3.0 as complete, and says `pending: false`.
+That was read from its source, and not run. The gateways are upgraded last, so only code of 0.3.0 computes and sends that answer, and no test of this release can show it.
