@@ -2,8 +2,9 @@
 
 mod common;
 
+use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use common::{BINARY, TestCluster, wait_until};
 use kvfleet_admin::AdminClient;
@@ -354,13 +355,70 @@ fn a_secret_is_recognized_by_a_misspelled_key() {
     }
 }
 
-/// Known issue: `cluster.json` is removed at a stop, and a new one needs a free block.
 #[test]
-#[should_panic(expected = "`up` exited")]
 fn up_starts_again_on_a_volume_without_a_free_block() {
     let mut cluster = TestCluster::start(&SMALL_CLUSTER);
     cluster.stop();
     let temporary_path = cluster.state_directory.path().join("cluster.json.tmp");
     std::os::unix::fs::symlink("/dev/full", temporary_path).unwrap();
     cluster.restart(&SMALL_CLUSTER);
+}
+
+/// Runs `up` with a file size limit of 0, so that every write fails, as on a full volume.
+fn build_up_without_space(state_directory: &Path) -> Command {
+    let mut command = Command::new("sh");
+    command
+        .args(["-c", r#"trap "" XFSZ; ulimit -S -f 0; exec "$@""#, "sh"])
+        .args([BINARY, "up", "--port", "0", "--state-dir"])
+        .arg(state_directory)
+        .args(SMALL_CLUSTER);
+    command
+}
+
+#[test]
+fn up_serves_while_no_file_can_be_written_and_accepts_deletions_afterwards() {
+    let mut cluster = TestCluster::start(&SMALL_CLUSTER);
+    cluster.stop();
+    // The next log is new, so `up` must also confirm its roster.
+    for name in ["scheduler-0", "prefill-0", "decode-0"] {
+        std::fs::remove_dir_all(cluster.state_directory.path().join(name)).unwrap();
+    }
+    let mut command = build_up_without_space(cluster.state_directory.path());
+    cluster.up = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(cluster.up.stdout.take().unwrap()).lines();
+    let api_url = lines
+        .find_map(|line| Some(line.ok()?.strip_prefix("  API")?.trim().to_owned()))
+        .expect("`up` exited");
+    let body = format!(
+        r#"{{"model": {}, "prompt": [1, 2, 3], "max_tokens": 2}}"#,
+        cluster.manifest["model"]["name"]
+    );
+    wait_until("a completion gets 200", || {
+        let request = ureq::post(format!("{api_url}/completions"));
+        request.content_type("application/json").send(&body).ok()
+    });
+    let delete_cache = || ureq::delete(format!("{api_url}/cache")).call();
+    assert!(matches!(delete_cache(), Err(ureq::Error::StatusCode(503))));
+
+    let up_pid = cluster.up.id();
+    let children_path = format!("/proc/{up_pid}/task/{up_pid}/children");
+    let child_pids = std::fs::read_to_string(children_path).unwrap();
+    for pid in format!("{child_pids} {up_pid}").split_whitespace() {
+        let arguments = ["--fsize=unlimited:", "--pid", pid];
+        let status = Command::new("prlimit").args(arguments).status();
+        assert!(status.unwrap().success());
+    }
+    wait_until("cluster.json exists", || cluster.read_manifest());
+    wait_until("a deletion gets 200", || {
+        delete_cache().ok().filter(|reply| reply.status() == 200)
+    });
+}
+
+#[test]
+fn a_first_start_without_space_names_the_file_that_it_cannot_write() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = build_up_without_space(directory.path()).output().unwrap();
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success());
+    assert!(error.contains("generated-config.toml"), "{error}");
 }

@@ -1,5 +1,7 @@
 //! `cluster.json`, which describes a running local cluster.
 
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -13,6 +15,8 @@ use super::directory_lock::is_directory_locked;
 /// Where `up` keeps its state, and where `status` looks for it, without `--state-dir`.
 pub const DEFAULT_STATE_DIRECTORY: &str = ".kvfleet";
 const FILE_NAME: &str = "cluster.json";
+/// The file of the last run. Its blocks let the next run write its own on a full volume.
+const RETIRED_FILE_NAME: &str = "cluster.json.old";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterManifest {
@@ -66,17 +70,27 @@ impl ClusterManifest {
 
     /// Replaces the file atomically.
     pub fn write(&self, state_directory: &Path) -> anyhow::Result<()> {
+        let path = state_directory.join(FILE_NAME);
         let temporary_path = state_directory.join("cluster.json.tmp");
-        std::fs::write(&temporary_path, serde_json::to_vec_pretty(self)?)?;
-        Ok(std::fs::rename(
-            temporary_path,
-            state_directory.join(FILE_NAME),
-        )?)
+        let content = serde_json::to_vec_pretty(self)?;
+        let replace_file = || {
+            let retired_path = state_directory.join(RETIRED_FILE_NAME);
+            if File::options().write(true).open(&retired_path).is_ok() {
+                std::fs::rename(retired_path, &temporary_path)?;
+            }
+            let mut file =
+                (File::options().write(true).create(true).truncate(false)).open(&temporary_path)?;
+            file.write_all(&content)?;
+            file.set_len(content.len() as u64)?;
+            std::fs::rename(&temporary_path, &path)
+        };
+        replace_file().with_context(|| format!("cannot write {}", path.display()))
     }
 
-    pub fn remove(state_directory: &Path) -> std::io::Result<()> {
-        match std::fs::remove_file(state_directory.join(FILE_NAME)) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+    pub fn remove(state_directory: &Path) -> io::Result<()> {
+        let retired_path = state_directory.join(RETIRED_FILE_NAME);
+        match std::fs::rename(state_directory.join(FILE_NAME), retired_path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,
         }
     }

@@ -18,7 +18,7 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use http::Method;
 use kvfleet_admin::AdminClient;
 use kvfleet_config::Config;
@@ -38,6 +38,8 @@ pub use manifest::{ClusterManifest, DEFAULT_STATE_DIRECTORY, ProcessEntry};
 use state_directory::StateDirectory;
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a start waits for the SSD tiers to free space, which they try every second.
+const FULL_VOLUME_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A gateway without workers fails its requests after 10 s, and then exits.
 const GATEWAY_EXIT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -120,20 +122,41 @@ impl LocalCluster {
 
     /// Starts every node, waits until the cluster can serve, and writes `cluster.json`.
     pub async fn launch(&mut self) -> anyhow::Result<()> {
+        self.start_nodes().await?.map_or(Ok(()), Err)
+    }
+
+    /// Like [`Self::launch`], but returns the error of a full volume as a value. The cluster then
+    /// serves without its deletion log, and the caller repeats [`Self::finish_launch`].
+    pub async fn start_nodes(&mut self) -> anyhow::Result<Option<anyhow::Error>> {
         for index in 0..self.children.len() {
             self.spawn_node(index)?;
         }
-        let deadline = Instant::now() + START_TIMEOUT;
-        while let Err(error) = (self.check_readiness())
-            .and_then(|()| self.confirm_new_roster())
-            .await
-        {
-            self.require_all_running()?;
-            if Instant::now() > deadline {
+        let started_at = Instant::now();
+        while let Err(error) = self.finish_launch().await {
+            if let Err(exit_error) = self.require_all_running() {
+                // On a full volume, the node's log lacks the cause.
+                (self.state_directory.check_free_space()).context(exit_error.to_string())?;
+                return Err(exit_error);
+            }
+            if started_at.elapsed() > FULL_VOLUME_TIMEOUT
+                && let Err(write_error) = self.state_directory.check_free_space()
+                && self.check_readiness(false).await.is_ok()
+            {
+                self.update_manifest_file();
+                return Ok(Some(write_error));
+            }
+            if started_at.elapsed() > START_TIMEOUT {
                 return Err(error.context(format!("not ready after {START_TIMEOUT:?}")));
             }
             sleep(POLL_INTERVAL).await;
         }
+        Ok(None)
+    }
+
+    /// Fails unless the cluster is ready, a new roster is confirmed, and `cluster.json` is written.
+    pub async fn finish_launch(&self) -> anyhow::Result<()> {
+        self.check_readiness(true).await?;
+        self.confirm_new_roster().await?;
         self.layout.manifest.write(&self.state_directory.path)
     }
 
@@ -180,9 +203,9 @@ impl LocalCluster {
         self.layout.advertised_addresses[index]
     }
 
-    /// Succeeds if every node is healthy, every scheduler and gateway has every worker, and the
-    /// workers use their disks.
-    pub async fn check_readiness(&self) -> anyhow::Result<()> {
+    /// Succeeds if every node is healthy, and every scheduler and gateway has every worker. With
+    /// `requires_log`, the schedulers must also save their logs, and the workers use their disks.
+    async fn check_readiness(&self, requires_log: bool) -> anyhow::Result<()> {
         let manifest = self.get_manifest();
         let expected_count = manifest.get_workers().count() as u64;
         let check_node = async |ProcessEntry {
@@ -196,7 +219,7 @@ impl LocalCluster {
                 .get_text(admin_url, "/health")
                 .await
                 .with_context(|| name.clone())?;
-            if *role == Role::Scheduler {
+            if requires_log && *role == Role::Scheduler {
                 let status: DeletionStatus = client.get_json(admin_url, "/deletions").await?;
                 ensure!(
                     status.obstacle.is_none(),
@@ -261,7 +284,7 @@ impl LocalCluster {
     /// A full volume must not stop a running cluster. Only process ids change after the launch.
     fn update_manifest_file(&self) {
         if let Err(error) = self.layout.manifest.write(&self.state_directory.path) {
-            tracing::warn!(%error, "cannot update the process ids in cluster.json");
+            tracing::warn!(error = %error.root_cause(), "cannot update the process ids in cluster.json");
         }
     }
 

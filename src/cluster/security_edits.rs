@@ -43,10 +43,12 @@ pub fn record_requested_security(
     directory: &Path,
     requested: &SecurityConfig,
 ) -> anyhow::Result<()> {
-    Ok(std::fs::write(
-        directory.join(DIGEST_FILE_NAME),
-        compute_digest(requested)?,
-    )?)
+    let (path, digest) = (directory.join(DIGEST_FILE_NAME), compute_digest(requested)?);
+    // A restart must work on a full volume.
+    if std::fs::read(&path).is_ok_and(|content| content == digest) {
+        return Ok(());
+    }
+    std::fs::write(&path, digest).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Ignores the other sections, whose keys may be those of another release.

@@ -15,6 +15,9 @@ use super::directory_lock::lock_directory;
 use super::layout::{CONFIG_FILE_NAME, MAX_SCHEDULERS};
 use super::security_edits::{merge_security_edits, record_requested_security};
 
+/// Enough for the log writes of one start.
+const PROBE_BYTES: usize = 64 << 10;
+
 /// Locked against a second cluster. `cluster.json` is removed on drop.
 pub struct StateDirectory {
     pub path: PathBuf,
@@ -55,7 +58,15 @@ impl StateDirectory {
             security: self.security.clone(),
             ..config.clone()
         };
-        write_config(config, &self.path.join(CONFIG_FILE_NAME))
+        let path = self.path.join(CONFIG_FILE_NAME);
+        write_config(config, &path).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Writes a temporary file, because the volume's free block count omits quotas.
+    pub fn check_free_space(&self) -> anyhow::Result<()> {
+        tempfile::tempfile_in(&self.path)
+            .and_then(|mut file| file.write_all(&[1; PROBE_BYTES]))
+            .with_context(|| format!("cannot write to {}", self.path.display()))
     }
 
     /// Moves the deletion logs of the schedulers that an earlier run had beyond `scheduler_count`

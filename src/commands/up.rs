@@ -90,12 +90,21 @@ async fn supervise_cluster(
             .await?;
         cluster.replace_config(&config)?;
     }
-    cluster.launch().await?;
+    let mut volume_error = cluster.start_nodes().await?;
+    if let Some(error) = &volume_error {
+        write_log_line(format_args!(
+            "{error:#}; until there is space, deletions get 503 and stored blocks are misses"
+        ));
+    }
     if let Err(error) = print_summary(cluster) {
         tracing::warn!(%error, "cannot write to standard output");
     }
     loop {
         tokio::time::sleep(EXIT_POLL_INTERVAL).await;
+        if volume_error.is_some() && cluster.finish_launch().await.is_ok() {
+            volume_error = None;
+            write_log_line("the schedulers have saved their logs, and accept deletions");
+        }
         for (index, status) in cluster.collect_exits() {
             write_log_line(cluster.describe_exit(index, status));
             if args.restart {
