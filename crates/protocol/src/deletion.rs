@@ -106,6 +106,30 @@ pub struct LogBatch {
     pub verified_generation: Option<u32>,
     /// The [`crate::ClusterState::roster_version`] that a majority has saved.
     pub roster_version: LogVersion,
+    /// Only for a worker of release 0.2.0.
+    #[serde(
+        rename = "segments",
+        skip_deserializing,
+        skip_serializing_if = "Vec::is_empty"
+    )]
+    pub released_segments: Vec<ReleasedSegment>,
+}
+
+/// Consecutive records of one issuer, in the format of release 0.2.0.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct ReleasedSegment {
+    pub issuer: u64,
+    pub first_index: u32,
+    pub records: Vec<ReleasedRecord>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub enum ReleasedRecord {
+    /// The worker's upgrade turns it into an element of [`WorkerLogState::released_roster`].
+    Roster {
+        worker_name: Arc<str>,
+        generation: u32,
+    },
 }
 
 /// What a follower does with a batch.

@@ -62,6 +62,8 @@ pub(super) struct Follower {
     pub is_converted: bool,
     /// That state had a [`WorkerLogState::released_roster`].
     pub has_released_roster: bool,
+    /// The first log that admitted the worker while it ran release 0.2.0.
+    pub released_cluster: Option<ClusterId>,
     /// It has been sent the last batch of its verification.
     pub is_verified: bool,
     /// Its last batch was not complete.
@@ -248,6 +250,7 @@ impl Follower {
             is_complete,
             verified_generation,
             roster_version: replica.get_accepted_roster_version().clone(),
+            released_segments: Vec::new(),
         })
     }
 
@@ -330,6 +333,13 @@ impl Follower {
         if let Some(id) = self.find_lost_released_join(storage.get_state()) {
             tracing::warn!(node = ?self.name, "the deletion log has lost this worker's roster entry");
             storage.record_loss(compute_loss_key(id.0), false);
+        }
+        // The worker reports this id only at its upgrade, which can follow `confirm-roster`.
+        if let Some(ClusterId(loss)) = self.released_cluster.filter(|&id| Some(id) != cluster)
+            && storage.get_state().is_roster_unconfirmed()
+        {
+            tracing::warn!(node = ?self.name, "a worker has run beside another deletion log");
+            storage.record_loss(loss, false);
         }
         if let Some(ClusterId(loss)) = own_cluster.filter(|&id| Some(id) != cluster) {
             tracing::warn!(node = ?self.name, "a node has followed another deletion log");

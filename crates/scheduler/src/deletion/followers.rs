@@ -10,7 +10,9 @@ use kvfleet_protocol::{
 };
 
 use super::follower::{Follower, Verification};
-use super::released::{ReleasedWorkers, adopt_released_roster, replace_released_entry};
+use super::released::{
+    ReleasedWorkers, adopt_released_roster, replace_released_entry, take_cluster_record,
+};
 use super::replica::Replica;
 use super::storage::LogStorage;
 
@@ -109,6 +111,7 @@ impl Followers {
         };
         let mut state = state.clone();
         if let Some(worker) = &mut state.worker {
+            follower.released_cluster = take_cluster_record(worker).or(follower.released_cluster);
             if !worker.released_roster.is_empty() {
                 follower.has_released_roster = true;
                 self.released.record_roster_source(&follower.name);
@@ -205,8 +208,7 @@ impl Followers {
             self.update_roster(&mut replica.storage);
             self.checked_revision = replica.storage.get_revision();
         }
-        self.released
-            .admit_current_workers(&replica.storage, outputs);
+        self.released.admit_current_workers(replica, outputs);
         if self.released.is_awaiting_conversion {
             self.released.check_conversion(replica);
         }

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kvfleet_protocol::{
-    ClusterState, DataDirectory, DeletionMessage, LogBatch, LogVersion, NetworkCommand, NodeId,
-    RosterEntry, WorkerId, WorkerLogState,
+    ClusterId, ClusterState, DataDirectory, DeletionMessage, LogBatch, LogVersion, NetworkCommand,
+    NodeId, ReleasedRecord, ReleasedSegment, RosterEntry, WorkerId, WorkerLogState,
 };
 
 use super::replica::Replica;
@@ -15,12 +15,19 @@ use super::storage::LogStorage;
 
 /// Removes a roster entry of release 0.2.0. No directory that joins later has a higher generation.
 const REPLACED_GENERATION: u32 = u32::MAX / 2;
+/// A worker of that release saves no cluster id, so it gets a *cluster record*: the removal from
+/// its roster of a name that consists of this prefix and the id. No node waits for a removed name.
+const CLUSTER_RECORD_PREFIX: &str = "deletion log ";
+/// All logs use this issuer, so a directory keeps the cluster record of the first one.
+const CLUSTER_RECORD_ISSUER: u64 = u64::MAX;
 
 #[derive(Default)]
 struct ReleasedWorker {
     version: LogVersion,
     /// It has been sent a complete batch, after which it reports its blocks and gets work.
     is_admitted: bool,
+    /// The id in the cluster record of its last batch.
+    sent_cluster: Option<ClusterId>,
 }
 
 /// The connected workers that still run that release. They cannot apply this log.
@@ -40,7 +47,10 @@ pub(super) struct ReleasedWorkers {
 impl ReleasedWorkers {
     pub fn set_version(&mut self, id: NodeId, name: &Arc<str>, version: &LogVersion) {
         self.seen_names.insert(name.clone());
-        self.workers.entry(id).or_default().version.merge(version);
+        let worker = self.workers.entry(id).or_default();
+        worker.version.merge(version);
+        // A worker needs no cluster record to be admitted.
+        worker.version.raise_index(CLUSTER_RECORD_ISSUER, 1);
         self.known_version.merge(version);
     }
 
@@ -59,9 +69,12 @@ impl ReleasedWorkers {
     /// Admits the workers that have every known deletion, and disconnects those that no longer do.
     pub fn admit_current_workers(
         &mut self,
-        storage: &LogStorage,
+        replica: &Replica,
         outputs: &mut VecDeque<NetworkCommand>,
     ) {
+        let storage = &replica.storage;
+        // Before the first round has completed, a crash can discard the id.
+        let cluster = (storage.get_state().get_cluster_id()).filter(|_| replica.is_complete(1));
         for (&id, worker) in &mut self.workers {
             let is_current = worker.version.includes(&self.known_version)
                 && worker.version.includes(storage.get_log().get_version());
@@ -69,9 +82,11 @@ impl ReleasedWorkers {
                 std::mem::replace(&mut worker.is_admitted, is_current),
                 is_current,
             ) {
-                (false, true) => {
+                (was_admitted, true) if !was_admitted || worker.sent_cluster != cluster => {
+                    worker.sent_cluster = cluster;
                     let batch = LogBatch {
                         is_complete: true,
+                        released_segments: Vec::from_iter(cluster.map(create_cluster_record)),
                         ..LogBatch::default()
                     };
                     outputs.push_back(DeletionMessage::Records(batch).into_command(id));
@@ -91,6 +106,26 @@ impl ReleasedWorkers {
             false => !self.workers.is_empty(),
         };
     }
+}
+
+fn create_cluster_record(ClusterId(id): ClusterId) -> ReleasedSegment {
+    ReleasedSegment {
+        issuer: CLUSTER_RECORD_ISSUER,
+        first_index: 0,
+        records: vec![ReleasedRecord::Roster {
+            worker_name: format!("{CLUSTER_RECORD_PREFIX}{id}").into(),
+            generation: 1,
+        }],
+    }
+}
+
+/// Removes the cluster record from the roster that `worker` brings, and returns its id.
+pub(super) fn take_cluster_record(worker: &mut WorkerLogState) -> Option<ClusterId> {
+    let parse_id = |name: &str| name.strip_prefix(CLUSTER_RECORD_PREFIX)?.parse().ok();
+    let mut entries = worker.released_roster.iter().enumerate();
+    let (index, id) = entries.find_map(|(index, (name, _))| Some((index, parse_id(name)?)))?;
+    worker.released_roster.remove(index);
+    Some(ClusterId(id))
 }
 
 /// Yields the members that are known only by their names in release 0.2.0.

@@ -1,6 +1,8 @@
 //! Nodes and directories of release 0.2.0 lose no deletion, and serve no deleted block.
 
-use kvfleet_protocol::{DeletionLog, LogBatch, MAX_FRAME_BYTES, decode_frame, encode_frame};
+use kvfleet_protocol::{
+    DeletionLog, LogBatch, MAX_FRAME_BYTES, ReleasedRecord, decode_frame, encode_frame,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +26,11 @@ fn convert_frame<T: DeserializeOwned>(value: &impl Serialize) -> Option<T> {
 impl Schedulers {
     /// Returns whether the worker gets the batch after which it reports its blocks.
     fn join_released_worker(&mut self, worker: usize, state: &ReleasedState) -> bool {
+        self.connect_released_worker(worker, state);
+        !self.take_messages(0, worker).is_empty()
+    }
+
+    fn connect_released_worker(&mut self, worker: usize, state: &ReleasedState) {
         self.connect_peer(0, worker, Role::Decode);
         self.send_message(
             worker,
@@ -31,16 +38,42 @@ impl Schedulers {
             DeletionMessage::State(convert_frame(state).unwrap()),
         );
         self.run_ticks();
-        !self.take_messages(0, worker).is_empty()
+    }
+
+    fn take_released_records(&mut self, worker: usize) -> Vec<ReleasedRecord> {
+        let messages = self.take_messages(0, worker).into_iter();
+        let segments = messages.flat_map(|message| match message {
+            DeletionMessage::Records(batch) => batch.released_segments,
+            _ => Vec::new(),
+        });
+        segments.flat_map(|segment| segment.records).collect()
     }
 
     /// Connects a worker whose directory has `log`, and a roster of workers 101 and 102.
     fn join_converted_worker(&mut self, worker: usize, log: &DeletionLog) {
+        self.join_worker_with_records(worker, log, &[]);
+    }
+
+    /// Like [`Self::join_converted_worker`], for a directory that has also saved `records`.
+    fn join_worker_with_records(
+        &mut self,
+        worker: usize,
+        log: &DeletionLog,
+        records: &[ReleasedRecord],
+    ) {
+        let mut released_roster = vec![("101".into(), 0), ("102".into(), 0)];
+        for ReleasedRecord::Roster {
+            worker_name,
+            generation,
+        } in records
+        {
+            released_roster.push((worker_name.clone(), *generation));
+        }
         let state = FollowerState {
             bounds: Some(log.get_bounds().clone()),
             worker: Some(WorkerLogState {
                 directory: DataDirectory::Open(WorkerId(worker as u64)),
-                released_roster: vec![("101".into(), 0), ("102".into(), 0)],
+                released_roster,
                 is_converted: true,
                 ..Default::default()
             }),
@@ -137,7 +170,59 @@ fn a_rolling_upgrade_confirms_the_roster_once_every_directory_has_joined() {
     assert!(!schedulers.services[0].get_status().is_roster_unconfirmed);
 }
 
-/// Known issue: workers of release 0.2.0 keep no trace of an earlier log of the schedulers.
+#[test]
+fn a_cluster_record_reveals_a_log_that_was_lost_during_a_rolling_upgrade() {
+    for (is_lost, is_confirmed_early) in [(false, false), (true, false), (true, true)] {
+        let mut schedulers = Schedulers::start(1);
+        schedulers.connect_released_worker(101, &ReleasedState::default());
+        let records = schedulers.take_released_records(101);
+        let disk = (!is_lost).then(|| schedulers.disks[0].clone());
+        schedulers.restart_scheduler(0, disk.unwrap_or_default());
+        assert!(schedulers.join_released_worker(102, &ReleasedState::default()));
+        schedulers.join_converted_worker(102, &DeletionLog::default());
+        if is_confirmed_early {
+            schedulers.services[0].confirm_roster();
+        }
+        schedulers.join_worker_with_records(101, &DeletionLog::default(), &records);
+        let status = schedulers.services[0].get_status();
+        assert_eq!(status.is_roster_unconfirmed, is_lost && !is_confirmed_early);
+        assert_eq!(status.roster, ["101", "102"]);
+        assert_eq!(schedulers.count_verified_workers(), 2);
+    }
+}
+
+#[test]
+fn a_released_worker_gets_one_cluster_record_once_the_log_is_saved() {
+    let mut schedulers = Schedulers::start(2);
+    (0..2).for_each(|node| schedulers.restart_scheduler(node, SavedLog::default()));
+    assert!(schedulers.join_released_worker(101, &ReleasedState::default()));
+    schedulers.services[0].set_scheduler_count(1);
+    schedulers.services[0].handle_tick(Timestamp::ZERO);
+    let write = schedulers.services[0].poll_write().unwrap();
+    assert!(write.get_metadata().has_cluster());
+    schedulers.run_ticks();
+    assert_eq!(schedulers.take_released_records(101), []);
+
+    schedulers.services[0].finish_write(Timestamp::ZERO);
+    schedulers.run_ticks();
+    assert_eq!(schedulers.take_released_records(101).len(), 1);
+    schedulers.run_ticks();
+    assert_eq!(schedulers.take_released_records(101), []);
+}
+
+#[test]
+fn a_released_worker_that_lacks_only_the_cluster_record_stays_admitted() {
+    let mut schedulers = Schedulers::start(1);
+    assert!(schedulers.join_released_worker(101, &ReleasedState::default()));
+    let state = ReleasedState {
+        version: [(u64::MAX, 1)].into(),
+        ..Default::default()
+    };
+    assert!(schedulers.join_released_worker(102, &state));
+    assert_eq!(schedulers.reset_ids, []);
+}
+
+/// Known issue: a worker of release 0.2.0 that the lost log never admitted has no cluster record.
 #[test]
 #[should_panic(expected = "the replacement of a lost log is confirmed")]
 fn a_rolling_upgrade_does_not_confirm_the_replacement_of_a_lost_log() {
