@@ -32,6 +32,7 @@ the values of the model's size, and those of a dropped record, so the deletion w
 **No exact fix exists.** The last two histories leave the same slots and the same log. A slot of 0.3.0 has salt 0, and an epoch that counts only
 deletions of the whole tenant. Its key is opaque. A record has no time, and any later record replaces the log file's modification time. The new release
 thus reads the same input in both histories, and must erase in one and keep in the other. Only the tenant can choose, by repeating the deletion.
+The same holds for a record that a worker of 0.2.0 has saved. For one that was pending, a value of the model's size has the same slot fields as an unsalted document, which must stay.
 
 **Tests.** The `a_released_schedulers_deletion_*` tests in `crates/store/tests/store/released_values.rs`. The expected failure
 `an_upgrade_erases_the_values_of_a_deletion_that_release_0_3_0_has_confirmed` shows what remains for 0.3.0.

@@ -14,6 +14,11 @@ A worker that has the cluster's id, no roster version, and no completed join in 
 every log of 0.3.0 as restored would make an upgrade with a full stop, or with one scheduler, need `confirm-roster`; that was not built.
 These cases are noticed when the worker returns.
 
+**No exact fix exists.** A compaction by 0.3.0 creates a file and writes it once, as `cp` does. A restore in place with `cp -a` leaves the earlier content and
+modification time in the same inode, and sets only the change time, as `chown` does. Each restore thus gives this release the input of an ordinary upgrade.
+A threshold for the time from a log's birth to its modification was measured too, on ext4. In ten clusters of 0.3.0 with one scheduler and no deletion, that time was 11 to 21 ms
+for the intact log and 0 to 7 ms for its copy. The gap is one step of the file clock, and depends on the disk's sync latency, so no threshold was added.
+
 **Tests.** `a_copied_log_of_release_0_3_0_counts_as_a_lost_disk_until_a_write_saves_that` and
 `a_returning_worker_reveals_a_restore_that_lacks_its_join_under_release_0_3_0`, in the scheduler.
 

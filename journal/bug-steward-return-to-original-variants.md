@@ -11,3 +11,7 @@ became a link to the renamed original (`symlink`), if the stand-in was an earlie
 
 **Still open.** `backup` leaves the times of a directory that was only moved, and `files` those of a directory whose entries a scheduler has changed. Expected failures:
 `a_return_to_an_original_directory_that_was_not_read_is_noticed` and `a_return_to_the_original_directory_is_noticed_after_a_change_of_its_entries`.
+
+**No exact fix exists.** No scheduler opens the original while the stand-in runs, and the stand-in is gone afterwards. So the original can differ from a current directory only in
+the times that the operator's commands set, and the same commands without the stand-in's run set the same times. Counting every rename as a restore would make each move need
+`confirm-roster`, and would still miss an original that is mounted again. This is the snapshot of `bug-restore-known-only-to-stopped-workers.md`.

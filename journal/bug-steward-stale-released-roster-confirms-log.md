@@ -12,6 +12,8 @@
 Test: `a_rolling_upgrade_confirms_the_roster_once_every_directory_has_joined`. A worker with an outdated roster that is started on 0.2.0 is still trusted, as 0.2.0 trusts it.
 
 **Still open.** The documents hit until one of the other workers joins. The first two directories equal those of a cluster that never had another worker, whose blocks must hit.
+No exact fix exists: the deletion precedes the upgrade, and schedulers and gateways of 0.2.0 save nothing, so only the stopped workers have a trace of it.
+The only safe rule would make all stored blocks misses after every such upgrade, until `confirm-roster`.
 Expected failure: `converted_directories_wait_for_the_deletion_of_a_worker_that_their_rosters_lack`.
 
 **Cost.** A stop-and-start upgrade from 0.2.0 without `kvfleet up` needs `confirm-roster`, like one from 0.1.0.
