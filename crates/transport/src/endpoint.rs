@@ -22,7 +22,7 @@ use crate::control::{
 use crate::credentials::Credentials;
 use crate::data_client::DataClient;
 use crate::dialer::{DialerContext, Target, run_dialer};
-use crate::handshake::{Acceptor, Connector, HandshakeRequest};
+use crate::handshake::{Acceptor, Connector, HandshakeRequest, ModelIdentity};
 use crate::listener::{ConnectionLimits, DataConnection, ListenerContext, run_listener};
 use crate::mesh::FetchMesh;
 use crate::scheduler_list::{SchedulerList, select_scheduler_addresses};
@@ -140,7 +140,7 @@ impl Endpoint {
             scheduler_claims: Default::default(),
             handshake: HandshakeRequest::Control {
                 node: info.clone(),
-                model: (&config.model).into(),
+                model: ModelIdentity::for_role(&config.model, role),
             },
             control,
         });

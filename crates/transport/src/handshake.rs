@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use kvfleet_config::Config;
 use kvfleet_model::{EngineKind, ModelConfig};
-use kvfleet_protocol::{NodeId, NodeInfo};
+use kvfleet_protocol::{NodeId, NodeInfo, Role};
 use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
@@ -40,6 +40,29 @@ pub struct ModelIdentity {
     mean_output_tokens: u32,
     engine: EngineKind,
     fingerprint: String,
+    /// Empty if the model has no digest. `None` matches any digest, since release 0.3.0 sends none.
+    #[serde(default)]
+    weights_digest: Option<String>,
+}
+
+impl ModelIdentity {
+    /// A scheduler computes neither keys nor blocks, so its `model` may lack the digest. That lets
+    /// it be upgraded before the engines that report one.
+    pub fn for_role(model: &ModelConfig, role: Role) -> Self {
+        let mut identity = Self::from(model);
+        if role == Role::Scheduler {
+            identity.weights_digest.clone_from(&model.weights_digest);
+        }
+        identity
+    }
+
+    fn is_compatible_with(&self, peer: &Self) -> bool {
+        let mut peer = peer.clone();
+        if self.weights_digest.is_none() || peer.weights_digest.is_none() {
+            peer.weights_digest.clone_from(&self.weights_digest);
+        }
+        *self == peer
+    }
 }
 
 impl From<&ModelConfig> for ModelIdentity {
@@ -52,6 +75,7 @@ impl From<&ModelConfig> for ModelIdentity {
             mean_output_tokens: model.mean_output_tokens,
             engine: model.engine,
             fingerprint: model.fingerprint.clone(),
+            weights_digest: Some(model.weights_digest.clone().unwrap_or_default()),
         }
     }
 }
@@ -246,8 +270,8 @@ impl Acceptor {
     ) -> Self {
         Self {
             credentials,
+            model: ModelIdentity::for_role(&config.model, info.role),
             info,
-            model: (&config.model).into(),
             is_loopback,
             pool_permits: TenantQuota::new(
                 max_pool_connections,
@@ -358,7 +382,7 @@ impl Acceptor {
             HandshakeRequest::Fetch { model } => (Peer::Fetch, model),
             HandshakeRequest::SharedFetch { model, node } => (Peer::SharedFetch(node), model),
         };
-        if model != self.model {
+        if !self.model.is_compatible_with(&model) {
             return Err(format!(
                 "the [model] sections differ: {} has {:?}, but the connecting node has {model:?}",
                 self.info.name, self.model
@@ -370,8 +394,6 @@ impl Acceptor {
 
 #[cfg(test)]
 mod tests {
-    use kvfleet_protocol::Role;
-
     use super::*;
     use crate::bind_listener;
 
@@ -387,6 +409,17 @@ mod tests {
         }
         let error = check_address("192.0.2.1:7000").unwrap_err();
         assert!(is_mismatch(&error) && error.to_string().contains("certificate_directory"));
+    }
+
+    #[test]
+    fn the_identity_of_release_0_3_0_matches_any_weights_digest() {
+        let mut model = ModelConfig::default();
+        let frame = rmp_serde::to_vec_named(&model).unwrap();
+        let released: ModelIdentity = rmp_serde::from_slice(&frame).unwrap();
+        model.weights_digest = Some("a".to_owned());
+        assert!(ModelIdentity::from(&model).is_compatible_with(&released));
+        model.fingerprint = "b".to_owned();
+        assert!(!ModelIdentity::from(&model).is_compatible_with(&released));
     }
 
     fn create_acceptor(

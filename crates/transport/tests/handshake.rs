@@ -71,6 +71,46 @@ async fn a_different_context_limit_is_accepted() {
 }
 
 #[tokio::test]
+async fn weights_digests_must_be_equal_unless_a_scheduler_has_none() {
+    use Role::{Decode, Gateway, Prefill, Scheduler};
+
+    let create_config = |digest: Option<&str>| {
+        let mut config = Config::default();
+        config.model.weights_digest = digest.map(str::to_owned);
+        config
+    };
+    for digest in [Some("b"), None] {
+        let error = get_fetch_error(&create_config(Some("a")), &create_config(digest)).await;
+        assert!(error.contains(r#"weights_digest: Some("a")"#), "{error}");
+    }
+    for (first, second, is_accepted) in [
+        ((Gateway, Some("a")), (Prefill, Some("a")), true),
+        ((Gateway, Some("a")), (Prefill, Some("b")), false),
+        ((Gateway, None), (Decode, Some("a")), false),
+        ((Scheduler, Some("a")), (Decode, Some("b")), false),
+        ((Scheduler, Some("a")), (Decode, None), false),
+        ((Scheduler, None), (Decode, Some("a")), true),
+        ((Scheduler, None), (Scheduler, Some("a")), true),
+    ] {
+        for ((role, digest), peer) in [(first, second), (second, first)] {
+            let config = create_config(digest);
+            let dialer = bind_endpoint(&config, role, &[]).await;
+            let listener = bind_endpoint(&create_config(peer.1), peer.0, &[]).await;
+            let handshake = HandshakeRequest::Control {
+                node: dialer.info().clone(),
+                model: ModelIdentity::for_role(&config.model, role),
+            };
+            let result = perform_handshake(dialer.get_connector(), &listener, handshake).await;
+            assert_eq!(
+                result.is_ok(),
+                is_accepted,
+                "{role:?}, {digest:?}, {peer:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
 async fn different_tls_settings_are_refused() {
     let ((first, _first_directory), (second, _second_directory)) =
         (create_tls_config(), create_tls_config());
