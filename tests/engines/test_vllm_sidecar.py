@@ -72,6 +72,7 @@ def cluster(model: Path) -> Iterator[Cluster]:
                 *("--max-num-seqs", STEP_TOKENS),
                 *("--stream-interval", 1000),
                 *("--scheduler-cls", "slow_grammar.SlowGrammarScheduler"),
+                f"--tool-parser-plugin={Path(__file__).parent}/slow_validation.py",
             ],
             model=model,
         ) as started:
@@ -383,6 +384,18 @@ def test_an_engine_that_compiles_a_grammar_is_not_hung(cluster: Cluster) -> None
     assert request_answer(cluster.get_url(), body)["text"].startswith("slow ")
     log = (cluster.directory / "logs/decode-0.log").read_text()
     assert "the engine is unavailable" not in log
+
+
+def test_an_engine_that_validates_a_grammar_is_not_hung(cluster: Cluster) -> None:
+    body = {
+        "prompt": [99] * (BLOCK_TOKENS + 1),
+        "max_tokens": 13,
+        "structured_outputs": {"regex": "validated [a-z]{2}"},
+    }
+    assert request_answer(cluster.get_url(), body)["text"].startswith("validated ")
+    for role in ["prefill", "decode"]:
+        log = (cluster.directory / f"logs/{role}-0.log").read_text()
+        assert "the engine is unavailable" not in log
 
 
 def can_serve(cluster: Cluster) -> bool:

@@ -8,6 +8,7 @@ import asyncio
 import hashlib
 import json
 from collections.abc import AsyncGenerator, AsyncIterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing, suppress
 from typing import Any
 
@@ -21,11 +22,16 @@ from vllm.exceptions import VLLMError
 from vllm.inputs import tokens_input
 from vllm.sampling_params import RequestOutputKind, SamplingParams
 from vllm.utils import random_uuid
+from vllm.utils.async_utils import make_async
 
 from kvfleet.vllm.continuation import ANSWER_TOKENS_KEY
 from kvfleet.vllm.frontend_format import create_formatter
 from kvfleet.vllm.frontend_settings import describe_settings
 from kvfleet.vllm.grammar import INVALID_CONTINUATION
+
+# Validating a schema can take seconds, in which the event loop must answer /health. It can also
+# take a gigabyte, so only one validation runs at a time.
+_VALIDATION_EXECUTOR = ThreadPoolExecutor(1, "kvfleet-validation")
 
 
 class Frontend:
@@ -118,7 +124,7 @@ async def _validate_format(state: State, answer_format: str) -> None:
         await create_formatter(state, fields, [0], []),
         state.vllm_config,
     )
-    formatter.parameters.verify(
+    await make_async(formatter.parameters.verify, _VALIDATION_EXECUTOR)(
         config.model_config,
         config.speculative_config,
         config.structured_outputs_config,
@@ -167,10 +173,16 @@ async def _generate_steps(
         ANSWER_TOKENS_KEY: answer_ids
     }
     prompt = tokens_input(prompt_ids, cache_salt=cache_salt)
-    async with aclosing(
-        state.engine_client.generate(
-            prompt, parameters, f"kvfleet-{random_uuid()}", **reasoning_options
+    engine, request_id = state.engine_client, f"kvfleet-{random_uuid()}"
+    if parameters.structured_outputs is not None:
+        # `generate` would do this on the event loop.
+        process_inputs = make_async(
+            engine.input_processor.process_inputs, _VALIDATION_EXECUTOR
         )
+        tasks = await engine.get_supported_tasks()
+        prompt = await process_inputs(request_id, prompt, parameters, tasks)
+    async with aclosing(
+        engine.generate(prompt, parameters, request_id, **reasoning_options)
     ) as results:
         async for result in results:
             (output,) = result.outputs

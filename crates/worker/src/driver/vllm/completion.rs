@@ -150,11 +150,13 @@ impl CompletionRunner {
         mut saved: SavedBlocks,
         end_index: u32,
     ) -> Result<()> {
+        let can_have_grammar = !request["validated_format"].is_null();
         let mut response = std::pin::pin!(self.server.open_stream(&self.digest, request));
         loop {
             tokio::select! {
                 () = saved.receive_block() => {}
                 stream = &mut response => break stream.map(drop)?,
+                never = self.probe_while_silent(), if can_have_grammar => match never {},
             }
             while let Some(block) = saved.seal_next_block(prompt) {
                 self.send_block(id, prompt, &saved, block);
@@ -167,8 +169,8 @@ impl CompletionRunner {
         Ok(())
     }
 
-    /// vLLM compiles a grammar on another thread, which can take any time and gives no sign of
-    /// progress. An engine that computes a token for another request meanwhile is not hung.
+    /// A grammar is validated and compiled on other threads, which can take any time and gives no
+    /// sign of progress. An engine that computes a token for another request meanwhile is not hung.
     async fn probe_while_silent(&self) -> Infallible {
         let _guard = self.probe_lock.lock().await;
         loop {

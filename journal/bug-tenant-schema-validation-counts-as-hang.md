@@ -1,0 +1,15 @@
+# A burst of large schemas made healthy engines count as hung
+
+**Found by** an independent tester (a model) of the clients and connectors. Script: the tester's `tenant-schema-validation-counts-as-hang.py`.
+
+**Symptom.** One tenant sent 96 requests with an 80 KB schema. The decode engine left service, and 86 of them got 502, as did another tenant's requests.
+
+**Cause.** vLLM validates each schema on its API server's event loop, without a cache, so `/health` got no answer.
+[The earlier fix](bug-vllm-slow-schema-counts-as-engine-hang.md) covered only the compilation.
+
+**Fix.** The worker's route validates on one thread of its own; XGrammar releases the interpreter lock. Prefill engines validate too, so a prefill
+with an answer format now probes a silent engine, as a decode does. vLLM logs once that it deprecates the prepared request that `generate` then gets.
+
+**Test.** `test_an_engine_that_validates_a_grammar_is_not_hung` fails without the thread, and without the prefill's probe.
+
+**Cost.** A request with a grammar still waits for earlier validations on its engine, whatever their tenant. The test takes 30 s.
