@@ -122,7 +122,8 @@ impl VllmServer {
         ensure!(
             version == PROTOCOL_VERSION,
             "the connector at {url} has protocol version {version}, but this binary has \
-             {PROTOCOL_VERSION}; install the Python package of the same release"
+             {PROTOCOL_VERSION}; install the Python package of the same release, and restart \
+             the engine"
         );
         let model = models["data"][0]["id"]
             .as_str()
