@@ -279,7 +279,7 @@ fn a_chown_after_a_backup_and_a_change_of_the_parent_does_not_count_as_a_lost_di
 #[test]
 #[should_panic(expected = "left: [true, true]")]
 fn a_chmod_after_a_backup_does_not_count_as_a_lost_disk() {
-    let command = "cp -a data backup && sleep 0.05 && chmod 700 data";
+    let command = "sleep 0.05 && cp -a data backup && sleep 0.05 && chmod 700 data";
     check_file_operations("true", command, false);
 }
 
@@ -287,7 +287,8 @@ fn a_chmod_after_a_backup_does_not_count_as_a_lost_disk() {
 #[test]
 #[should_panic(expected = "left: [true, true]")]
 fn a_change_of_the_parent_after_a_backup_and_a_chown_does_not_count_as_a_lost_disk() {
-    let command = "cp -a data backup && sleep 0.05 && chown -R $(id -u) data && touch pid";
+    let command =
+        "sleep 0.05 && cp -a data backup && sleep 0.05 && chown -R $(id -u) data && touch pid";
     check_file_operations("true", command, false);
 }
 
