@@ -1,6 +1,7 @@
 """The continuation of an answer under speculative decoding."""
 
 import os
+import urllib.error
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -79,3 +80,18 @@ def test_an_answer_that_a_slow_step_moves_stays_equal(cluster: Cluster) -> None:
     moved_answer = continue_answer(cluster, [], SLOW_SEED)
     assert count_moves() > initial_count
     assert moved_answer == continue_answer(cluster, [], SLOW_SEED)
+
+
+@pytest.mark.parametrize(
+    "fields", [{"logit_bias": {"9": 1}}, {"min_p": 0.1, "temperature": 1}]
+)
+def test_unsupported_sampling_is_rejected_before_the_prefill(
+    cluster: Cluster, fields
+) -> None:
+    engine_url = get_role_engine(cluster, "prefill")["url"]
+    initial_count = read_metric(engine_url, "vllm:prompt_tokens_total")
+    body = {"prompt": [3000 + len(fields)] * (BLOCK_TOKENS + 1)} | fields
+    with pytest.raises(urllib.error.HTTPError) as failure:
+        request_answer(cluster.get_url(), body)
+    assert failure.value.code == 400
+    assert read_metric(engine_url, "vllm:prompt_tokens_total") == initial_count

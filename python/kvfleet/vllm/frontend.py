@@ -5,6 +5,7 @@ another engine's answer, and do not tell the server's settings.
 """
 
 import asyncio
+import functools
 import hashlib
 import json
 from collections.abc import AsyncGenerator, AsyncIterator
@@ -102,6 +103,10 @@ async def _open_stream(body: dict[str, Any], raw_request: Request) -> StreamingR
     # Another server may have taken the address of the one that the worker has checked.
     if raw_request.path_params["digest"] != (await _get_description(state))["digest"]:
         raise HTTPException(404, "the engine has other weights or settings")
+    if sampling_fields := body.pop("validated_fields", None):
+        await _verify_parameters(
+            state, _create_parameters(state, sampling_fields | {"max_tokens": 1})
+        )
     if answer_format := body.pop("validated_format", None):
         await _validate_format(state, answer_format)
     steps = _generate_steps(state, **body)
@@ -118,17 +123,30 @@ async def _open_stream(body: dict[str, Any], raw_request: Request) -> StreamingR
 
 
 async def _validate_format(state: State, answer_format: str) -> None:
-    """Raise before a prefill what the decode engine would raise after it."""
     fields = {"max_tokens": 1, "kv_transfer_params": {}} | json.loads(answer_format)
-    formatter, config = (
-        await create_formatter(state, fields, [0], []),
-        state.vllm_config,
-    )
-    await make_async(formatter.parameters.verify, _VALIDATION_EXECUTOR)(
+    formatter = await create_formatter(state, fields, [0], [])
+    await _verify_parameters(state, formatter.parameters)
+
+
+async def _verify_parameters(state: State, parameters: SamplingParams) -> None:
+    """Raise before a prefill what the decode engine would raise after it."""
+    config = state.vllm_config
+    verify = functools.partial(
+        parameters.verify,
         config.model_config,
         config.speculative_config,
         config.structured_outputs_config,
         state.engine_client.renderer.tokenizer,
+    )
+    if parameters.structured_outputs is None:
+        verify()
+    else:
+        await make_async(verify, _VALIDATION_EXECUTOR)()
+
+
+def _create_parameters(state: State, fields: dict[str, Any]) -> SamplingParams:
+    return CompletionRequest(prompt=[0], **fields).to_sampling_params(
+        fields["max_tokens"], state.openai_serving_completion.default_sampling_params
     )
 
 
@@ -161,10 +179,7 @@ async def _generate_steps(
             constraint.json = json.dumps(constraint.json)
         reasoning_options = formatter.get_reasoning_options()
     else:
-        parameters = CompletionRequest(prompt=[0], **fields).to_sampling_params(
-            fields["max_tokens"],
-            state.openai_serving_completion.default_sampling_params,
-        )
+        parameters = _create_parameters(state, fields)
     # The engine has not seen the start of a resumed answer, so it cannot match stop strings.
     parameters.stop = []
     parameters.detokenize = False

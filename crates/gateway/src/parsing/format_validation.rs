@@ -1,7 +1,7 @@
 //! Finds the usual mistakes in the fields that engines interpret, before a request is admitted.
 //!
-//! Everything that is rejected here is also rejected by vLLM. What only vLLM can judge, such as the features
-//! of a regular expression, is validated by the prefill engine before it computes.
+//! Everything that is rejected here is also rejected by vLLM's default grammar back end. What only vLLM can
+//! judge, such as the features of a regular expression, is validated by the prefill engine before it computes.
 
 use kvfleet_config::ApiConfig;
 use rustc_hash::FxHashSet;

@@ -225,7 +225,7 @@ fn validate_text_options(fields: &mut Fields, config: &ApiConfig) -> Result<Text
     })
 }
 
-/// The ranges are vLLM's, so that an engine rejects nothing after admission.
+/// The ranges are vLLM's, so that an engine rejects none of them after admission.
 fn validate_sampling(
     fields: &mut Fields,
     stop_token_ids: &[u32],

@@ -97,6 +97,7 @@ impl CompletionRunner {
                 let tokens = tokens.context("the request has fewer token ids than blocks")?;
                 let request = json!({
                     "token_ids": tokens,
+                    "validated_fields": build_sampling_fields(input),
                     "validated_format": input.answer_format,
                     "fields": {"max_tokens": 1, "temperature": 0},
                 });
@@ -262,14 +263,24 @@ fn get_answer_length(input: &EngineInput) -> u32 {
 }
 
 fn build_answer_request(input: &EngineInput, limits: OutputLimits) -> Value {
-    let sampling = &input.sampling;
     let answer_length = get_answer_length(input);
+    let mut fields = build_sampling_fields(input);
+    fields["max_tokens"] = limits.max_tokens.into();
+    fields["min_tokens"] = limits.min_tokens.into();
+    fields["ignore_eos"] = limits.ignore_eos.into();
+    json!({
+        "token_ids": input.token_ids,
+        "answer_length": answer_length,
+        "answer_format": input.answer_format,
+        "fields": fields,
+    })
+}
+
+fn build_sampling_fields(input: &EngineInput) -> Value {
+    let sampling = &input.sampling;
     let logit_bias =
         (sampling.logit_bias.iter()).map(|(token, bias)| (token.to_string(), json!(bias)));
     let mut fields = json!({
-        "max_tokens": limits.max_tokens,
-        "min_tokens": limits.min_tokens,
-        "ignore_eos": limits.ignore_eos,
         "temperature": sampling.temperature,
         "top_p": sampling.top_p,
         "top_k": sampling.top_k,
@@ -285,10 +296,5 @@ fn build_answer_request(input: &EngineInput, limits: OutputLimits) -> Value {
     if let Value::Object(fields) = &mut fields {
         fields.retain(|_, value| !value.is_null());
     }
-    json!({
-        "token_ids": input.token_ids,
-        "answer_length": answer_length,
-        "answer_format": input.answer_format,
-        "fields": fields,
-    })
+    fields
 }
