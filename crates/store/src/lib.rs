@@ -29,5 +29,5 @@ pub use events::SnapshotCursor;
 pub use jobs::{MAX_JOB_BYTES, SsdErasure, SsdRead, SsdWrite};
 pub use options::StoreOptions;
 pub use pin::Pin;
-pub use store::{Insertion, Location, Locations, ReservedBytes, Store, StoreFull};
+pub use store::{Insertion, Location, Locations, PendingRun, ReservedBytes, Store, StoreFull};
 pub use table::count_common_keys;

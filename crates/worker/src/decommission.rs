@@ -5,13 +5,16 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    HandoverMessage, HandoverOffer, HandoverReply, HandoverResult, HomeRun, Message,
+    HandoverMessage, HandoverOffer, HandoverReply, HandoverResult, HomeRun, MAX_POOL_KEYS, Message,
     NetworkCommand, NodeId, Payload, Timestamp,
 };
-use kvfleet_store::Store;
+use kvfleet_store::{PendingRun, Store};
 
 /// Offers without a reply. Each is at most one stripe.
 const MAX_OPEN_OFFERS: usize = 16;
+/// No offer is added while the open ones have this many keys, which keeps them far below the unsent
+/// bytes at which a control connection is closed.
+const MAX_OPEN_KEYS: usize = 4 * MAX_POOL_KEYS;
 /// Receivers reserve DRAM for them, so several take at most one part in this many of a worker's.
 const OPEN_BYTES_DIVISOR: u64 = 4;
 /// A run is offered again until this time has passed, so that it survives an outage of the receivers.
@@ -54,7 +57,7 @@ pub(crate) struct Decommission {
     id: NodeId,
     stripe_blocks: u32,
     phase: Phase,
-    waiting_runs: VecDeque<(HomeRun, Timestamp)>,
+    waiting_runs: VecDeque<PendingRun>,
     offers: BTreeMap<u64, OpenOffer>,
     next_offer_id: u64,
     /// The scheduler that relays new offers. It changes when it is unreachable or loses one.
@@ -196,13 +199,17 @@ impl Decommission {
                 .values()
                 .map(|offer| offer.run.byte_count)
                 .sum::<u64>()
-            && let Some((run, last_use)) = self.waiting_runs.pop_front_if(|(run, _)| {
+            && let open_key_count = (self.offers.values())
+                .map(|offer| offer.run.keys.len())
+                .sum::<usize>()
+            && open_key_count < MAX_OPEN_KEYS
+            && let Some(run) = self.waiting_runs.pop_front_if(|run| {
                 open_bytes == 0 || open_bytes + run.byte_count <= self.max_open_bytes
             })
         {
             let offer = OpenOffer {
-                run,
-                last_use,
+                run: run.build_run(),
+                last_use: run.last_use,
                 attempt_count: 0,
                 opened_at: now,
                 relay: None,
@@ -251,7 +258,7 @@ impl Decommission {
             && !self.offers.values().any(is_being_copied)
         {
             let runs = self.waiting_runs.drain(..);
-            self.dropped_bytes += runs.map(|(run, _)| run.byte_count).sum::<u64>();
+            self.dropped_bytes += runs.map(|run| run.byte_count).sum::<u64>();
         }
     }
 }
@@ -266,7 +273,7 @@ mod tests {
             [1, 2, 3].map(|port| NodeId::from(std::net::SocketAddr::from(([127, 0, 0, 1], port))));
         let (mut decommission, now) = (Decommission::new(worker, 24), Timestamp::ZERO);
         decommission.start(first);
-        (decommission.waiting_runs).push_back((HomeRun::default(), now));
+        (decommission.waiting_runs).push_back(PendingRun::default());
         let mut find_next_relay = |reachable: &[NodeId]| {
             decommission.replace_failed_relay(now, reachable);
             decommission.send_offers(now);

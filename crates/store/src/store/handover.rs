@@ -1,6 +1,7 @@
 //! The store's part in moving the home copies of a worker that leaves for good.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
 use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, CacheScope, HomeRun, Payload, Timestamp};
 
@@ -9,10 +10,43 @@ use crate::extent::{DramState, Span, count_blocks};
 use crate::jobs::MAX_JOB_BYTES;
 use crate::table::ExtentRange;
 
+/// A [`HomeRun`] that shares its keys with the other runs of its extent. Each `HomeRun` has all
+/// earlier keys of the extent, so their total size is quadratic in its length.
+#[derive(Default)]
+pub struct PendingRun {
+    root: u32,
+    extent_keys: Arc<[BlockKey]>,
+    first_key_index: u32,
+    /// How many of `extent_keys` the `HomeRun` has.
+    key_count: usize,
+    block_count: u32,
+    pub byte_count: u64,
+    owner: Option<BlockOwner>,
+    pub last_use: Timestamp,
+}
+
+impl PendingRun {
+    pub fn build_run(&self) -> HomeRun {
+        HomeRun {
+            root: self.root,
+            keys: self.extent_keys[..self.key_count].to_vec(),
+            first_key_index: self.first_key_index,
+            block_count: self.block_count,
+            byte_count: self.byte_count,
+            owner: self.owner,
+            is_salt_recorded: true,
+        }
+    }
+
+    fn get_first_block(&self) -> u32 {
+        self.first_key_index + self.key_count as u32 - self.block_count
+    }
+}
+
 impl<P: Payload> Store<P> {
     /// Returns the home and SSD copies in runs of up to `max_blocks`, each with its last use, the
     /// most recently used first. A run of a pool client's values ends at the bytes of one SSD job.
-    pub fn list_home_runs(&self, max_blocks: u32) -> Vec<(HomeRun, Timestamp)> {
+    pub fn list_home_runs(&self, max_blocks: u32) -> Vec<PendingRun> {
         let mut runs = Vec::new();
         for (_, extent) in (self.table.extents.iter()).filter(|(_, extent)| !extent.is_covered) {
             let mut groups = Vec::<(BlockRange, u64, Timestamp)>::new();
@@ -39,20 +73,21 @@ impl<P: Payload> Store<P> {
                     }
                 }
             }
-            runs.extend(groups.into_iter().map(|(blocks, byte_count, last_use)| {
-                let run = HomeRun {
+            let extent_keys = Arc::from(extent.get_keys(&(extent.start..extent.get_end())));
+            for (blocks, byte_count, last_use) in groups {
+                runs.push(PendingRun {
                     root: extent.root,
-                    keys: extent.get_keys(&(extent.start..blocks.end)).to_vec(),
+                    extent_keys: Arc::clone(&extent_keys),
                     first_key_index: extent.start,
+                    key_count: (blocks.end - extent.start) as usize,
                     block_count: count_blocks(&blocks),
                     byte_count,
                     owner: extent.owner,
-                    is_salt_recorded: true,
-                };
-                (run, last_use)
-            }));
+                    last_use,
+                });
+            }
         }
-        runs.sort_by_key(|(run, last_use)| (Reverse(*last_use), run.get_blocks().start));
+        runs.sort_by_key(|run| (Reverse(run.last_use), run.get_first_block()));
         runs
     }
 

@@ -17,6 +17,7 @@ use kvfleet_protocol::{
 };
 use smallvec::SmallVec;
 
+pub use handover::PendingRun;
 pub use insertion::Insertion;
 use ssd_transfers::WriteBackoff;
 

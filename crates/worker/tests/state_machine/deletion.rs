@@ -175,11 +175,7 @@ fn offer_first_run(cluster: &mut Cluster, is_salt_recorded: bool) {
 
 fn offer_modified_run(cluster: &mut Cluster, modify_run: impl FnOnce(&mut HomeRun)) {
     cluster.run_for(milliseconds(1000));
-    let (mut run, _) = cluster.nodes[0]
-        .worker
-        .get_store()
-        .list_home_runs(64)
-        .remove(0);
+    let mut run = cluster.nodes[0].worker.get_store().list_home_runs(64)[0].build_run();
     modify_run(&mut run);
     let offer = HandoverMessage::Offer(HandoverOffer {
         source: to_node_id(0),
@@ -260,7 +256,7 @@ fn only_the_fetch_of_a_request_exempts_a_holders_blocks_of_release_0_3_0() {
         cluster.complete_request(Request::new(create_tokens(1, 2000), 0, &[], 1));
         offer_first_run(&mut cluster, false);
         let holder = &mut cluster.nodes[2].worker;
-        let (run, _) = holder.get_store().list_home_runs(24).remove(0);
+        let run = holder.get_store().list_home_runs(24)[0].build_run();
         let opening = FlowOpening {
             flow: FlowId::default(),
             reader: to_node_id(0),

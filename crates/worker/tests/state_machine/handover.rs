@@ -1,5 +1,7 @@
 //! The blocks that a decommissioned worker gives to another.
 
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
 use std::time::Duration;
 
 use kvfleet_config::Config;
@@ -32,14 +34,14 @@ pub fn demote_and_restart(cluster: &mut Cluster, worker: usize) {
 /// Offers all blocks of worker 0 to worker 1.
 pub fn offer_blocks(cluster: &mut Cluster) {
     let runs = cluster.nodes[0].worker.get_store().list_home_runs(24);
-    for ((run, last_use), offer_id) in runs.into_iter().zip(0..) {
+    for (run, offer_id) in runs.into_iter().zip(0..) {
         let offer = HandoverMessage::Offer(HandoverOffer {
             source: to_node_id(0),
             offer_id,
             attempt_index: 0,
             requires_room: true,
-            run,
-            idle_for: cluster.now - last_use,
+            run: run.build_run(),
+            idle_for: cluster.now - run.last_use,
         });
         cluster.send_message(SCHEDULER, 1, Message::Handover(Box::new(offer)));
     }
@@ -145,4 +147,70 @@ fn a_salted_value_of_the_models_block_size_is_charged_its_bookkeeping_on_each_ho
     offer_blocks(&mut cluster);
     cluster.run_for(milliseconds(1000));
     assert!(cluster.nodes[1].worker.get_store().get_bookkeeping_bytes() > 0);
+}
+
+thread_local! {
+    static ALLOCATED_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+struct CountingAllocator;
+
+// SAFETY: every call is passed on to the system allocator unchanged.
+unsafe impl GlobalAlloc for CountingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        ALLOCATED_BYTES.set(ALLOCATED_BYTES.get() + layout.size());
+        // SAFETY: the caller upholds the same contract.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: the caller upholds the same contract.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+#[test]
+fn a_decommission_of_the_longest_chain_copies_few_keys_at_a_time() {
+    // Half of the unsent bytes at which a control connection is closed.
+    const MAX_OPEN_KEY_BYTES: usize = 8 << 20;
+    let mut config = Config::default();
+    config.hardware.ssd_capacity.0 = 0;
+    let mut cluster = Cluster::new(config, 1, 0);
+    let create_key = |index: u32| BlockKey(std::array::from_fn(|i| index.to_le_bytes()[i % 4]));
+    let chain = Chain::from_iter((1..=MAX_POOL_KEYS as u32).map(create_key));
+    put_values(&mut cluster, 0, &chain, vec![1]);
+    let (worker, mut now) = (&mut cluster.nodes[0].worker, cluster.now);
+    let (mut messages, mut offered_count) = (vec![HandoverMessage::Decommission], 0);
+    for _ in 0..2000 {
+        now += milliseconds(100);
+        ALLOCATED_BYTES.set(0);
+        for message in messages.drain(..) {
+            let message = Message::Handover(Box::new(message));
+            worker
+                .handle_network_event(now, NetworkEvent::Received(to_node_id(SCHEDULER), message));
+        }
+        worker.handle_timeout(now);
+        let allocated_bytes = ALLOCATED_BYTES.get();
+        assert!(allocated_bytes < 64 << 20, "{allocated_bytes} bytes");
+        let mut open_key_bytes = 0;
+        while let Some(output) = worker.poll_output() {
+            if let Output::Network(NetworkCommand::Send(_, Message::Handover(message))) = output
+                && let HandoverMessage::Offer(offer) = *message
+            {
+                offered_count += offer.run.block_count as usize;
+                assert!(offer.run.keys == chain[..offered_count]);
+                open_key_bytes += size_of_val(&offer.run.keys[..]);
+                messages.push(HandoverMessage::Reply(HandoverReply {
+                    source: offer.source,
+                    offer_id: offer.offer_id,
+                    result: HandoverResult::Stored,
+                }));
+            }
+        }
+        assert!(open_key_bytes <= MAX_OPEN_KEY_BYTES, "{open_key_bytes}");
+    }
+    assert_eq!(offered_count, chain.len());
 }
