@@ -1,4 +1,4 @@
-//! Limits the rate of the handshakes from one address.
+//! Limits the rate of the handshakes from one address that do not authenticate.
 
 use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
@@ -40,6 +40,14 @@ impl HandshakeRateLimiter {
         })
     }
 
+    /// Reverts one reservation. Call it when a pool client has authenticated from `ip`. An exemption
+    /// would also remove the limit for peers without a key that share the client's address.
+    pub fn release_reservation(&mut self, ip: IpAddr) {
+        if let Some(refilled_at) = self.refilled_at.get_mut(&ip) {
+            *refilled_at = (refilled_at.checked_sub(HANDSHAKE_INTERVAL)).unwrap_or(*refilled_at);
+        }
+    }
+
     /// Call it when a node has authenticated from `ip`.
     pub fn exempt_address(&mut self, ip: IpAddr) {
         self.node_ips.insert(ip);
@@ -69,6 +77,18 @@ mod tests {
             limiter.reserve_handshake(start, flooding_ip),
             Some(Duration::ZERO)
         );
+    }
+
+    #[test]
+    fn authenticated_handshakes_neither_use_nor_raise_the_rate_of_their_address() {
+        let (mut limiter, now) = (HandshakeRateLimiter::default(), Instant::now());
+        let ip = IpAddr::from([192, 0, 2, 1]);
+        for _ in 0..10_000 {
+            assert_eq!(limiter.reserve_handshake(now, ip), Some(Duration::ZERO));
+            limiter.release_reservation(ip);
+        }
+        let delays = (0..10_000).filter_map(|_| limiter.reserve_handshake(now, ip));
+        assert_eq!(delays.count(), 1025);
     }
 
     #[test]

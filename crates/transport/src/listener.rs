@@ -177,8 +177,9 @@ async fn dispatch_connection(
     shared: &ListenerContext,
 ) -> io::Result<()> {
     let (mut connection, peer) = shared.acceptor.accept(socket).await?;
-    if !matches!(peer, Peer::Pool { .. }) {
-        shared.handshake_rate.lock().exempt_address(ip);
+    match peer {
+        Peer::Pool { .. } => shared.handshake_rate.lock().release_reservation(ip),
+        _ => shared.handshake_rate.lock().exempt_address(ip),
     }
     let data_connection = match peer {
         Peer::Control(node) => {

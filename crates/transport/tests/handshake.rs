@@ -318,6 +318,30 @@ async fn handshakes_beyond_the_burst_of_an_address_are_paced() {
 }
 
 #[tokio::test]
+async fn handshakes_with_a_valid_api_key_use_none_of_the_burst() {
+    let mut config = Config::default();
+    config.security.api_keys = vec![ApiKey {
+        key: "key-1".to_owned(),
+        tenant: "first".to_owned(),
+    }];
+    let listener = bind_endpoint(&config, Role::Scheduler, &[]).await;
+    let _queries = listener.accept_pool_queries();
+    let connector = Connector::for_pool_client(None).unwrap();
+    let handshake = HandshakeRequest::Pool {
+        api_key: Some("key-1".to_owned()),
+    };
+    let authenticate_client = async || {
+        let connection = connector.connect(listener.get_listen_address(), &handshake);
+        connection.await?.read_handshake_response().await
+    };
+    for _ in 0..1024 {
+        // The limit only delays consecutive handshakes, and refuses concurrent ones.
+        let [first, second, third, fourth] = [(); 4].map(|()| authenticate_client());
+        tokio::try_join!(first, second, third, fourth).unwrap();
+    }
+}
+
+#[tokio::test]
 async fn attempts_that_were_reset_in_the_accept_queue_use_none_of_the_burst() {
     let listener = bind_endpoint(&Config::default(), Role::Decode, &[]).await;
     let address = listener.get_listen_address();
