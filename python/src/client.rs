@@ -81,6 +81,34 @@ enum Schedulers {
     List(Vec<String>),
 }
 
+impl Schedulers {
+    /// A malformed address must not raise `UnavailableError`, which callers retry.
+    fn parse_addresses(&self) -> PyResult<Vec<&str>> {
+        let elements = match self {
+            Self::CommaSeparated(text) => std::slice::from_ref(text),
+            Self::List(elements) => elements,
+        };
+        let is_host_character =
+            |character: char| character.is_alphanumeric() || ".-_:%[]".contains(character);
+        (elements.iter())
+            .flat_map(|element| element.split(',').map(str::trim))
+            .filter(|address| !address.is_empty())
+            .map(|address| match address.rsplit_once(':') {
+                Some((host, port))
+                    if !host.is_empty()
+                        && host.chars().all(is_host_character)
+                        && port.parse::<u16>().is_ok() =>
+                {
+                    Ok(address)
+                }
+                _ => Err(PyValueError::new_err(format!(
+                    "schedulers entry {address:?} is not HOST:PORT"
+                ))),
+            })
+            .collect()
+    }
+}
+
 #[derive(FromPyObject)]
 enum Salt {
     #[pyo3(annotation = "str")]
@@ -118,12 +146,7 @@ impl PoolClient {
         zero_copy: Option<bool>,
         deprioritize_bulk: Option<bool>,
     ) -> PyResult<Self> {
-        let defaults = match schedulers {
-            Schedulers::CommaSeparated(text) => {
-                PoolClientOptions::new(text.split(',').map(str::trim))
-            }
-            Schedulers::List(addresses) => PoolClientOptions::new(addresses),
-        };
+        let defaults = PoolClientOptions::new(schedulers.parse_addresses()?);
         let options = PoolClientOptions {
             api_key,
             certificate_directory,

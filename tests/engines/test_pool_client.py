@@ -121,6 +121,23 @@ def test_invalid_arguments_name_the_cause(client: kvfleet.PoolClient) -> None:
         kvfleet.PoolClient("127.0.0.1:1", timeout=-1)
 
 
+def test_each_element_of_schedulers_may_be_comma_separated(pool: Cluster) -> None:
+    text = f"127.0.0.1:{find_free_port()}, {','.join(pool.get_schedulers())},"
+    for schedulers in [text, [text], [text, "[::1]:1,localhost:1"]]:
+        kvfleet.PoolClient(schedulers, timeout=30).open_scope(None)
+
+
+@pytest.mark.parametrize(
+    "address",
+    ["localhost", ":1", "localhost:65536", "http://localhost:1", "[::1]:1 [::1]:2"],
+)
+def test_a_malformed_address_is_a_value_error(address: str) -> None:
+    for schedulers in [address, [f"127.0.0.1:{find_free_port()},{address}"]]:
+        with pytest.raises(ValueError, match="is not HOST:PORT") as error:
+            kvfleet.PoolClient(schedulers)
+        assert f'"{address}"' in str(error.value)
+
+
 def test_ctypes_pointers_are_rejected_at_any_depth(client: kvfleet.PoolClient) -> None:
     class ObjectUnion(ctypes.Union):
         _fields_ = (("number", ctypes.c_int64), ("reference", ctypes.py_object))
