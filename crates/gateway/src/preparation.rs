@@ -350,7 +350,7 @@ pub(crate) fn run_steps_while(
     is_running: impl Fn(&Stage) -> bool,
 ) -> Step {
     let preparer = Preparer {
-        deletion_batch_count: 0,
+        deletion_batch_count: tokenizer.prompt_builder.count_deletion_batches(),
         api: if body["prompt"].is_null() {
             Api::Chat
         } else {

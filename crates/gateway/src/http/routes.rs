@@ -220,7 +220,10 @@ impl Router {
             tenant,
             timeout,
             resumption,
-            deletion_batch_count: self.completions.count_deletion_batches(),
+            deletion_batch_count: match resumption {
+                Some(_) => 0,
+                None => self.completions.count_deletion_batches(),
+            },
         })
     }
 

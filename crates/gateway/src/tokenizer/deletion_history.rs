@@ -10,7 +10,8 @@ use rustc_hash::FxBuildHasher;
 /// Scopes share buckets, which bounds the memory. A collision only leaves one text uncached.
 const BUCKET_COUNT: usize = 1 << 14;
 
-/// Numbers the batches of deletions from 1.
+/// Numbers the batches of deletions from 1. The first stands for the deletions before the gateway's
+/// start, and covers all scopes.
 pub(super) struct DeletionHistory {
     batch_count: AtomicU64,
     /// For each bucket, the last batch that deleted one of its scopes.
@@ -20,8 +21,8 @@ pub(super) struct DeletionHistory {
 impl DeletionHistory {
     pub fn new() -> Self {
         Self {
-            batch_count: AtomicU64::new(0),
-            last_batches: (0..BUCKET_COUNT).map(|_| AtomicU64::new(0)).collect(),
+            batch_count: AtomicU64::new(1),
+            last_batches: (0..BUCKET_COUNT).map(|_| AtomicU64::new(1)).collect(),
         }
     }
 

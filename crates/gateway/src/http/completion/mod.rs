@@ -63,7 +63,8 @@ pub(super) struct RequestHead {
     pub tenant: String,
     pub timeout: Option<Duration>,
     pub resumption: Option<Resumption>,
-    /// The tokenizer's count when the headers arrived.
+    /// The tokenizer's count when the headers arrived. 0 for a resumption, whose first request may
+    /// have preceded any deletion.
     pub deletion_batch_count: u64,
 }
 

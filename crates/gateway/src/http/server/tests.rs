@@ -39,6 +39,16 @@ async fn start_configured_server(
     config: Config,
     socket: Arc<SocketActivity>,
 ) -> DuplexStream {
+    let tokenizer = Arc::new(Tokenizer::load(&config).unwrap());
+    start_server_with_tokenizer(cpu_pool, config, socket, tokenizer).await
+}
+
+async fn start_server_with_tokenizer(
+    cpu_pool: CpuPool,
+    config: Config,
+    socket: Arc<SocketActivity>,
+    tokenizer: Arc<Tokenizer>,
+) -> DuplexStream {
     let config = Arc::new(config);
     let options = NodeOptions {
         reloader: Default::default(),
@@ -53,7 +63,6 @@ async fn start_configured_server(
     let metrics = Arc::new(Metrics::new(&mut Registry::default(), status.clone(), 1));
     let log = Arc::new(RequestLog::new(config.scheduler.decision_history));
     let reporter = Reporter::new(status.clone(), log.clone());
-    let tokenizer = Arc::new(Tokenizer::load(&config).unwrap());
     let (driver, submitter) = Driver::new(
         &config,
         endpoint.unwrap(),
@@ -402,4 +411,46 @@ async fn the_decoding_of_a_burst_after_its_cutoff_is_bounded() {
         megabytes <= 8,
         "{megabytes} MB were decoded after the cutoff"
     );
+}
+
+#[tokio::test]
+async fn a_resumption_adds_no_token_ids_to_the_cache() {
+    let mut config = Config::default();
+    config.model.context_limit = 1024;
+    let tokenizer = Arc::new(Tokenizer::load(&config).unwrap());
+    let server =
+        start_server_with_tokenizer(start_pool(), config, Arc::default(), tokenizer.clone());
+    let (client, connection) = h2::client::handshake(server.await).await.unwrap();
+    tokio::spawn(connection);
+    // The chat proves too long only after it is tokenized. A busy gateway refuses it earlier.
+    let message = json!({"role": "user", "content": "word ".repeat(2000)});
+    let body = json!({"messages": [message]});
+    let count_segments_after = async |name: &str, value: &str| {
+        for _ in 0..1000 {
+            let request = Request::post("http://gateway/v1/chat/completions").header(name, value);
+            let mut client = client.clone().ready().await.unwrap();
+            let (response, mut sender) =
+                (client.send_request(request.body(()).unwrap(), false)).unwrap();
+            sender.send_data(body.to_string().into(), true).unwrap();
+            let data = response.await.unwrap().into_body().data().await;
+            let error = String::from_utf8(data.unwrap().unwrap().into()).unwrap();
+            if !error.contains("request_refused") {
+                assert!(error.contains("context_length_exceeded"), "{error}");
+                return tokenizer.prompt_builder.get_cached_segment_count();
+            }
+        }
+        panic!("every request with {name} was refused");
+    };
+    for (name, value, expected_count) in [
+        ("x-cache-epoch", "deleted", 0),
+        ("x-cache-epoch", "7", 0),
+        ("x-resumed-after-ms", "900", 0),
+        ("x-request-id", "a", 1),
+    ] {
+        assert_eq!(
+            count_segments_after(name, value).await,
+            expected_count,
+            "{name}: {value}"
+        );
+    }
 }
