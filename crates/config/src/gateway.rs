@@ -44,7 +44,7 @@ impl Default for GatewayConfig {
     fn default() -> Self {
         Self {
             tokenizer: None,
-            tokenizer_cache_size: ByteSize::mib(256),
+            tokenizer_cache_size: ByteSize::mib(128),
             max_body_size: ByteSize::mib(32),
             body_memory_limit: ByteSize::mib(256),
             max_connections: 16_384,

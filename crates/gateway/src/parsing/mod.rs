@@ -69,18 +69,19 @@ pub(crate) struct ParsedRequest {
 }
 
 pub(crate) fn parse_request(
-    body: ScannedBody,
+    mut body: ScannedBody,
     api: Api,
     config: &Config,
     context_limit: u32,
 ) -> Result<ParsedRequest, ApiError> {
     let model = &config.model;
-    let mut fields = parse_fields(&body.structure)?;
+    let structure = body.take_structure();
+    let mut fields = parse_fields(&structure)?;
     if let Some(name) = fields.model.as_ref().filter(|&name| *name != model.name) {
         return Err(ApiError::reject_model(name, &model.name));
     }
     fields.check_support()?;
-    if let Some(structure) = wrap_number_literals(&body.structure) {
+    if let Some(structure) = wrap_number_literals(&structure) {
         (fields.replace_untyped_values(&structure)).map_err(ApiError::reject_value)?;
     }
     let token_ids = body.token_ids.as_ref().filter(|_| api == Api::Completions);

@@ -60,6 +60,8 @@ enum Context {
 pub(crate) struct ScannedBody {
     /// The JSON without its bulk.
     pub(super) structure: Vec<u8>,
+    /// The length of what [`Self::take_structure`] has removed.
+    pub(super) taken_bytes: usize,
     /// The content of the first array in `prompt`, which is left empty.
     pub token_ids: Option<TokenIds>,
     pub(super) strings: BulkStrings,
@@ -67,7 +69,13 @@ pub(crate) struct ScannedBody {
 
 impl ScannedBody {
     pub fn get_structure_bytes(&self) -> usize {
-        self.structure.len()
+        self.structure.len() + self.taken_bytes
+    }
+
+    /// The structure is charged once, so a request must not keep it beside its parsed copy.
+    pub(super) fn take_structure(&mut self) -> Vec<u8> {
+        self.taken_bytes += self.structure.len();
+        take(&mut self.structure)
     }
 
     pub fn get_text_bytes(&self) -> usize {

@@ -450,3 +450,11 @@ fn escapes_in_a_key_do_not_change_the_scan() {
         assert!(scan_bulk(&escaped_key) == scan_bulk(key), "{key}");
     }
 }
+
+#[test]
+fn parsed_request_keeps_the_length_of_its_structure_but_not_a_copy() {
+    let body = json!({"messages": [{"role": "user", "name": "a".repeat(100_000)}]}).to_string();
+    let request = parse_frames(&[body.as_bytes()], Api::Chat).unwrap();
+    assert_eq!(request.body.get_total_bytes(), body.len());
+    assert_eq!(request.body.structure.capacity(), 0);
+}

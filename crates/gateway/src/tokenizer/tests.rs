@@ -408,3 +408,22 @@ fn the_control_tokens_of_all_messages_together_are_limited() {
         assert_eq!(BUILT_IN.build_chat_context(conversation).is_ok(), is_valid);
     }
 }
+
+#[test]
+fn cache_size_bounds_the_allocations_of_the_cached_ids() {
+    // A segment of this text has about 4,200 ids, or 16.4 KiB.
+    const ALLOCATION_BYTES: usize = 20 << 10;
+    const CACHE_BYTES: usize = 8 << 20;
+    let text = (" a".repeat(20) + ".").repeat(2000);
+    let mut config = Config::default();
+    config.gateway.tokenizer_cache_size.0 = CACHE_BYTES as u64;
+    let tokenizer = Tokenizer::load(&config).unwrap();
+    for namespace in 0..200 {
+        encode_text(&tokenizer, &text, namespace);
+    }
+    let byte_count = tokenizer.prompt_builder.get_cached_segment_count() * ALLOCATION_BYTES;
+    assert!(
+        (CACHE_BYTES / 2..=CACHE_BYTES).contains(&byte_count),
+        "{byte_count}"
+    );
+}

@@ -56,9 +56,18 @@ impl Weighter<PrefixKey, Arc<Segment>> for SegmentWeighter {
     fn weight(&self, _key: &PrefixKey, segment: &Arc<Segment>) -> u64 {
         let Segment { ids, prompt, .. } = &**segment;
         const ENTRY_OVERHEAD_BYTES: usize = 384;
-        (4 * (ids.len() + prompt.tail.len()) + 32 * prompt.chain.len() + ENTRY_OVERHEAD_BYTES)
-            as u64
+        let buffer_bytes = [
+            4 * ids.capacity(),
+            4 * prompt.tail.capacity(),
+            32 * prompt.chain.len(),
+        ];
+        (buffer_bytes.map(round_to_size_class).iter().sum::<usize>() + ENTRY_OVERHEAD_BYTES) as u64
     }
+}
+
+/// Returns what an allocation of `byte_count` takes. mimalloc has four sizes for each power of two.
+fn round_to_size_class(byte_count: usize) -> usize {
+    byte_count.next_multiple_of((byte_count.next_power_of_two() / 8).max(1))
 }
 
 /// A text, and the result for its first `encoded_bytes`.
