@@ -9,6 +9,7 @@ from typing import Any
 
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1
 from vllm.logger import init_logger
+from vllm.v1.request import RequestStatus
 
 logger = init_logger("vllm.kvfleet")
 
@@ -28,6 +29,31 @@ class LMCacheCorrectionMixin(KVConnectorBase_V1):  # type: ignore[misc]
         """The requests that were aborted during their loads since the last step."""
         return set()
 
+    @cached_property
+    def _allocated_requests(self) -> list[Any]:
+        """The requests that vLLM has admitted since the last step without a load from LMCache."""
+        return []
+
+    def update_state_after_alloc(
+        self, request: Any, blocks: Any, num_external_tokens: int
+    ) -> None:
+        super().update_state_after_alloc(request, blocks, num_external_tokens)
+        if not num_external_tokens:
+            self._allocated_requests.append(request)
+            self._record_external_loads([request])
+
+    def _record_external_loads(self, requests: list[Any]) -> None:
+        """Record the loads of a `MultiConnector`'s other parts.
+
+        vLLM sets the status after `update_state_after_alloc`, except for a deferred load.
+        That starts between two steps, so its abort may precede the next `build_connector_meta`.
+        """
+        self._loading_ids.update(
+            request.request_id
+            for request in requests
+            if request.status == RequestStatus.WAITING_FOR_REMOTE_KVS
+        )
+
     def build_connector_meta(self, scheduler_output: Any) -> Any:
         self._limit_token_counts(scheduler_output)
         step = super().build_connector_meta(scheduler_output)
@@ -39,6 +65,8 @@ class LMCacheCorrectionMixin(KVConnectorBase_V1):  # type: ignore[misc]
             for transfer in getattr(step, "requests", ())
             if getattr(transfer, "direction", None) == "RETRIEVE"
         )
+        self._record_external_loads(self._allocated_requests)
+        self._allocated_requests.clear()
         return step
 
     def _limit_token_counts(self, scheduler_output: Any) -> None:

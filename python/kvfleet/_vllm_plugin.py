@@ -17,6 +17,11 @@ from vllm.v1.worker.worker_base import WorkerBase
 
 # LMCache has copies of its connector in several modules. The second name is that of vLLM's copy.
 _LMCACHE_CLASS_NAMES = {"LMCacheMPConnector", "LMCacheMPConnectorUpstream"}
+_KVFLEET_CLASS_NAMES = {
+    "KvfleetLMCacheConnector",
+    "KvfleetPoolConnector",
+    "KvfleetWorkerConnector",
+}
 
 
 @functools.cache
@@ -25,6 +30,7 @@ def register_hooks() -> None:
     initialize_rank = WorkerBase.__init__
     initialize_caches = Executor.initialize_from_config
     create_connector = KVConnectorFactory.create_connector.__func__
+    get_registered_class = KVConnectorFactory.get_connector_class_by_name
 
     @functools.wraps(create_config)
     def observe_front_end(arguments: EngineArgs, *args: Any, **kwargs: Any) -> Any:
@@ -75,20 +81,58 @@ def register_hooks() -> None:
     @functools.wraps(create_connector)
     def observe_connector(*args: Any, **kwargs: Any) -> Any:
         connector = create_connector(*args, **kwargs)
-        _guard_lmcache_connectors(connector)
+        parts = _list_parts(connector)
+        _require_single_pool_writer(parts)
+        _guard_lmcache_connectors(parts)
         return connector
 
+    @functools.wraps(get_registered_class)
+    def get_connector_class(connector_name: str) -> Any:
+        # `MultiConnector` decodes a part's statistics by its class name. The other connectors have none.
+        # A registration would also accept a configuration without the module path that `_uses_kvfleet` needs.
+        if connector_name != "KvfleetLMCacheConnector":
+            return get_registered_class(connector_name)
+        from kvfleet.vllm.lmcache import KvfleetLMCacheConnector
+
+        return KvfleetLMCacheConnector
+
+    KVConnectorFactory.get_connector_class_by_name = staticmethod(get_connector_class)
     KVConnectorFactory.create_connector = classmethod(observe_connector)
     Executor.initialize_from_config = observe_executor
     EngineArgs.create_engine_config = observe_front_end
     WorkerBase.__init__ = observe_rank
 
 
-def _guard_lmcache_connectors(connector: Any) -> None:
-    """LMCache's own connector may be a part of a `MultiConnector`."""
-    for part in getattr(connector, "sub_connectors", []):
-        _guard_lmcache_connectors(part)
-    if any(base.__name__ in _LMCACHE_CLASS_NAMES for base in type(connector).__mro__):
+def _list_parts(connector: Any) -> list[Any]:
+    """Return the parts of a `MultiConnector` at any depth, or else `connector` itself."""
+    children = getattr(connector, "sub_connectors", [])
+    return [part for child in children for part in _list_parts(child)] or [connector]
+
+
+def _select_instances(parts: list[Any], class_names: set[str]) -> list[Any]:
+    return [
+        part
+        for part in parts
+        if any(base.__name__ in class_names for base in type(part).__mro__)
+    ]
+
+
+def _require_single_pool_writer(parts: list[Any]) -> None:
+    """With kvfleet's connectors, the `cache_salt` that other parts read may be a derived one.
+
+    An engine cannot tell whether an LMCache server uses the pool, so each counts as a writer.
+    """
+    writers = _select_instances(parts, _KVFLEET_CLASS_NAMES | _LMCACHE_CLASS_NAMES)
+    if len(writers) > 1 and _select_instances(writers, _KVFLEET_CLASS_NAMES):
+        names = " and ".join(type(writer).__name__ for writer in writers)
+        raise ValueError(
+            f"kvfleet does not support a MultiConnector with {names}: each may write to the pool, "
+            "and the deletion of a cache_salt would miss blocks. Keep only one of them"
+        )
+
+
+def _guard_lmcache_connectors(parts: list[Any]) -> None:
+    for connector in _select_instances(parts, _LMCACHE_CLASS_NAMES):
         from kvfleet._lmcache_corrections import add_corrections
 
         add_corrections(connector)
