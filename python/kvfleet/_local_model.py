@@ -54,7 +54,8 @@ class LocalModel:
             self._change_id = uuid.uuid4().hex
             self._versions = versions
             logger.warning(
-                "%s has changed, so this server shares none of its blocks until it restarts",
+                "%s has changed, so this server shares none of its blocks until it and its engines "
+                "restart",
                 self._name,
             )
         if (commits := self._list_commits()) != self._commits:
@@ -63,7 +64,7 @@ class LocalModel:
             logger.warning(
                 "The hub's cache has the commits %s of %s, and its engines may run any that it has "
                 "had. This server shares none of its blocks. Remove the unused revisions and "
-                "restart it, or start vLLM with KvfleetLMCacheConnector",
+                "restart it and its engines, or start vLLM with KvfleetLMCacheConnector",
                 commits,
                 self._name,
             )

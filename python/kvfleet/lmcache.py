@@ -19,7 +19,7 @@ import numpy as np
 
 from kvfleet import UNKNOWN_SALT, PoolClient, PoolError, hash_salt
 from kvfleet._lazy_client import LazyClient
-from kvfleet._lmcache_restarts import reject_unknown_ranks
+from kvfleet._lmcache_restarts import RestartGuard, reject_unknown_ranks
 from kvfleet._lmcache_scopes import ScopeService
 from kvfleet._local_model import LocalModel
 from kvfleet._scopes import RecentValues, parse_epoch
@@ -129,12 +129,14 @@ class KvfleetL2Adapter:
         # For each salt, the scope of a request that started with this adapter.
         self._initial_scopes = RecentValues[str]()
         self._get_model = functools.cache(LocalModel)
+        self._restart_guard = RestartGuard(MODEL_NAME_PREFIX)
         # Only a server has imported this, and only a server has engines.
         if module := sys.modules.get("lmcache.v1.multiprocess.engine_context"):
             ScopeService(self._pool).register_handler()
             reject_unknown_ranks()
             if assume_fixed_weights:
                 self._observe_engines(module.LayoutDescRegistry)
+                self._restart_guard.observe_registrations()
         self._lock_seconds = _read_lock_seconds()
         self._has_last_call_failed = False
         self._batch_executor = ThreadPoolExecutor(_CONCURRENT_BATCHES, "kvfleet-batch")
@@ -262,6 +264,8 @@ class KvfleetL2Adapter:
             self._require_safe_key(key)
             if _extract_salt(key).startswith(LOCAL_SALT_PREFIX):
                 return False
+            if _extract_model_name(key) in bypassed_models:
+                return False
             scope = scopes[index] or new_scopes[salts[index]].result()
             if is_lookup:
                 self._scopes.record_value([key], scope)
@@ -276,6 +280,8 @@ class KvfleetL2Adapter:
                     return False
                 return call(client.with_scope(scope), chain, index)
 
+        # This is a copy, because a call may still be queued when its model's bypass ends.
+        bypassed_models = self._restart_guard.bypassed_models.copy()
         salts = [_parse_salt(key) for key in keys]
         scopes = [None if is_lookup else self._scopes.find_value([key]) for key in keys]
         # The executor starts calls in order, so `run_call` waits for none that is still queued.

@@ -295,6 +295,9 @@ class KvfleetLMCacheConnector(LMCacheCorrectionMixin, LMCacheMPConnector):  # ty
         super()._cleanup_request_tracker(request_id)
 
     def start_load_kv(self, forward_context: object, **options: object) -> None:
+        # LMCache starts the heartbeat at the first transfer. A consumer has none while a restarted
+        # server does not know it, and registers again only through the heartbeat.
+        self.worker_adapter._ensure_heartbeat_started()
         self._reject_invalid_adapters()
         super().start_load_kv(forward_context, **options)
 
