@@ -27,3 +27,6 @@ A lost log that only schedulers of 0.3.0 kept has sent no record either. The gat
 `a_released_worker_that_lacks_only_the_cluster_record_stays_admitted` cover its side effects. `a_rolling_upgrade_does_not_confirm_the_replacement_of_a_lost_log` is the expected failure for a worker without the record.
 
 **Cost.** One message for each connection of a worker of 0.2.0, and about 60 bytes in its log. `LogBatch` has a new field, which is sent only to those workers.
+
+A tester (a model) of the fix showed that the README understated the remaining case (`volume-served-workers-lack-cluster-record.py`): the log exists only once an
+upgraded worker or gateway has joined. The README was corrected. Its 18 upgrades with crashes, rollbacks, lost logs and full volumes had no other false 200.

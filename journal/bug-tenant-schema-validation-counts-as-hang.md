@@ -7,9 +7,9 @@
 **Cause.** vLLM validates each schema on its API server's event loop, without a cache, so `/health` got no answer.
 [The earlier fix](bug-vllm-slow-schema-counts-as-engine-hang.md) covered only the compilation.
 
-**Fix.** The worker's route validates on one thread of its own; XGrammar releases the interpreter lock. Prefill engines validate too, so a prefill
-with an answer format now probes a silent engine, as a decode does. vLLM logs once that it deprecates the prepared request that `generate` then gets.
+**Fix.** The worker's route validates on threads of its own; XGrammar releases the interpreter lock. vLLM logs once that it deprecates the
+prepared request that `generate` then gets. The first version [blocked other requests](bug-grammar-slow-validation-blocks-other-tenants.md).
 
-**Test.** `test_an_engine_that_validates_a_grammar_is_not_hung` fails without the thread, and without the prefill's probe.
+**Test.** `test_an_engine_that_validates_a_grammar_is_not_hung` fails without the fix.
 
-**Cost.** A request with a grammar still waits for earlier validations on its engine, whatever their tenant. The test takes 30 s.
+**Cost.** A switch of threads for each request with a grammar, which was not measured.

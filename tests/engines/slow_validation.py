@@ -1,17 +1,23 @@
-"""A `--tool-parser-plugin` under which the validation of some regular expressions exceeds the engine timeout."""
+"""A `--tool-parser-plugin` under which the regular expression `validated PATH` is validated until PATH is deleted."""
 
 import time
+from pathlib import Path
 
-from slow_grammar import ENGINE_TIMEOUT_SECONDS
 from vllm.sampling_params import SamplingParams
 
 verify_parameters = SamplingParams.verify
 
 
 def verify_parameters_slowly(parameters, *arguments):
+    """Each such validation appends one byte to the file."""
     constraint = parameters.structured_outputs
-    if constraint is not None and (constraint.regex or "").startswith("validated "):
-        time.sleep(1.5 * ENGINE_TIMEOUT_SECONDS)
+    pattern = (constraint and constraint.regex) or ""
+    path = Path(pattern.removeprefix("validated "))
+    if pattern.startswith("validated ") and path.exists():
+        with path.open("a") as file:
+            file.write(".")
+        while path.exists():
+            time.sleep(0.05)
     verify_parameters(parameters, *arguments)
 
 

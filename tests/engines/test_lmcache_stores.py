@@ -158,6 +158,14 @@ def test_the_plugin_corrects_every_stock_connector(
     assert type(scheduler).__name__ == connector_class.__name__
 
 
+def test_the_plugin_changes_no_other_connector(monkeypatch: pytest.MonkeyPatch) -> None:
+    methods = dict.fromkeys(KVConnectorBase_V1.__abstractmethods__)
+    connector_class = type("OtherConnector", (KVConnectorBase_V1,), methods)
+    connector = build_stock_scheduler(connector_class)
+    apply_plugin(connector, monkeypatch).assert_not_called()
+    assert type(connector) is connector_class
+
+
 @pytest.mark.parametrize("attributes", [{}, {"request_trackers": {"id": object()}}])
 def test_the_plugin_accepts_an_unknown_release_of_lmcache(
     monkeypatch: pytest.MonkeyPatch, attributes: dict[str, object]

@@ -11,7 +11,7 @@ import urllib.error
 import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import psutil
@@ -386,16 +386,63 @@ def test_an_engine_that_compiles_a_grammar_is_not_hung(cluster: Cluster) -> None
     assert "the engine is unavailable" not in log
 
 
-def test_an_engine_that_validates_a_grammar_is_not_hung(cluster: Cluster) -> None:
-    body = {
-        "prompt": [99] * (BLOCK_TOKENS + 1),
-        "max_tokens": 13,
-        "structured_outputs": {"regex": "validated [a-z]{2}"},
-    }
-    assert request_answer(cluster.get_url(), body)["text"].startswith("validated ")
+@contextmanager
+def block_validations(cluster: Cluster, path: Path, prompts, validation_count: int):
+    """Send `prompts`, and enter once `validation_count` validations of their grammar are blocked."""
+    path.touch()
+    body = {"max_tokens": 13, "structured_outputs": {"regex": f"validated {path}"}}
+    with ThreadPoolExecutor(len(prompts) + 1) as executor:
+        answers = [
+            executor.submit(
+                request_answer, cluster.get_url(), body | {"prompt": prompt}
+            )
+            for prompt in prompts
+        ]
+        try:
+            wait_until(
+                "the validations start", lambda: path.stat().st_size >= validation_count
+            )
+            yield executor
+        finally:
+            path.unlink()
+    assert all(answer.result()["text"].startswith("validated ") for answer in answers)
+
+
+def test_an_engine_that_validates_a_grammar_is_not_hung(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    """The second validation is the decode engine's, so the prefill did not wait for the first."""
+    prompts = [[99] * (BLOCK_TOKENS + 1)]
+    with block_validations(cluster, tmp_path / "blocked", prompts, 2):
+        time.sleep(1.5 * ENGINE_TIMEOUT_SECONDS)
     for role in ["prefill", "decode"]:
         log = (cluster.directory / f"logs/{role}-0.log").read_text()
         assert "the engine is unavailable" not in log
+
+
+@pytest.mark.parametrize(
+    "count",
+    [
+        1,
+        pytest.param(
+            8,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=TimeoutError,
+                reason="journal/bug-grammar-slow-validation-blocks-other-tenants.md",
+            ),
+        ),
+    ],
+)
+def test_slow_validations_block_no_other_grammar(
+    cluster: Cluster, tmp_path: Path, count: int
+) -> None:
+    body = {"prompt": "a", "structured_outputs": {"choice": ["b"]}}
+    with block_validations(
+        cluster, tmp_path / "blocked", ["a"] * count, count
+    ) as executor:
+        answer = executor.submit(request_answer, cluster.get_url(), body)
+        assert answer.result(2 * ENGINE_TIMEOUT_SECONDS)["text"] == "b"
 
 
 def can_serve(cluster: Cluster) -> bool:

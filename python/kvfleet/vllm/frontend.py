@@ -31,8 +31,10 @@ from kvfleet.vllm.frontend_settings import describe_settings
 from kvfleet.vllm.grammar import INVALID_CONTINUATION
 
 # Validating a schema can take seconds, in which the event loop must answer /health. It can also
-# take a gigabyte, so only one validation runs at a time.
-_VALIDATION_EXECUTOR = ThreadPoolExecutor(1, "kvfleet-validation")
+# take a gigabyte, which limits the thread count.
+_VALIDATION_EXECUTOR = ThreadPoolExecutor(8, "kvfleet-validation")
+# A worker starts no other long prompt while a prefill waits for its validation.
+_PREFILL_VALIDATION_TIMEOUT_SECONDS = 3
 
 
 class Frontend:
@@ -103,10 +105,6 @@ async def _open_stream(body: dict[str, Any], raw_request: Request) -> StreamingR
     # Another server may have taken the address of the one that the worker has checked.
     if raw_request.path_params["digest"] != (await _get_description(state))["digest"]:
         raise HTTPException(404, "the engine has other weights or settings")
-    if sampling_fields := body.pop("validated_fields", None):
-        await _verify_parameters(
-            state, _create_parameters(state, sampling_fields | {"max_tokens": 1})
-        )
     if answer_format := body.pop("validated_format", None):
         await _validate_format(state, answer_format)
     steps = _generate_steps(state, **body)
@@ -123,14 +121,10 @@ async def _open_stream(body: dict[str, Any], raw_request: Request) -> StreamingR
 
 
 async def _validate_format(state: State, answer_format: str) -> None:
+    """Raise before a prefill what the decode engine would raise after it."""
     fields = {"max_tokens": 1, "kv_transfer_params": {}} | json.loads(answer_format)
     formatter = await create_formatter(state, fields, [0], [])
-    await _verify_parameters(state, formatter.parameters)
-
-
-async def _verify_parameters(state: State, parameters: SamplingParams) -> None:
-    """Raise before a prefill what the decode engine would raise after it."""
-    config = state.vllm_config
+    parameters, config = formatter.parameters, state.vllm_config
     verify = functools.partial(
         parameters.verify,
         config.model_config,
@@ -140,14 +134,12 @@ async def _verify_parameters(state: State, parameters: SamplingParams) -> None:
     )
     if parameters.structured_outputs is None:
         verify()
-    else:
-        await make_async(verify, _VALIDATION_EXECUTOR)()
-
-
-def _create_parameters(state: State, fields: dict[str, Any]) -> SamplingParams:
-    return CompletionRequest(prompt=[0], **fields).to_sampling_params(
-        fields["max_tokens"], state.openai_serving_completion.default_sampling_params
-    )
+        return
+    with suppress(asyncio.TimeoutError):
+        await asyncio.wait_for(
+            make_async(verify, _VALIDATION_EXECUTOR)(),
+            _PREFILL_VALIDATION_TIMEOUT_SECONDS,
+        )
 
 
 async def _generate_steps(
@@ -179,7 +171,10 @@ async def _generate_steps(
             constraint.json = json.dumps(constraint.json)
         reasoning_options = formatter.get_reasoning_options()
     else:
-        parameters = _create_parameters(state, fields)
+        parameters = CompletionRequest(prompt=[0], **fields).to_sampling_params(
+            fields["max_tokens"],
+            state.openai_serving_completion.default_sampling_params,
+        )
     # The engine has not seen the start of a resumed answer, so it cannot match stop strings.
     parameters.stop = []
     parameters.detokenize = False

@@ -97,7 +97,6 @@ impl CompletionRunner {
                 let tokens = tokens.context("the request has fewer token ids than blocks")?;
                 let request = json!({
                     "token_ids": tokens,
-                    "validated_fields": build_sampling_fields(input),
                     "validated_format": input.answer_format,
                     "fields": {"max_tokens": 1, "temperature": 0},
                 });
@@ -151,13 +150,11 @@ impl CompletionRunner {
         mut saved: SavedBlocks,
         end_index: u32,
     ) -> Result<()> {
-        let can_have_grammar = !request["validated_format"].is_null();
         let mut response = std::pin::pin!(self.server.open_stream(&self.digest, request));
         loop {
             tokio::select! {
                 () = saved.receive_block() => {}
                 stream = &mut response => break stream.map(drop)?,
-                never = self.probe_while_silent(), if can_have_grammar => match never {},
             }
             while let Some(block) = saved.seal_next_block(prompt) {
                 self.send_block(id, prompt, &saved, block);
@@ -263,24 +260,14 @@ fn get_answer_length(input: &EngineInput) -> u32 {
 }
 
 fn build_answer_request(input: &EngineInput, limits: OutputLimits) -> Value {
-    let answer_length = get_answer_length(input);
-    let mut fields = build_sampling_fields(input);
-    fields["max_tokens"] = limits.max_tokens.into();
-    fields["min_tokens"] = limits.min_tokens.into();
-    fields["ignore_eos"] = limits.ignore_eos.into();
-    json!({
-        "token_ids": input.token_ids,
-        "answer_length": answer_length,
-        "answer_format": input.answer_format,
-        "fields": fields,
-    })
-}
-
-fn build_sampling_fields(input: &EngineInput) -> Value {
     let sampling = &input.sampling;
+    let answer_length = get_answer_length(input);
     let logit_bias =
         (sampling.logit_bias.iter()).map(|(token, bias)| (token.to_string(), json!(bias)));
     let mut fields = json!({
+        "max_tokens": limits.max_tokens,
+        "min_tokens": limits.min_tokens,
+        "ignore_eos": limits.ignore_eos,
         "temperature": sampling.temperature,
         "top_p": sampling.top_p,
         "top_k": sampling.top_k,
@@ -296,5 +283,10 @@ fn build_sampling_fields(input: &EngineInput) -> Value {
     if let Value::Object(fields) = &mut fields {
         fields.retain(|_, value| !value.is_null());
     }
-    fields
+    json!({
+        "token_ids": input.token_ids,
+        "answer_length": answer_length,
+        "answer_format": input.answer_format,
+        "fields": fields,
+    })
 }
