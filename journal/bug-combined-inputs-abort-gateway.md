@@ -32,5 +32,4 @@ boxing the future of an HTTP/2 stream, which the builds of the table's last seve
 The margin is about 100 MiB, and is measured, not enforced: fragmentation and the state of streams and connections are charged to no limit in bytes. The copy that decoding
 makes of a long string is still uncharged. For bodies over 4 MiB, the limit of two long steps bounds it.
 
-Cost: the default cache holds under half as many ids. A body over 4 MiB faults its buffers in each time; the added time was not measured. Schedulers and
-the load generator share the allocator's settings.
+Cost: the default cache holds under half as many ids. A body over 4 MiB faults its buffers in each time; the added time was not measured.

@@ -85,6 +85,10 @@ const MAX_ARENA_OBJECT_KIBIBYTES: std::ffi::c_long = 6 << 10;
 /// again can stall a thread for tens of milliseconds. See `journal/late-refusals.md`.
 pub fn keep_freed_memory() {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
+}
+
+/// Keeps the arenas small in a process whose clients choose the sizes of its buffers.
+pub fn limit_arena_growth() {
     // The unused part of an arena that is committed in advance would count against `RLIMIT_DATA`.
     mimalloc::option_set(mimalloc::sys::mi_option_arena_eager_commit, 0);
     mimalloc::option_set(
