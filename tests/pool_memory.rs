@@ -74,6 +74,13 @@ fn get_process_path(cluster: &TestCluster, name: &str, file_name: &str) -> Strin
     format!("/proc/{}/{file_name}", cluster.get_process(name)["pid"])
 }
 
+fn read_status_kibibytes(cluster: &TestCluster, name: &str, prefix: &str) -> usize {
+    let status = fs::read_to_string(get_process_path(cluster, name, "status")).unwrap();
+    let field = status.lines().find_map(|line| line.strip_prefix(prefix));
+    let number = field.unwrap().trim_end_matches("kB").trim();
+    number.parse().unwrap()
+}
+
 #[test]
 fn changing_value_sizes_keep_a_worker_near_its_capacity() {
     let (cluster, client) = start_unscaled_pool();
@@ -91,21 +98,50 @@ fn changing_value_sizes_keep_a_worker_near_its_capacity() {
             }
         }
         for name in WORKER_NAMES {
-            let status = fs::read_to_string(get_process_path(&cluster, name, "status")).unwrap();
-            let field = status
-                .lines()
-                .find_map(|line| line.strip_prefix("RssAnon:"));
-            let kibibytes: usize = field
-                .unwrap()
-                .trim_end_matches("kB")
-                .trim()
-                .parse()
-                .unwrap();
+            let kibibytes = read_status_kibibytes(&cluster, name, "RssAnon:");
             assert!(
                 kibibytes << 10 < DRAM_BYTES * 3 / 2,
                 "{kibibytes} KiB at {value_bytes}"
             );
         }
+    }
+}
+
+#[test]
+fn large_encrypted_puts_that_evict_small_values_keep_the_peak_near_the_capacity() {
+    const THREAD_COUNT: usize = 4;
+    let flags = format!("--bytes-per-token 35840 --dram-capacity {DRAM_BYTES} --ssd-capacity 0");
+    let (cluster, client, _certificates) = start_pool_with_encryption(&flags, Some("per-block"));
+    let (client, small_value, large_value) = (&client, vec![1; 32 << 10], &vec![1; 3 << 20]);
+    let total_bytes = WORKER_NAMES.len() * DRAM_BYTES * 9 / 10;
+    // The periodic trim could hide the excess of a single round.
+    for round in 0..3 {
+        let indexes = 0..total_bytes / (16 * small_value.len());
+        let keys = Vec::from_iter(indexes.map(|index| format!("small-{round}-{index}")));
+        for key in &keys {
+            put_chain(client, key, &[&small_value[..]; 16]);
+        }
+        // The first value of each chain keeps a slab in use.
+        for key in &keys {
+            _ = client.get(&[key], 0, &mut [vec![0; small_value.len()]]);
+        }
+        std::thread::scope(|scope| {
+            for first_index in 0..THREAD_COUNT {
+                let indexes = (first_index..total_bytes / large_value.len()).step_by(THREAD_COUNT);
+                scope.spawn(move || {
+                    for index in indexes {
+                        put_chain(client, &format!("large-{round}-{index}"), &[large_value]);
+                    }
+                });
+            }
+        });
+    }
+    for name in WORKER_NAMES {
+        let peak_bytes = read_status_kibibytes(&cluster, name, "VmHWM:") << 10;
+        assert!(
+            peak_bytes < DRAM_BYTES * 5 / 3,
+            "{name} reached {peak_bytes} bytes"
+        );
     }
 }
 

@@ -19,7 +19,7 @@ pub struct BlockMemory {
     pub(crate) plaintext: BufferPool,
     /// Never holds plaintext, even briefly. A socket can still refer to these pages after their
     /// block is gone, and its reader then sees only ciphertext for which it has no key.
-    pub(crate) ciphertext: Option<BufferPool>,
+    ciphertext: Option<BufferPool>,
 }
 
 impl BlockMemory {
@@ -53,10 +53,8 @@ impl BlockMemory {
     /// Releases as much free memory as `heap_bytes` of bookkeeping take beside the pools. Returns the
     /// free bytes that cannot be released.
     pub fn balance_pools(&self, heap_bytes: usize) -> usize {
-        match &self.ciphertext {
+        match self.prepare_ciphertext_pool() {
             Some(pool) => {
-                // Puts of large values evict small ones without an allocation from this pool.
-                self.plaintext.set_external_bytes(0);
                 pool.set_external_bytes(heap_bytes + self.plaintext.get_overflow_bytes());
             }
             None => self.plaintext.set_external_bytes(heap_bytes),
@@ -78,8 +76,19 @@ impl BlockMemory {
         self.ciphertext.is_some()
     }
 
+    /// Trims `plaintext` to its limit, and returns `ciphertext`. Call it before each allocation of
+    /// ciphertext, because a large block evicts small values without allocating from `plaintext`.
+    pub(crate) fn prepare_ciphertext_pool(&self) -> Option<&BufferPool> {
+        let pool = self.ciphertext.as_ref()?;
+        self.plaintext.set_external_bytes(0);
+        Some(pool)
+    }
+
     fn select_ciphertext_pool(&self, length: usize) -> Option<&BufferPool> {
-        (self.ciphertext.as_ref()).filter(|_| length >= MIN_ENCRYPTED_BYTES)
+        match length >= MIN_ENCRYPTED_BYTES {
+            true => self.prepare_ciphertext_pool(),
+            false => None,
+        }
     }
 
     /// Returns a resident buffer, for bytes that [`Self::seal_block`] or

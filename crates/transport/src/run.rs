@@ -219,8 +219,7 @@ impl Connection {
         }
         for announced in self.read_announcements(keys, lengths).await? {
             let pool = memory
-                .ciphertext
-                .as_ref()
+                .prepare_ciphertext_pool()
                 .ok_or(io::ErrorKind::Unsupported)?;
             let offset = announced.offset;
             let (block, is_valid) = self
