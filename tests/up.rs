@@ -3,14 +3,17 @@
 mod common;
 
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use common::{BINARY, TestCluster, wait_until};
 use kvfleet_admin::AdminClient;
 use kvfleet_config::Config;
 use nix::sys::resource::{Resource, getrlimit};
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::Value;
 
 const SMALL_CLUSTER: [&str; 6] = ["--prefill", "1", "--decode", "1", "--schedulers", "1"];
@@ -364,6 +367,19 @@ fn up_starts_again_on_a_volume_without_a_free_block() {
     cluster.restart(&SMALL_CLUSTER);
 }
 
+#[test]
+fn a_restart_reuses_the_inode_of_cluster_json() {
+    let mut cluster = TestCluster::start(&SMALL_CLUSTER);
+    let path = cluster.state_directory.path().join("cluster.json");
+    // While this file is open, a new one cannot get its inode number.
+    let file = std::fs::File::open(&path).unwrap();
+    cluster.restart(&SMALL_CLUSTER);
+    assert_eq!(
+        path.metadata().unwrap().ino(),
+        file.metadata().unwrap().ino()
+    );
+}
+
 /// Runs `up` with a file size limit of 0, so that every write fails, as on a full volume.
 fn build_up_without_space(state_directory: &Path) -> Command {
     let mut command = Command::new("sh");
@@ -375,8 +391,8 @@ fn build_up_without_space(state_directory: &Path) -> Command {
     command
 }
 
-#[test]
-fn up_serves_while_no_file_can_be_written_and_accepts_deletions_afterwards() {
+/// Returns a ready cluster that has `flags` and a file size limit of 0, and its first API URL.
+fn restart_without_space(flags: &[&str]) -> (TestCluster, String) {
     let mut cluster = TestCluster::start(&SMALL_CLUSTER);
     cluster.stop();
     // The next log is new, so `up` must also confirm its roster.
@@ -384,11 +400,34 @@ fn up_serves_while_no_file_can_be_written_and_accepts_deletions_afterwards() {
         std::fs::remove_dir_all(cluster.state_directory.path().join(name)).unwrap();
     }
     let mut command = build_up_without_space(cluster.state_directory.path());
-    cluster.up = command.stdout(Stdio::piped()).spawn().unwrap();
+    cluster.up = command.args(flags).stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(cluster.up.stdout.take().unwrap()).lines();
     let api_url = lines
         .find_map(|line| Some(line.ok()?.strip_prefix("  API")?.trim().to_owned()))
         .expect("`up` exited");
+    (cluster, api_url)
+}
+
+fn list_child_pids(cluster: &TestCluster) -> Vec<u32> {
+    let path = format!("/proc/{0}/task/{0}/children", cluster.up.id());
+    let text = std::fs::read_to_string(path).unwrap();
+    Vec::from_iter(text.split_whitespace().map(|pid| pid.parse().unwrap()))
+}
+
+fn remove_file_size_limits(cluster: &TestCluster) {
+    for pid in list_child_pids(cluster)
+        .into_iter()
+        .chain([cluster.up.id()])
+    {
+        let arguments = ["--fsize=unlimited:", "--pid", &pid.to_string()];
+        let status = Command::new("prlimit").args(arguments).status();
+        assert!(status.unwrap().success());
+    }
+}
+
+#[test]
+fn up_serves_while_no_file_can_be_written_and_accepts_deletions_afterwards() {
+    let (cluster, api_url) = restart_without_space(&[]);
     let body = format!(
         r#"{{"model": {}, "prompt": [1, 2, 3], "max_tokens": 2}}"#,
         cluster.manifest["model"]["name"]
@@ -400,14 +439,7 @@ fn up_serves_while_no_file_can_be_written_and_accepts_deletions_afterwards() {
     let delete_cache = || ureq::delete(format!("{api_url}/cache")).call();
     assert!(matches!(delete_cache(), Err(ureq::Error::StatusCode(503))));
 
-    let up_pid = cluster.up.id();
-    let children_path = format!("/proc/{up_pid}/task/{up_pid}/children");
-    let child_pids = std::fs::read_to_string(children_path).unwrap();
-    for pid in format!("{child_pids} {up_pid}").split_whitespace() {
-        let arguments = ["--fsize=unlimited:", "--pid", pid];
-        let status = Command::new("prlimit").args(arguments).status();
-        assert!(status.unwrap().success());
-    }
+    remove_file_size_limits(&cluster);
     wait_until("cluster.json exists", || cluster.read_manifest());
     wait_until("a deletion gets 200", || {
         delete_cache().ok().filter(|reply| reply.status() == 200)
@@ -421,4 +453,78 @@ fn a_first_start_without_space_names_the_file_that_it_cannot_write() {
     let error = String::from_utf8(output.stderr).unwrap();
     assert!(!output.status.success());
     assert!(error.contains("generated-config.toml"), "{error}");
+}
+
+/// Returns once `up` has written `cluster.json`.
+fn kill_gateway_before_space_returns() -> TestCluster {
+    let (mut cluster, _) = restart_without_space(&["--gateways", "2"]);
+    let is_gateway = |pid: &u32| {
+        let command_line = std::fs::read_to_string(format!("/proc/{pid}/cmdline"));
+        command_line.unwrap().contains("gateway-1")
+    };
+    let pid = list_child_pids(&cluster)
+        .into_iter()
+        .find(is_gateway)
+        .unwrap();
+    kill(Pid::from_raw(pid as i32), Signal::SIGKILL).unwrap();
+    wait_until("`up` has collected the exit", || {
+        (!list_child_pids(&cluster).contains(&pid)).then_some(())
+    });
+    remove_file_size_limits(&cluster);
+    cluster.manifest = wait_until("cluster.json exists", || cluster.read_manifest());
+    cluster
+}
+
+#[test]
+fn cluster_json_is_written_when_space_returns_although_a_node_has_exited() {
+    kill_gateway_before_space_returns();
+}
+
+/// An open bug: journal/bug-volume-up-full-volume-remaining-cases.md.
+#[test]
+#[should_panic(expected = "the new roster is unconfirmed")]
+fn a_new_roster_is_confirmed_when_space_returns_although_a_node_has_exited() {
+    let cluster = kill_gateway_before_space_returns();
+    let is_confirmed = (0..50).any(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        get_admin_text(cluster.get_process("scheduler-0"), "/deletions").is_some_and(|text| {
+            serde_json::from_str::<Value>(&text).unwrap()["is_roster_new"] != true
+        })
+    });
+    assert!(is_confirmed, "the new roster is unconfirmed");
+}
+
+/// An open bug: journal/bug-volume-up-full-volume-remaining-cases.md.
+#[test]
+#[should_panic(expected = "generated-config.toml")]
+fn up_starts_vllm_again_without_space() {
+    // A start with vLLM leaves the engine's model in the generated config file.
+    let flags = [&SMALL_CLUSTER[..], &["--set", "model.name=engine-model"]].concat();
+    let mut cluster = TestCluster::start(&flags);
+    cluster.stop();
+    let mut command = build_up_without_space(cluster.state_directory.path());
+    command.args(["--engine", "vllm", "--model", "engine-model"]);
+    // `up` exits after the message, because this path has no `vllm`.
+    let output = command.env("PATH", "/usr/bin:/bin").output().unwrap();
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(error.contains("starting vLLM"), "{error}");
+}
+
+/// An open bug: journal/bug-volume-up-full-volume-remaining-cases.md.
+#[test]
+#[should_panic(expected = "security.sha256")]
+fn up_starts_without_space_in_a_directory_without_a_security_digest() {
+    let mut cluster = TestCluster::start(&SMALL_CLUSTER);
+    cluster.stop();
+    // Release 0.3.0 does not write this file.
+    std::fs::remove_file(cluster.state_directory.path().join("security.sha256")).unwrap();
+    let mut command = build_up_without_space(cluster.state_directory.path());
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    cluster.up = command.spawn().unwrap();
+    let mut lines = BufReader::new(cluster.up.stdout.take().unwrap()).lines();
+    assert!(
+        lines.any(|line| line.unwrap().starts_with("ready: ")),
+        "{}",
+        std::io::read_to_string(cluster.up.stderr.take().unwrap()).unwrap()
+    );
 }
