@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 
+use nix::sys::signal::Signal;
 use serde_json::json;
 
 use crate::client::*;
@@ -10,6 +11,22 @@ use crate::start_cluster;
 
 fn read_status_line(stream: &TcpStream) -> String {
     BufReader::new(stream).lines().next().unwrap().unwrap()
+}
+
+#[test]
+fn an_oversized_body_gets_413_from_a_gateway_without_cpu_time() {
+    let (cluster, client) = start_cluster(&[]);
+    // A gateway with credit would not refuse a late request.
+    cluster.send_signal("scheduler-0", Signal::SIGKILL);
+    crate::common::wait_until("the gateway has no scheduler", || {
+        (client.send("GET", "/health", "").unwrap().status == 503).then_some(())
+    });
+    cluster.send_signal("gateway-0", Signal::SIGSTOP);
+    let stream = client.start_upload(1 << 40);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    cluster.send_signal("gateway-0", Signal::SIGCONT);
+    let status_line = read_status_line(&stream);
+    assert!(status_line.contains("413"), "{status_line}");
 }
 
 #[test]

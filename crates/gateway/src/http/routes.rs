@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Version, header};
 use http_body_util::Either;
+use hyper::body::Body;
 use kvfleet_config::{Config, Reloader};
 use kvfleet_protocol::{RequestId, TenantId};
 use kvfleet_transport::{QuotaCharge, TenantQuota};
@@ -16,7 +17,9 @@ use serde_json::{Value, json};
 
 use super::backlog::should_shed_request;
 use super::body::{EncodedBody, RequestBody, discard_body};
-use super::completion::{CompletionHandler, RequestHead, Response, is_light_tenant};
+use super::completion::{
+    CompletionHandler, RequestHead, Response, check_body_size, is_light_tenant,
+};
 use super::connection_state::ConnectionState;
 use super::deletion::{answer_cache_request, read_deletion_body};
 use super::read_share::ReadShare;
@@ -209,6 +212,8 @@ impl Router {
         let resumption = parse_resumption(&headers)?;
         incoming.select_decoder(&headers, self.config.gateway.max_body_size.as_u64())?;
         record.permit = Some(self.acquire_request_permit(connection, &tenant)?);
+        // This precedes the refusal for CPU time, which asks the client to send the body again.
+        check_body_size(&self.config.gateway, incoming.size_hint().lower())?;
         let now = Instant::now();
         let has_credit = self.status.get_manager_status().has_credit;
         let is_exempt = || tenant_id.is_some_and(|tenant| is_light_tenant(now, tenant));

@@ -24,6 +24,7 @@ pub(super) use self::inline_budget::{has_inline_budget, is_light_tenant, record_
 pub(super) use self::memory::{BodyMemory, MemoryCharge};
 pub(super) use self::stream::EventStream;
 use self::stream::build_stream_response;
+pub(super) use self::upload::check_body_size;
 use self::upload::{measure_poll_time, read_body};
 use super::body::{RequestBody, discard_body};
 use super::record::RequestRecord;

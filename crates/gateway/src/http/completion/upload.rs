@@ -7,7 +7,7 @@ use std::time::Duration;
 use http::StatusCode;
 use http_body_util::BodyExt;
 use hyper::body::Body;
-use kvfleet_config::Config;
+use kvfleet_config::{Config, GatewayConfig};
 use kvfleet_protocol::TenantId;
 use tokio::time::{Instant, sleep_until};
 
@@ -19,6 +19,19 @@ use crate::http::pace::{MIN_BYTES_PER_SECOND, extend_deadline};
 use crate::parsing::{BodyScanner, ScannedBody};
 use crate::tokenizer::Decoder;
 
+pub(in crate::http) fn check_body_size(
+    config: &GatewayConfig,
+    byte_count: u64,
+) -> Result<(), ApiError> {
+    let max_bytes = config.max_body_size.as_u64();
+    match byte_count > max_bytes {
+        true => Err(ApiError::reject_size(format!(
+            "the body is larger than the limit of {max_bytes} bytes (gateway.max_body_size)"
+        ))),
+        false => Ok(()),
+    }
+}
+
 /// `check_text` receives the length of the long strings so far. An error from it ends the reading.
 pub(super) async fn read_body(
     incoming: &mut RequestBody,
@@ -29,15 +42,7 @@ pub(super) async fn read_body(
     check_text: impl Fn(usize) -> Result<(), ApiError>,
 ) -> Result<ScannedBody, ApiError> {
     let (model, config) = (&config.model, &config.gateway);
-    let max_bytes = config.max_body_size.as_u64();
-    let check_size = |byte_count: u64| match byte_count > max_bytes {
-        true => Err(ApiError::reject_size(format!(
-            "the body is larger than the limit of {max_bytes} bytes (gateway.max_body_size)"
-        ))),
-        false => Ok(()),
-    };
     let declared_bytes = incoming.size_hint().lower();
-    check_size(declared_bytes)?;
     let mut scanner = BodyScanner::new(model, (declared_bytes as usize).min(LARGE_BODY_BYTES))
         .with_decoder(decoder);
     let mut byte_count = 0;
@@ -64,7 +69,7 @@ pub(super) async fn read_body(
             continue;
         };
         byte_count += data.len();
-        check_size(byte_count as u64)?;
+        check_body_size(config, byte_count as u64)?;
         scanner.scan_frame(data)?;
         let overhead_bytes = incoming.get_decoder_bytes() + scanner.get_tree_bytes();
         memory.grow_charge(charge, byte_count + overhead_bytes)?;
