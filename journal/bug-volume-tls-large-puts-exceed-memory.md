@@ -14,3 +14,4 @@ The script now peaks at 1,267 MB, from 1,254 MB at the start.
 **Test.** `large_encrypted_puts_that_evict_small_values_keep_the_peak_near_the_capacity`. A worker of 300 MB peaks at 586 MB without the fix, and at 428 MB with it.
 
 **Cost.** One more lock of the plaintext pool for each encrypted block. The thread that allocates the block does the trimming.
+Encrypted puts of 64 KiB ran at 10.2, 10.0 and 11.1 GB/s before, and at 10.5, 10.1 and 11.4 GB/s after (alternating runs of 1 s, dev profile, 8 shared cores).
