@@ -548,3 +548,39 @@ fn each_block_of_a_read_has_its_own_buffer() {
     });
     assert_eq!((blocks.len(), lengths), (4, vec![BLOCK_BYTES; 4]));
 }
+
+/// Inverts one byte of the second of 4 blocks on the SSD, which one read job covers.
+fn create_chain_with_damaged_block(directory: &Path) -> (Tiers, Vec<BlockKey>) {
+    let chain = extend_chain(&[], 1, 4);
+    let mut tiers = Tiers::open(directory, create_options(20, 20));
+    tiers.write_chain(&chain);
+    // After a restart, the blocks are only on the SSD.
+    drop(tiers);
+    let mut tiers = Tiers::open(directory, create_options(20, 20));
+    assert_eq!(tiers.read_chain(&chain), 4);
+    assert_eq!(locate_tier(&tiers.store, &chain, Tier::Ssd), [(0, 4)]);
+    let data = fs::read(directory.join(DATA_FILE_NAME)).unwrap();
+    let bytes = create_block(chain[1], BLOCK_BYTES).bytes;
+    let offset = data
+        .windows(bytes.len())
+        .position(|window| window == &bytes[..])
+        .unwrap();
+    open_for_writing(directory, DATA_FILE_NAME)
+        .write_all_at(&[!data[offset]], offset as u64)
+        .unwrap();
+    (tiers, chain)
+}
+
+/// An open bug: journal/bug-trace-damaged-value-discards-intact-values.md.
+#[test]
+#[should_panic(expected = "intact blocks have left the SSD tier, which has [(0, 1)]")]
+fn a_read_discards_only_the_damaged_block() {
+    let directory = tempdir().unwrap();
+    let (mut tiers, chain) = create_chain_with_damaged_block(directory.path());
+    tiers.read_chain(&chain);
+    let ranges = locate_tier(&tiers.store, &chain, Tier::Ssd);
+    assert!(
+        ranges == [(0, 1), (2, 4)],
+        "intact blocks have left the SSD tier, which has {ranges:?}"
+    );
+}
