@@ -9,7 +9,7 @@ No case loses data. The tests are in `tests/up.rs`, and those of the open cases 
 
 **Cause.** Only `finish_launch` repeated the write, and it requires every node to be healthy.
 
-**Fix.** Until the launch is complete, `up` also writes the file whenever it is missing. **Cost:** one read of it every 250 ms during that time.
+**Fix.** `up` [repeats a failed write](bug-arena-cluster-json-keeps-dead-pid.md) of the file. **Cost:** one attempt every 250 ms until it succeeds.
 
 **Tests.** `cluster_json_is_written_when_space_returns_although_a_node_has_exited` fails without the fix. `a_restart_reuses_the_inode_of_cluster_json` covers the earlier fix's reuse of the file, which had no test.
 

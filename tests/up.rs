@@ -116,6 +116,30 @@ fn restart_flag_replaces_a_dead_node() {
 }
 
 #[test]
+fn cluster_json_gets_the_pid_of_a_restarted_node_when_space_returns() {
+    let cluster = TestCluster::start(&[&SMALL_CLUSTER[..], &["--restart"]].concat());
+    let temporary_path = cluster.state_directory.path().join("cluster.json.tmp");
+    std::os::unix::fs::symlink("/dev/full", &temporary_path).unwrap();
+    let old_pids = list_pids(&cluster.manifest);
+    cluster.send_signal("decode-0", Signal::SIGKILL);
+    let new_pid = wait_until("`up` has restarted the node", || {
+        let mut pids = list_child_pids(&cluster).into_iter().map(u64::from);
+        pids.find(|pid| !old_pids.contains(pid))
+    });
+    wait_until("the node is healthy", || {
+        get_admin_text(cluster.get_process("decode-0"), "/health")
+    });
+    assert_eq!(list_pids(&cluster.read_manifest().unwrap()), old_pids);
+
+    std::fs::remove_file(temporary_path).unwrap();
+    wait_until("cluster.json has the new pid", || {
+        cluster
+            .read_manifest()
+            .filter(|manifest| list_pids(manifest).contains(&new_pid))
+    });
+}
+
+#[test]
 fn a_state_directory_holds_one_cluster() {
     let cluster = TestCluster::start(&SMALL_CLUSTER);
     let state_directory = cluster.state_directory.path();

@@ -53,6 +53,8 @@ pub struct LocalCluster {
     /// Parallel to the manifest's processes. `None` once an exit has been collected.
     children: Vec<Option<Child>>,
     layout: Layout,
+    /// The last `update_manifest_file` failed, so `cluster.json` may be absent or have old process ids.
+    is_manifest_file_stale: bool,
     args: ClusterArgs,
     worker_drain_timeout: Duration,
     state_directory: StateDirectory,
@@ -107,6 +109,7 @@ impl LocalCluster {
         Ok(Self {
             children: layout.manifest.processes.iter().map(|_| None).collect(),
             layout,
+            is_manifest_file_stale: false,
             args: args.clone(),
             worker_drain_timeout: config.worker.drain_timeout,
             state_directory,
@@ -282,10 +285,24 @@ impl LocalCluster {
     }
 
     /// A full volume must not stop a running cluster. Only process ids change after the launch.
-    fn update_manifest_file(&self) {
-        if let Err(error) = self.layout.manifest.write(&self.state_directory.path) {
+    fn update_manifest_file(&mut self) {
+        if let Err(error) = self.write_manifest_file() {
             tracing::warn!(error = %error.root_cause(), "cannot update the process ids in cluster.json");
         }
+    }
+
+    /// Repeats a failed update of `cluster.json`, if there is one.
+    pub fn retry_manifest_update(&mut self) {
+        if self.is_manifest_file_stale {
+            // The first failure has been logged, and the next call retries.
+            let _ = self.write_manifest_file();
+        }
+    }
+
+    fn write_manifest_file(&mut self) -> anyhow::Result<()> {
+        let result = self.layout.manifest.write(&self.state_directory.path);
+        self.is_manifest_file_stale = result.is_err();
+        result
     }
 
     /// Returns `None` once the node's exit has been collected.

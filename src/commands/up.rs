@@ -7,8 +7,7 @@ use kvfleet_config::ConfigArgs;
 use kvfleet_model::EngineKind;
 
 use crate::cluster::{
-    ClusterArgs, ClusterManifest, DEFAULT_STATE_DIRECTORY, LayoutOptions, LocalCluster,
-    LocalEngines,
+    ClusterArgs, DEFAULT_STATE_DIRECTORY, LayoutOptions, LocalCluster, LocalEngines,
 };
 use crate::log_output::write_log_line;
 use crate::process::{ignore_hangup_signal, watch_shutdown_signals};
@@ -106,12 +105,7 @@ async fn supervise_cluster(
             volume_error = None;
             write_log_line("the schedulers have saved their logs, and accept deletions");
         }
-        // `finish_launch` fails while a node is down, but commands must find the other nodes.
-        let state_directory = cluster.get_state_directory();
-        if volume_error.is_some() && ClusterManifest::read(state_directory).is_err() {
-            // The full volume has been reported, and the next iteration retries.
-            let _ = cluster.get_manifest().write(state_directory);
-        }
+        cluster.retry_manifest_update();
         for (index, status) in cluster.collect_exits() {
             write_log_line(cluster.describe_exit(index, status));
             if args.restart {
