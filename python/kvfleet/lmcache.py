@@ -19,6 +19,7 @@ import numpy as np
 
 from kvfleet import UNKNOWN_SALT, PoolClient, PoolError, hash_salt
 from kvfleet._lazy_client import LazyClient
+from kvfleet._lmcache_reservations import discard_abandoned_writes
 from kvfleet._lmcache_restarts import RestartGuard, reject_unknown_ranks
 from kvfleet._lmcache_scopes import ScopeService
 from kvfleet._local_model import LocalModel
@@ -134,6 +135,7 @@ class KvfleetL2Adapter:
         if module := sys.modules.get("lmcache.v1.multiprocess.engine_context"):
             ScopeService(self._pool).register_handler()
             reject_unknown_ranks()
+            discard_abandoned_writes()
             if assume_fixed_weights:
                 self._observe_engines(module.LayoutDescRegistry)
                 self._restart_guard.observe_registrations()

@@ -85,6 +85,31 @@ def test_the_transfers_of_an_unknown_rank_get_replies(pool: Cluster) -> None:
         server.close()
 
 
+@pytest.mark.parametrize("is_reaped", [True, False])
+def test_the_pending_writes_of_a_removed_rank_are_not_committed(
+    pool: Cluster, is_reaped: bool
+) -> None:
+    KvfleetL2Adapter("restart", schedulers=pool.get_schedulers())
+    server = EngineDrivenTransferModule(context := Mock())
+    try:
+        server._engine_driven_contexts[1] = Mock(last_seen=float("-inf"))
+        for rank_id in [1, 2]:
+            server._pending_shm_writes[rank_id, "store"] = {f"chunk-{rank_id}": 0}
+        server._pending_shm_reads[1, "load"] = ["loaded"]
+        if is_reaped:
+            assert server.reap_stale_instances(30, 30) == [1]
+        else:
+            server.unregister_kv_cache(1)
+        storage = context.storage_manager
+        storage.finish_write.assert_not_called()
+        assert server._pending_shm_writes == {(2, "store"): {"chunk-2": 0}}
+        storage.finish_read_prefetched.assert_called_once_with(["loaded"])
+        assert not server._pending_shm_reads
+        context.layout_desc_registry.unregister.assert_called_once()
+    finally:
+        server.close()
+
+
 class MockServer:
     """Has the adapter and LMCache's handler of pings. A registration records only the layout."""
 
