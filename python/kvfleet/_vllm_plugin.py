@@ -150,7 +150,9 @@ def _uses_kvfleet(transfer: KVTransferConfig | dict[str, Any] | None) -> bool:
     # `EngineArgs` also accepts a dict.
     fields = transfer if isinstance(transfer, dict) else vars(transfer)
     extra_config = fields.get("kv_connector_extra_config") or {}
-    for options in [fields, *extra_config.get("connectors", [])]:
-        if module_path := options.get("kv_connector_module_path"):
-            importlib.import_module(module_path)
+    if module_path := fields.get("kv_connector_module_path"):
+        importlib.import_module(module_path)
+    for options in extra_config.get("connectors", []):
+        # This imports the modules of the parts at any depth.
+        _uses_kvfleet(options)
     return "kvfleet.vllm" in sys.modules

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 from unittest.mock import MagicMock, Mock
 
 import pytest
-from kvfleet._vllm_plugin import register_hooks
+from kvfleet._vllm_plugin import _uses_kvfleet, register_hooks
 from kvfleet.vllm import KvfleetPoolConnector, KvfleetWorkerConnector
 from kvfleet.vllm.lmcache import KvfleetLMCacheConnector, LMCacheMPConnector
 from test_lmcache_stores import apply_plugin, build_stock_scheduler
@@ -68,6 +68,17 @@ def test_the_statistics_of_a_part_are_absent_or_decoded(part_class: type) -> Non
     name = part_class.__name__
     decoded = MultiConnector.build_kv_connector_stats({name: statistics.data})
     assert decoded[name] == statistics
+
+
+def test_the_plugin_imports_the_module_of_a_nested_part(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("kvfleet._vllm_plugin.importlib", importer := Mock())
+    config = {"kv_connector_module_path": "kvfleet.vllm.lmcache"}
+    for _ in range(2):
+        config = {"kv_connector_extra_config": {"connectors": [config]}}
+    _uses_kvfleet(config)
+    importer.import_module.assert_called_once_with("kvfleet.vllm.lmcache")
 
 
 def test_a_configuration_needs_the_module_path() -> None:
