@@ -77,4 +77,21 @@ Ids use seed 5. No admitted request failed, and `bench` exited 0 in every run.
 Encrypted puts of 4 KiB had a sixth of the throughput, at twice the CPU time for each byte. No earlier comparison covered that case. Without TLS
 they were 11% slower in one pair of runs. The cause was [a bug, which is fixed](bug-encrypted-small-values-trimmed.md).
 
+## With the smaller tokenizer cache and the repaired slot trimming
+
+ad1a28e against d74ca02, by the same method, but with 60 s scored for text. No admitted text request failed, and `bench` exited 0 at loads 1, 1.5 and 3 and
+for `hot-prefix`. The goodput with ids was not kept.
+
+| Measurement | 0.3.0 | d74ca02 |
+| --- | --- | --- |
+| Ids, load 1.0: p99 TTFT, s | 1.76, 1.74, 1.74 | 1.73, 1.73, 1.74 |
+| Ids, `hot-prefix` | 1.59, 1.59, 1.58 | 1.57, 1.57, 1.58 |
+| Text, 60 requests/s, with and without `--hot-prefix`: % good | 100, 100, 100 | 100, 100, 100 |
+| Text, 90 requests/s | 90.1, 90.4, 90.3 | 90.2, 90.3, 90.0 |
+| Text, 180 requests/s | 52.9, 53.9, 51.4 | 53.3, 53.0, 51.1 |
+| Encrypted 4 KiB: put, GB/s | 2.05, 1.91, 2.02 | 2.10, 1.93, 2.10 |
+| The same: get | 2.49, 2.23, 2.41 | 2.43, 2.11, 2.55 |
+| 1 MiB: put | 16.7, 15.1, 15.9 | 15.4, 15.7, 16.1 |
+| 1 MiB: get | 32.2, 29.6, 29.7 | 29.9, 29.1, 30.5 |
+
 No GPU was available for the connector's copy code, so it has still not run (K8).

@@ -77,24 +77,15 @@ pub fn allow_requested_huge_pages() {
     }
 }
 
-/// A larger allocation has its own mapping until it is freed. It seldom fits into the free ranges of
-/// an arena, and would extend the arena permanently.
-const MAX_ARENA_OBJECT_KIBIBYTES: std::ffi::c_long = 6 << 10;
-
-/// Stops the allocator from returning its arenas to the kernel. On a virtual machine, faulting it in
+/// Stops the allocator from returning memory to the kernel. On a virtual machine, faulting it in
 /// again can stall a thread for tens of milliseconds. See `journal/late-refusals.md`.
 pub fn keep_freed_memory() {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
 }
 
-/// Keeps the arenas small in a process whose clients choose the sizes of its buffers.
-pub fn limit_arena_growth() {
-    // The unused part of an arena that is committed in advance would count against `RLIMIT_DATA`.
+/// The unused part of an arena that is committed in advance would count against `RLIMIT_DATA`.
+pub fn commit_arenas_on_demand() {
     mimalloc::option_set(mimalloc::sys::mi_option_arena_eager_commit, 0);
-    mimalloc::option_set(
-        mimalloc::sys::mi_option_arena_max_object_size,
-        MAX_ARENA_OBJECT_KIBIBYTES,
-    );
 }
 
 /// Returns the current thread's empty pages to the kernel at intervals. mimalloc's own schedule

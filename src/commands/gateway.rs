@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use kvfleet_config::{ConfigArgs, NodeOptions};
 
-use crate::allocator::{keep_freed_memory, limit_arena_growth};
+use crate::allocator::{commit_arenas_on_demand, keep_freed_memory};
 use crate::process::watch_shutdown_signals;
 use crate::reload::reload_on_hangup;
 
@@ -22,7 +22,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.load_config()?;
     keep_freed_memory();
-    limit_arena_growth();
+    commit_arenas_on_demand();
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;

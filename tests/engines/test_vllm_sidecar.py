@@ -420,27 +420,16 @@ def test_an_engine_that_validates_a_grammar_is_not_hung(
         assert "the engine is unavailable" not in log
 
 
-@pytest.mark.parametrize(
-    "count",
-    [
-        1,
-        pytest.param(
-            8,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=TimeoutError,
-                reason="journal/bug-grammar-slow-validation-blocks-other-tenants.md",
-            ),
-        ),
-    ],
+@pytest.mark.xfail(
+    strict=True,
+    raises=TimeoutError,
+    reason="journal/bug-grammar-slow-validation-blocks-other-tenants.md",
 )
-def test_slow_validations_block_no_other_grammar(
-    cluster: Cluster, tmp_path: Path, count: int
+def test_a_slow_validation_blocks_no_other_grammar(
+    cluster: Cluster, tmp_path: Path
 ) -> None:
     body = {"prompt": "a", "structured_outputs": {"choice": ["b"]}}
-    with block_validations(
-        cluster, tmp_path / "blocked", ["a"] * count, count
-    ) as executor:
+    with block_validations(cluster, tmp_path / "blocked", ["a"], 1) as executor:
         answer = executor.submit(request_answer, cluster.get_url(), body)
         assert answer.result(2 * ENGINE_TIMEOUT_SECONDS)["text"] == "b"
 

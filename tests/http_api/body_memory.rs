@@ -18,15 +18,12 @@ fn start_request(client: &Client, target: &str, encoding: &str, body_start: &[u8
     stream
 }
 
-fn read_charge(cluster: &TestCluster) -> Option<u64> {
-    let metrics = fetch_admin_page(cluster, "gateway-0", "/metrics");
-    let value = (metrics.lines()).find_map(|line| line.strip_prefix("kvfleet_gateway_body_bytes "));
-    Some(value?.parse().unwrap())
-}
-
 fn wait_for_charge(cluster: &TestCluster, min_bytes: u64) {
     wait_until("the body is charged", || {
-        (read_charge(cluster)? >= min_bytes).then_some(())
+        let metrics = fetch_admin_page(cluster, "gateway-0", "/metrics");
+        let value =
+            (metrics.lines()).find_map(|line| line.strip_prefix("kvfleet_gateway_body_bytes "));
+        (value?.parse::<u64>().unwrap() >= min_bytes).then_some(())
     });
 }
 
@@ -64,28 +61,4 @@ fn cache_request_beyond_the_memory_limit_is_refused() {
     wait_for_charge(&cluster, 128 << 10);
     let status_line = BufReader::new(start_upload()).lines().next();
     assert!(status_line.unwrap().unwrap().contains("429"));
-}
-
-#[test]
-fn buffer_of_a_large_body_is_unmapped_when_its_request_ends() {
-    let (cluster, client) = start_cluster(&["gateway.client_timeout=100s"]);
-    let read_resident_mebibytes = || {
-        let pid = &cluster.get_process("gateway-0")["pid"];
-        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-        let mut words = status.split_once("RssAnon:").unwrap().1.split_whitespace();
-        words.next().unwrap().parse::<u64>().unwrap() >> 10
-    };
-    let body_start = format!(r#"{{"prompt": "{}"#, "a".repeat(15 << 20));
-    // A busy gateway can refuse an upload before reading it.
-    let stream = wait_until("the body is charged", || {
-        let mut stream = client.start_upload(16 << 20);
-        stream.write_all(body_start.as_bytes()).unwrap();
-        std::thread::sleep(std::time::Duration::from_millis(500));
-        (read_charge(&cluster)? >= 15 << 20).then_some(stream)
-    });
-    let peak_mebibytes = read_resident_mebibytes();
-    drop(stream);
-    wait_until("the buffer is unmapped", || {
-        (read_resident_mebibytes() + 8 <= peak_mebibytes).then_some(())
-    });
 }

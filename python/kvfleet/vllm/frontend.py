@@ -31,8 +31,8 @@ from kvfleet.vllm.frontend_settings import describe_settings
 from kvfleet.vllm.grammar import INVALID_CONTINUATION
 
 # Validating a schema can take seconds, in which the event loop must answer /health. It can also
-# take a gigabyte, which limits the thread count.
-_VALIDATION_EXECUTOR = ThreadPoolExecutor(8, "kvfleet-validation")
+# take a gigabyte and prolong garbage collections, which stop that loop, so one runs at a time.
+_VALIDATION_EXECUTOR = ThreadPoolExecutor(1, "kvfleet-validation")
 # A worker starts no other long prompt while a prefill waits for its validation.
 _PREFILL_VALIDATION_TIMEOUT_SECONDS = 3
 

@@ -415,6 +415,24 @@ async fn the_decoding_of_a_burst_after_its_cutoff_is_bounded() {
 
 #[tokio::test]
 async fn a_resumption_adds_no_token_ids_to_the_cache() {
+    check_segment_counts(&[
+        ("x-cache-epoch", "deleted", 0),
+        ("x-cache-epoch", "7", 0),
+        ("x-resumed-after-ms", "900", 0),
+        ("x-request-id", "a", 1),
+    ])
+    .await;
+}
+
+/// An expected failure: `journal/bug-trace-resent-long-chat-always-refused.md`.
+#[tokio::test]
+#[should_panic(expected = "x-cache-epoch: 0")]
+async fn a_resumption_that_no_deletion_covers_keeps_its_token_ids_for_a_retry() {
+    check_segment_counts(&[("x-cache-epoch", "0", 1)]).await;
+}
+
+/// Each case is a chat's header, its value, and the count of cached segments after that chat.
+async fn check_segment_counts(cases: &[(&str, &str, usize)]) {
     let mut config = Config::default();
     config.model.context_limit = 1024;
     let tokenizer = Arc::new(Tokenizer::load(&config).unwrap());
@@ -441,12 +459,7 @@ async fn a_resumption_adds_no_token_ids_to_the_cache() {
         }
         panic!("every request with {name} was refused");
     };
-    for (name, value, expected_count) in [
-        ("x-cache-epoch", "deleted", 0),
-        ("x-cache-epoch", "7", 0),
-        ("x-resumed-after-ms", "900", 0),
-        ("x-request-id", "a", 1),
-    ] {
+    for &(name, value, expected_count) in cases {
         assert_eq!(
             count_segments_after(name, value).await,
             expected_count,
