@@ -150,3 +150,19 @@ every scheduler larger. The other pages grew by 22 kB a minute at the end. The l
 
 Not traced: a standby gained 1.8 MB in the last 20 minutes. The gateway rose in steps, and the largest came in both clusters in the same two minutes,
 while tests ran on their cores. That fits an allocator that keeps each new peak, as it does in gateways and schedulers.
+
+## Thirty minutes on 40+60 workers (K12)
+
+`benchmarks/soak.py --minutes 30` ran on the release build of d74ca02, on 8 cores that other work shared. All 466,621 answers were right, every request had one outcome,
+and no refusal was late. 95.0% were good. From minute 21, builds and a flood test of another gateway used the same cores. Anonymous memory in MB:
+
+| Minute | 0 | 5 | 10 | 15 | 20 | 25 | 29 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `scheduler-0` | 77.1 | 81.9 | 85.2 | 86.7 | 88.5 | 89.8 | 91.3 |
+| `scheduler-1` | 43.8 | 46.7 | 47.5 | 47.7 | 48.4 | 49.7 | 51.8 |
+| `gateway-0` | 100.6 | 103.9 | 104.1 | 104.2 | 104.3 | 108.0 | 142.1 |
+| `gateway-1` | 102.0 | 105.1 | 105.4 | 105.4 | 105.5 | 108.5 | 123.2 |
+| `prefill-0` | 8.7 | 8.6 | 8.7 | 8.8 | 9.1 | 9.2 | 9.3 |
+| `decode-0` | 9.0 | 8.7 | 9.0 | 9.3 | 9.3 | 9.4 | 9.4 |
+
+The gateways were flat until that contention, and keep their peaks. The active scheduler still gained about 0.3 MB a minute, which this run did not trace.
