@@ -28,6 +28,7 @@ from lmcache.v1.multiprocess.modules.lmcache_driven_transfer import (
     LMCacheDrivenTransferModule,
 )
 from lmcache.v1.multiprocess.modules.management import ManagementModule
+from lmcache.v1.multiprocess.modules.server_transfer import ShmTransferStrategy
 from lmcache.v1.multiprocess.transfer_context.inline import EngineDrivenContextInline
 from test_lmcache import build_keys, read_values, store_values
 from test_vllm_variants import (
@@ -260,3 +261,14 @@ def test_a_failed_heartbeat_ends_a_transfer() -> None:
         finished_stores = wait([store], timeout=1).done
         lost_reply.set_result(None)
     assert finished_stores
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bug-shm-paused-load-copies-other-chunks.md",
+)
+def test_a_load_from_shared_memory_fails_without_its_read_locks(pool: Cluster) -> None:
+    KvfleetL2Adapter("restart", schedulers=pool.get_schedulers())
+    strategy = ShmTransferStrategy(Mock(), {}, {}, threading.Lock(), Mock(), Mock())
+    assert not strategy.commit_retrieve(Mock(), 1)

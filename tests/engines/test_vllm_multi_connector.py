@@ -1,5 +1,6 @@
 """kvfleet's and LMCache's connectors as parts of vLLM's `MultiConnector`."""
 
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import MagicMock, Mock
 
@@ -9,12 +10,14 @@ from kvfleet.vllm import KvfleetPoolConnector, KvfleetWorkerConnector
 from kvfleet.vllm.lmcache import KvfleetLMCacheConnector, LMCacheMPConnector
 from test_lmcache_stores import apply_plugin, build_stock_scheduler
 from test_vllm_requests import build_request
+from test_vllm_variants import create_model
 from vllm.config import KVTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.v1.example_connector import (
     ExampleConnector,
 )
 from vllm.distributed.kv_transfer.kv_connector.v1.multi_connector import MultiConnector
+from vllm.engine.arg_utils import EngineArgs
 from vllm.v1.core.kv_cache_manager import KVCacheBlocks
 from vllm.v1.outputs import KVConnectorOutput
 from vllm.v1.request import RequestStatus
@@ -129,3 +132,28 @@ def test_lmcache_does_not_report_a_request_that_another_part_loads(
     rank.bind_connector_metadata(scheduler.build_connector_meta(MagicMock()))
     sent_ids, _ = rank.get_finished(request_ids)
     assert awaits_report == bool(sent_ids) == (load_state in ("absent", "finished"))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bug-shm-multi-connector-failed-load-fails-request.md",
+)
+def test_the_scheduler_gets_the_load_failure_policy_of_a_part(tmp_path: Path) -> None:
+    part = {
+        "kv_connector": "KvfleetPoolConnector",
+        "kv_connector_module_path": "kvfleet.vllm",
+        "kv_role": "kv_both",
+        "kv_load_failure_policy": "recompute",
+    }
+    transfer = KVTransferConfig(
+        kv_connector="MultiConnector",
+        kv_role="kv_both",
+        kv_connector_extra_config={"connectors": [part]},
+    )
+    register_hooks()
+    arguments = EngineArgs(
+        model=str(create_model(tmp_path)), kv_transfer_config=transfer
+    )
+    config = arguments.create_engine_config()
+    assert config.kv_transfer_config.kv_load_failure_policy == "recompute"

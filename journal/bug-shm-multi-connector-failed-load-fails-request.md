@@ -1,0 +1,13 @@
+# Inside a `MultiConnector`, a failed load fails its request (open)
+
+**Found by** an independent tester (a model) of the LMCache fixes. Script: the tester's `shm-multi-connector-failed-load-fails-request.py`.
+
+**Symptom.** With `KvfleetPoolConnector` or `KvfleetLMCacheConnector` as a part, a failed load gave a 500. Alone, both recompute.
+
+**Cause.** The connectors check or set the policy in their own copy of the configuration. vLLM's scheduler reads the outermost one, whose default is `fail`.
+
+**Status.** No fix was tried, for lack of time. By reading, `recompute` on the outermost configuration avoids it.
+
+**Test.** `test_the_scheduler_gets_the_load_failure_policy_of_a_part` is an expected failure.
+
+**Cost.** None.
