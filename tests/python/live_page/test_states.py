@@ -30,6 +30,8 @@ def test_a_paused_or_dead_gateway_is_an_outage(start_cluster, page):
     expect(row).to_contain_text("active")
     good_share = page.locator("#headline b").first
     wait_until(lambda: cluster.complete_prompt() and "%" in good_share.inner_text())
+    # An older report may count one of those prompts, which would pass for the long answer.
+    expect(row.locator("td").nth(3)).to_have_text("0")
     cluster.start_long_answer()
     expect(row.locator("td").nth(3)).to_have_text("1")
     for number, state in [(signal.SIGSTOP, "silent"), (signal.SIGKILL, "lost")]:
