@@ -17,7 +17,7 @@ After the known faults were fixed, 71 of 229 tests still failed:
 
 | Cause | Tests | Fix |
 | --- | --- | --- |
-| MiniJinja prints `0.00001` or `1e-5` for Python's `1e-05`; `none is iterable` | 67 | Such floats print as in Python (now in `bug-gateway-template-string-semantics.md`); own `iterable` and `sequence` |
+| MiniJinja prints `0.00001` or `1e-5` for Python's `1e-05`; `none is iterable` | 67 | Such floats print as in Python (now in `bugs/gateway-template-string-semantics.md`); own `iterable` and `sequence` |
 | A token that only a comment names counted as a control token | 4 | Comments are removed first |
 
 Whether a template gets content parts follows vLLM's rule on its source. Probing its behaviour would

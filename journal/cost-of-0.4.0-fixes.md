@@ -75,7 +75,7 @@ Ids use seed 5. No admitted request failed, and `bench` exited 0 in every run.
 | 1 MiB: get | 25.9, 27.4, 30.8 | 33.4, 28.7, 21.1 |
 
 Encrypted puts of 4 KiB had a sixth of the throughput, at twice the CPU time for each byte. No earlier comparison covered that case. Without TLS
-they were 11% slower in one pair of runs. The cause was [a bug, which is fixed](bug-encrypted-small-values-trimmed.md).
+they were 11% slower in one pair of runs. The cause was [a bug, which is fixed](bugs/encrypted-small-values-trimmed.md).
 
 ## With the smaller tokenizer cache and the repaired slot trimming
 

@@ -20,7 +20,7 @@ planner's thread and the changes of random-losses.md. The page as of
 | Full-size blocks | 1ab23a5 on Zen 5, and 6a57875 on Zen 3 | 101 to 110 |
 | Pool throughput | dcd945b, on Zen 3 | |
 | Decode crashes | 1ab23a5 | 21 to 23 |
-| Fault seeds | 5769455; see bug-baseline-refuses-after-faults.md | 12100000 to 12109999 |
+| Fault seeds | 5769455; see bugs/baseline-refuses-after-faults.md | 12100000 to 12109999 |
 | Deletion seeds | 5769455 | 12000000 to 12009999 |
 | Deletions under load | see deletion-log.md | |
 | Real engines | 894cf4d for answers; see vllm-prefill.md for times, and capacity-on-vllm.md | |

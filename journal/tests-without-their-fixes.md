@@ -16,6 +16,6 @@ Two tests had become less strict:
 
 - `a_failed_decommission_of_a_paused_worker_has_no_effect` matched "connected", as several errors do. It again requires the warning that the handover may go on.
 - `a_node_on_the_only_schedulers_host_does_not_advertise_loopback` asked the code under test whether the host has a network. It is now two tests
-  (`bug-server-advertise-on-scheduler-host.md`). The first fails without the replacement, and the second with an empty list of interfaces.
+  (`bugs/server-advertise-on-scheduler-host.md`). The first fails without the replacement, and the second with an empty list of interfaces.
 
 **Cost.** None.

@@ -504,7 +504,7 @@ fn cluster_json_is_written_when_space_returns_although_a_node_has_exited() {
     kill_gateway_before_space_returns();
 }
 
-/// An open bug: journal/bug-volume-up-full-volume-remaining-cases.md.
+/// An open bug: journal/bugs/volume-up-full-volume-remaining-cases.md.
 #[test]
 #[should_panic(expected = "the new roster is unconfirmed")]
 fn a_new_roster_is_confirmed_when_space_returns_although_a_node_has_exited() {
@@ -518,7 +518,7 @@ fn a_new_roster_is_confirmed_when_space_returns_although_a_node_has_exited() {
     assert!(is_confirmed, "the new roster is unconfirmed");
 }
 
-/// An open bug: journal/bug-volume-up-full-volume-remaining-cases.md.
+/// An open bug: journal/bugs/volume-up-full-volume-remaining-cases.md.
 #[test]
 #[should_panic(expected = "generated-config.toml")]
 fn up_starts_vllm_again_without_space() {
@@ -534,7 +534,7 @@ fn up_starts_vllm_again_without_space() {
     assert!(error.contains("starting vLLM"), "{error}");
 }
 
-/// An open bug: journal/bug-volume-up-full-volume-remaining-cases.md.
+/// An open bug: journal/bugs/volume-up-full-volume-remaining-cases.md.
 #[test]
 #[should_panic(expected = "security.sha256")]
 fn up_starts_without_space_in_a_directory_without_a_security_digest() {

@@ -266,7 +266,7 @@ def test_a_failed_heartbeat_ends_a_transfer() -> None:
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="journal/bug-shm-paused-load-copies-other-chunks.md",
+    reason="journal/bugs/shm-paused-load-copies-other-chunks.md",
 )
 def test_a_load_from_shared_memory_fails_without_its_read_locks(pool: Cluster) -> None:
     KvfleetL2Adapter("restart", schedulers=pool.get_schedulers())

@@ -137,7 +137,7 @@ def test_lmcache_does_not_report_a_request_that_another_part_loads(
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="journal/bug-shm-multi-connector-failed-load-fails-request.md",
+    reason="journal/bugs/shm-multi-connector-failed-load-fails-request.md",
 )
 def test_the_scheduler_gets_the_load_failure_policy_of_a_part(tmp_path: Path) -> None:
     part = {

@@ -423,7 +423,7 @@ def test_an_engine_that_validates_a_grammar_is_not_hung(
 @pytest.mark.xfail(
     strict=True,
     raises=TimeoutError,
-    reason="journal/bug-grammar-slow-validation-blocks-other-tenants.md",
+    reason="journal/bugs/grammar-slow-validation-blocks-other-tenants.md",
 )
 def test_a_slow_validation_blocks_no_other_grammar(
     cluster: Cluster, tmp_path: Path

@@ -85,7 +85,7 @@ def test_an_answer_that_a_slow_step_moves_stays_equal(cluster: Cluster) -> None:
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="journal/bug-tenant-speculation-rejects-after-prefill.md",
+    reason="journal/bugs/tenant-speculation-rejects-after-prefill.md",
 )
 @pytest.mark.parametrize(
     "fields", [{"logit_bias": {"9": 1}}, {"min_p": 0.1, "temperature": 1}]

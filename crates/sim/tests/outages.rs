@@ -151,7 +151,7 @@ fn a_baseline_with_one_prefill_worker_recovers_from_faults_in_overload() {
     check_seed(12_107_892);
 }
 
-/// Known issue: `journal/bug-seed-15103569-refuses-after-faults.md`.
+/// Known issue: `journal/bugs/seed-15103569-refuses-after-faults.md`.
 #[test]
 #[should_panic(expected = "of 29 requests completed and 0 failed, against")]
 fn seed_15103569_recovers_from_its_faults() {

@@ -1,5 +1,5 @@
 //! The times at which workers did not report. A stall fails the fetches at its start and delays those
-//! at its end, which looks like a lasting fault of the link. See journal/bug-stalls-degrade-workers.md.
+//! at its end, which looks like a lasting fault of the link. See journal/bugs/stalls-degrade-workers.md.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -571,7 +571,7 @@ fn create_chain_with_damaged_block(directory: &Path) -> (Tiers, Vec<BlockKey>) {
     (tiers, chain)
 }
 
-/// An open bug: journal/bug-trace-damaged-value-discards-intact-values.md.
+/// An open bug: journal/bugs/trace-damaged-value-discards-intact-values.md.
 #[test]
 #[should_panic(expected = "intact blocks have left the SSD tier, which has [(0, 1)]")]
 fn a_read_discards_only_the_damaged_block() {

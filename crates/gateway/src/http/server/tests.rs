@@ -424,7 +424,7 @@ async fn a_resumption_adds_no_token_ids_to_the_cache() {
     .await;
 }
 
-/// An expected failure: `journal/bug-trace-resent-long-chat-always-refused.md`.
+/// An expected failure: `journal/bugs/trace-resent-long-chat-always-refused.md`.
 #[tokio::test]
 #[should_panic(expected = "x-cache-epoch: 0")]
 async fn a_resumption_that_no_deletion_covers_keeps_its_token_ids_for_a_retry() {
