@@ -41,7 +41,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: kvfleet
-          image: kvfleet:0.4.0
+          image: kvfleet:0.5.0
           args:
             - scheduler
             - --data-dir=/var/lib/kvfleet
@@ -95,7 +95,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: kvfleet
-          image: kvfleet:0.4.0
+          image: kvfleet:0.5.0
           args:
             - gateway
             - --http-listen=[::]:8000
@@ -150,7 +150,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: kvfleet
-          image: kvfleet:0.4.0
+          image: kvfleet:0.5.0
           args:
             - worker
             - --role=prefill
@@ -206,7 +206,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: kvfleet
-          image: kvfleet:0.4.0
+          image: kvfleet:0.5.0
           args:
             - worker
             - --role=decode
