@@ -61,6 +61,7 @@ impl PromptContent {
         Prompt {
             log_position: None,
             namespace,
+            cache_policy: Default::default(),
             owner: Default::default(),
             chain: block_seeds.iter().map(derive_key).collect(),
             block_seeds,

@@ -1,6 +1,6 @@
 //! Prefix hashes and storage keys.
 
-use kvfleet_protocol::{BlockKey, BlockOwner, Namespace, Prompt};
+use kvfleet_protocol::{BlockKey, BlockOwner, CachePolicy, Namespace, Prompt};
 use sha2::{Digest, Sha256};
 
 use crate::{EngineKind, ModelConfig};
@@ -120,6 +120,7 @@ impl PrefixHasher {
         Prompt {
             engine_input: None,
             namespace,
+            cache_policy: CachePolicy::default(),
             owner: BlockOwner::default(),
             chain: (hashes.clone().map(|hash| derive_key(&namespace, hash))).collect(),
             log_position: None,
@@ -142,6 +143,7 @@ pub fn extend_prompt(prompt: &Prompt, tokens: &[u32], block_tokens: u32) -> Prom
     let mut hasher = PrefixHasher::resume(prompt, block_tokens);
     hasher.append_tokens(tokens);
     let mut extension = hasher.into_prompt(prompt.namespace);
+    extension.cache_policy = prompt.cache_policy;
     extension.set_owner(prompt.owner);
     let mut engine_input = prompt.engine_input.clone();
     if let Some(input) = &mut engine_input {

@@ -5,6 +5,7 @@
 
 pub mod backoff;
 pub mod block;
+pub mod cache_policy;
 pub mod chain;
 pub mod cluster_state;
 pub mod deletion;
@@ -31,6 +32,7 @@ pub mod transfer;
 
 pub use backoff::*;
 pub use block::*;
+pub use cache_policy::*;
 pub use chain::*;
 pub use cluster_state::*;
 pub use deletion::*;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockKey, BlockOwner, Chain, LogPosition};
+use crate::{BlockKey, BlockOwner, CachePolicy, Chain, LogPosition};
 
 /// Binds storage keys to a model, its geometry, a tenant and a cache salt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -15,6 +15,8 @@ pub struct Namespace(#[serde(with = "serde_bytes")] pub [u8; 32]);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Prompt {
     pub namespace: Namespace,
+    /// Set before admission, which binds the keys to it.
+    pub cache_policy: CachePolicy,
     /// Set at admission, by [`Self::set_owner`].
     #[serde(default)]
     pub owner: BlockOwner,

@@ -137,6 +137,7 @@ impl<C> RequestManager<C> {
             .map(BlockKey::from_bits);
         submission.prompt = Arc::new(Prompt {
             namespace: Namespace::default(),
+            cache_policy: submission.prompt.cache_policy,
             owner: Default::default(),
             log_position: None,
             chain: keys.collect(),
