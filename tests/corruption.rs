@@ -43,6 +43,8 @@ impl Addresses {
             name: None,
             listen: Some(listen),
             advertise: None,
+            zone: None,
+            domain: None,
             admin_listen: self.reserve_address(),
             schedulers: vec![scheduler.to_string()],
         }

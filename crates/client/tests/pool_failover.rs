@@ -17,6 +17,8 @@ async fn bind_scheduler(api_key: &str) -> Endpoint {
         name: None,
         listen: Some(address),
         advertise: None,
+        zone: None,
+        domain: None,
         admin_listen: address,
         schedulers: Vec::new(),
     };

@@ -2,6 +2,8 @@
 
 use std::net::{AddrParseError, SocketAddr};
 
+use kvfleet_protocol::{Location, LocationName};
+
 use crate::Reloader;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -9,6 +11,13 @@ pub struct NodeOptions {
     /// Name in logs and status [default: the role and the advertised address]
     #[arg(long)]
     pub name: Option<String>,
+    /// Zone of this node. One narrow link joins a zone to the others [default: one unnamed zone]
+    #[arg(long, value_name = "NAME")]
+    pub zone: Option<LocationName>,
+    /// Domain of this node within its zone: a rack or pod with a non-blocking network and one
+    /// uplink [default: one unnamed domain in each zone]
+    #[arg(long, value_name = "NAME")]
+    pub domain: Option<LocationName>,
     /// Address for connections between nodes. Outgoing connections bind its IP address too,
     /// unless that is unspecified [default: 127.0.0.1 with port 7000 for a scheduler, any free
     /// port otherwise]
@@ -31,6 +40,15 @@ pub struct NodeOptions {
     /// The parts of the node add themselves to it.
     #[arg(skip)]
     pub reloader: Reloader,
+}
+
+impl NodeOptions {
+    pub fn get_location(&self) -> Location {
+        Location {
+            zone: self.zone.clone().unwrap_or_default(),
+            domain: self.domain.clone().unwrap_or_default(),
+        }
+    }
 }
 
 /// Takes an IPv4 address in brackets too, so that one template, `[$POD_IP]:7000`, fits both versions.

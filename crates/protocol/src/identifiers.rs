@@ -5,6 +5,8 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
+use crate::Location;
+
 /// A node's advertised address. It survives a restart; the incarnation does not.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(from = "(u64, u64, u16)", into = "(u64, u64, u16)")]
@@ -99,6 +101,8 @@ pub struct NodeInfo {
     pub name: String,
     /// Random for each process start.
     pub incarnation: u64,
+    #[serde(default)]
+    pub location: Location,
 }
 
 /// Unique across gateways: a random start for each gateway incarnation, then a counter.

@@ -22,6 +22,8 @@ fn create_options(listen: Option<SocketAddr>, scheduler: SocketAddr) -> NodeOpti
         name: None,
         listen,
         advertise: None,
+        zone: None,
+        domain: None,
         admin_listen: "127.0.0.1:0".parse().unwrap(),
         schedulers: vec![scheduler.to_string()],
     }

@@ -343,6 +343,7 @@ impl<E: PayloadMode> Shard<E> {
             role,
             name: topology.get_name(peer),
             incarnation: incarnation.into(),
+            location: Default::default(),
         };
         let is_listed = role == Role::Scheduler && !self.unlisted_schedulers.contains(&peer);
         let scheduler_rank = is_listed.then_some(peer as u32);

@@ -558,5 +558,6 @@ async fn build_node_info(
         role,
         name,
         incarnation: rand::random(),
+        location: options.get_location(),
     })
 }

@@ -432,6 +432,7 @@ mod tests {
             role: Role::Decode,
             name: String::new(),
             incarnation: 0,
+            location: Default::default(),
         };
         Acceptor::new(
             config,

@@ -29,6 +29,8 @@ async fn bind_node(role: Role, scheduler_names: &[&str]) -> (Endpoint, NodeOptio
         listen: Some(address),
         admin_listen: address,
         advertise: None,
+        zone: None,
+        domain: None,
         name: None,
         reloader: Default::default(),
     };

@@ -447,6 +447,8 @@ mod tests {
             name: None,
             listen: Some("127.0.0.1:0".parse().unwrap()),
             advertise: None,
+            zone: None,
+            domain: None,
             admin_listen: "127.0.0.1:0".parse().unwrap(),
             schedulers: Vec::new(),
         };

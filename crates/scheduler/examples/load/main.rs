@@ -113,6 +113,7 @@ impl Target {
             role,
             name: format!("{}-{port}", role.as_str()),
             incarnation: 1,
+            location: Default::default(),
         };
         let handshake = HandshakeRequest::Control {
             node: node.clone(),

@@ -291,6 +291,7 @@ mod tests {
                     role: Role::Gateway,
                     name: id.to_string(),
                     incarnation: 0,
+                    location: Default::default(),
                 };
                 monitor.record_connection(Timestamp::ZERO, &peer);
                 monitor.record_report(Timestamp::ZERO, id, &report, &mut outputs);

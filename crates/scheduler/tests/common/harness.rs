@@ -90,6 +90,7 @@ impl Harness {
             role,
             name,
             incarnation,
+            location: Default::default(),
         });
         self.handle_event(NetworkEvent::Connected {
             peer,

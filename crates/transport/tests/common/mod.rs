@@ -18,6 +18,8 @@ pub fn build_options(listen: &str, schedulers: &[SocketAddr]) -> NodeOptions {
         name: None,
         listen: Some(listen.parse().unwrap()),
         advertise: None,
+        zone: None,
+        domain: None,
         admin_listen: "127.0.0.1:0".parse().unwrap(),
         schedulers: schedulers.iter().map(ToString::to_string).collect(),
     }

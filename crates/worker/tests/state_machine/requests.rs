@@ -22,6 +22,7 @@ pub fn create_connection(index: usize, role: Role, scheduler_rank: Option<u32>) 
         role,
         name: String::new(),
         incarnation: 0,
+        location: Default::default(),
     });
     NetworkEvent::Connected {
         peer,

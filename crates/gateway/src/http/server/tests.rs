@@ -55,6 +55,8 @@ async fn start_server_with_tokenizer(
         name: None,
         listen: None,
         advertise: None,
+        zone: None,
+        domain: None,
         admin_listen: ([127, 0, 0, 1], 0).into(),
         schedulers: Vec::new(),
     };

@@ -148,6 +148,7 @@ impl Harness {
             role,
             name: id.to_string(),
             incarnation: 1,
+            location: Default::default(),
         });
         self.handle_event(NetworkEvent::Connected {
             peer,
