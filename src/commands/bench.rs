@@ -245,10 +245,7 @@ pub fn prepare_config(
     for tenant in &tenants {
         if !api_keys.iter().any(|entry| entry.tenant == tenant.name) {
             let key = format!("{:032x}", rand::random::<u128>());
-            api_keys.push(ApiKey {
-                key,
-                tenant: tenant.name.clone(),
-            });
+            api_keys.push(ApiKey::new(key, tenant.name.clone()));
         }
     }
     Ok(())

@@ -6,8 +6,8 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use kvfleet_client::{PoolClient, PoolClientOptions};
-use kvfleet_config::{ApiKey, Config, ConfigArgs};
+use kvfleet_client::{PoolClient, PoolClientOptions, PoolError};
+use kvfleet_config::{ApiKey, Config, ConfigArgs, KeyAccess};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
@@ -148,6 +148,46 @@ fn run_under_load(create_client: impl Fn() -> Client + Sync, change: impl FnOnce
     });
 }
 
+fn connect_pool(cluster: &TestCluster, key: &str) -> Result<PoolClient, PoolError> {
+    let address = cluster.get_process("scheduler-0")["address"]
+        .as_str()
+        .unwrap();
+    PoolClient::connect(PoolClientOptions {
+        api_key: Some(key.to_owned()),
+        ..PoolClientOptions::new([address])
+    })
+}
+
+#[test]
+fn a_key_that_a_reload_limits_to_inference_can_neither_delete_nor_use_the_pool() {
+    let (cluster, mut client) =
+        start_cluster(&[r#"security.api_keys=[{key = "app", tenant = "a"}]"#]);
+    client.headers = vec![("authorization", "Bearer app".to_owned())];
+    let request = json!({"prompt": vec![7; 1025], "max_tokens": 1});
+    client.post(COMPLETIONS, &request).read_json(200);
+    let pool = connect_pool(&cluster, "app").unwrap();
+    pool.put(&["key"], 0, &["value"]).unwrap();
+
+    edit_config(&cluster, |config| {
+        config.security.api_keys[0].access = KeyAccess::Inference
+    });
+    reload_nodes(&cluster, &NODES, "applied");
+    for (method, path) in [
+        ("DELETE", "/v1/cache"),
+        ("DELETE", "/v1/cache?cache_salt=a"),
+        ("GET", "/v1/cache"),
+    ] {
+        let reply = client.send(method, path, "").unwrap();
+        let error = reply.read_error(403, "invalid_request_error");
+        assert_eq!(error["code"], "permission_denied");
+    }
+    pool.put(&["key"], 0, &["other"]).unwrap_err();
+    let error = connect_pool(&cluster, "app").err().unwrap().to_string();
+    assert!(error.contains("limited to inference"), "{error}");
+    let usage = client.post(COMPLETIONS, &request).read_json(200)["usage"].take();
+    assert_eq!(usage["prompt_tokens_details"]["cached_tokens"], 1024);
+}
+
 #[test]
 fn keys_rotate_under_load_and_an_invalid_file_changes_nothing() {
     let (cluster, client) = start_cluster(&[r#"security.api_keys=[{key = "old", tenant = "a"}]"#]);
@@ -157,24 +197,12 @@ fn keys_rotate_under_load_and_an_invalid_file_changes_nothing() {
         client
     };
     let set_keys = |keys: &[&str]| {
-        let entries = keys.iter().map(|&key| ApiKey {
-            key: key.into(),
-            tenant: "a".into(),
-        });
+        let entries = keys.iter().map(|&key| ApiKey::new(key, "a"));
         edit_config(&cluster, |config| {
             config.security.api_keys = entries.collect()
         });
     };
-    let connect_pool = |key: &str| {
-        let address = cluster.get_process("scheduler-0")["address"]
-            .as_str()
-            .unwrap();
-        PoolClient::connect(PoolClientOptions {
-            api_key: Some(key.to_owned()),
-            ..PoolClientOptions::new([address])
-        })
-    };
-    let (old_client, old_pool) = (create_client("old"), connect_pool("old").unwrap());
+    let (old_client, old_pool) = (create_client("old"), connect_pool(&cluster, "old").unwrap());
     old_pool.put(&["key"], 0, &["value"]).unwrap();
     assert_eq!(create_client("new").get("/v1/models").status, 401);
 
@@ -194,7 +222,13 @@ fn keys_rotate_under_load_and_an_invalid_file_changes_nothing() {
     // Both have connections from before the reload.
     assert_eq!(old_client.get("/v1/models").status, 401);
     old_pool.lookup(&["key"]).unwrap_err();
-    assert_eq!(connect_pool("new").unwrap().lookup(&["key"]).unwrap(), 1);
+    assert_eq!(
+        connect_pool(&cluster, "new")
+            .unwrap()
+            .lookup(&["key"])
+            .unwrap(),
+        1
+    );
 
     let path = cluster.state_directory.path().join("generated-config.toml");
     let valid_keys = "[security]\napi_keys = [{key = \"secret-3\", tenant = \"a\"}]";

@@ -119,10 +119,10 @@ fn connections_of_one_tenant_leave_a_share_for_a_tenant_that_a_reload_adds() {
         "gateway.client_timeout=100s",
     ]);
     edit_config(&cluster, |config| {
-        config.security.api_keys.push(kvfleet_config::ApiKey {
-            key: "light".into(),
-            tenant: "light".into(),
-        });
+        config
+            .security
+            .api_keys
+            .push(kvfleet_config::ApiKey::new("light", "light"));
     });
     reload_nodes(&cluster, &["gateway-0"], "applied");
     let _idle_connections = [(); 8].map(|()| open_idle_connection(&client, "heavy"));

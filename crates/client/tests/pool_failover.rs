@@ -7,10 +7,7 @@ use kvfleet_transport::Endpoint;
 
 async fn bind_scheduler(api_key: &str) -> Endpoint {
     let mut config = Config::default();
-    config.security.api_keys = vec![ApiKey {
-        key: api_key.to_owned(),
-        tenant: "tenant".to_owned(),
-    }];
+    config.security.api_keys = vec![ApiKey::new(api_key, "tenant")];
     let address = "127.0.0.1:0".parse().unwrap();
     let options = NodeOptions {
         reloader: Default::default(),

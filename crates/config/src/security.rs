@@ -17,6 +17,29 @@ pub const OTHER_TENANTS_LABEL: &str = "other";
 pub struct ApiKey {
     pub key: String,
     pub tenant: String,
+    #[serde(default)]
+    pub access: KeyAccess,
+}
+
+impl ApiKey {
+    /// Returns a key with full access.
+    pub fn new(key: impl Into<String>, tenant: impl Into<String>) -> Self {
+        Self {
+            key: key.into(),
+            tenant: tenant.into(),
+            access: KeyAccess::Full,
+        }
+    }
+}
+
+/// What an API key may do for its tenant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum KeyAccess {
+    #[default]
+    Full,
+    /// Neither `/v1/cache` nor a pool connection.
+    Inference,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -25,8 +48,9 @@ pub struct SecurityConfig {
     /// The directory that `kvfleet certs` wrote. It turns on mutual TLS between nodes and HTTPS
     /// on gateways.
     pub certificate_directory: Option<PathBuf>,
-    /// Entries of the form `{ key = "...", tenant = "..." }`. With none, no key is needed and every
-    /// request belongs to the tenant `default`.
+    /// Entries of the form `{ key = "...", tenant = "..." }`. A key with `access = "inference"`
+    /// can neither delete cached blocks nor connect to the pool. With no entry, no key is needed and
+    /// every request belongs to the tenant `default`.
     pub api_keys: Vec<ApiKey>,
     /// The credential for admin ports, required beyond loopback. `/health` stays open.
     pub admin_token: Option<String>,
@@ -42,7 +66,7 @@ impl SecurityConfig {
     pub(crate) fn validate(&self) -> Result<(), String> {
         const SECRET_RULE: &str = "must be 1 to 1024 printable ASCII characters without spaces";
         let mut earlier_keys = HashSet::new();
-        for (index, ApiKey { key, tenant }) in self.api_keys.iter().enumerate() {
+        for (index, ApiKey { key, tenant, .. }) in self.api_keys.iter().enumerate() {
             let entry = format!("security.api_keys entry {}", index + 1);
             if !is_valid_secret(key) {
                 return Err(format!("{entry}: key {SECRET_RULE}"));
@@ -72,10 +96,7 @@ mod tests {
 
     #[test]
     fn a_key_has_one_tenant_and_is_never_printed() {
-        let create_entry = |tenant: &str| ApiKey {
-            key: "hunter2".into(),
-            tenant: tenant.into(),
-        };
+        let create_entry = |tenant: &str| ApiKey::new("hunter2", tenant);
         let api_keys = vec![create_entry("a"), create_entry("b")];
         let error = SecurityConfig {
             api_keys,

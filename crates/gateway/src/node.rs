@@ -150,10 +150,7 @@ mod tests {
     #[test]
     fn listening_beyond_loopback_needs_both_tls_and_keys() {
         for (has_tls, has_keys) in [(false, false), (true, false), (false, true), (true, true)] {
-            let key = ApiKey {
-                key: "key".into(),
-                tenant: "tenant".into(),
-            };
+            let key = ApiKey::new("key", "tenant");
             let security = SecurityConfig {
                 certificate_directory: has_tls.then(|| "certificates".into()),
                 api_keys: has_keys.then_some(key).into_iter().collect(),

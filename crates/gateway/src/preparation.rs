@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use kvfleet_config::Config;
 use kvfleet_model::{EngineKind, derive_namespace};
-use kvfleet_protocol::{Chain, EngineInput, Namespace, OutputLimits, Prompt};
+use kvfleet_protocol::{CachePolicy, Chain, EngineInput, Namespace, OutputLimits, Prompt};
 use serde_json::Value;
 
 use crate::error::ApiError;
@@ -16,7 +16,9 @@ use crate::parsing::{
     Api, BodyScanner, ParsedRequest, PromptInput, RequestOptions, ScannedBody, check_token_ids,
     parse_request, reject_empty,
 };
-use crate::tokenizer::{ChatContext, TYPICAL_BYTES_PER_TOKEN, TextKind, TextPrompt, Tokenizer};
+use crate::tokenizer::{
+    ChatContext, TYPICAL_BYTES_PER_TOKEN, TextInput, TextKind, TextPrompt, Tokenizer,
+};
 
 /// An HTTP thread parses this much JSON in under 0.5 ms.
 const SHORT_STRUCTURE_BYTES: usize = 64 << 10;
@@ -39,6 +41,7 @@ pub(crate) struct Estimate {
     pub prompt_tokens: u32,
     /// Keys that texts with a common prefix share. Empty until the text is sampled.
     pub chain: Chain,
+    pub cache_policy: CachePolicy,
 }
 
 pub(crate) struct PreparedRequest {
@@ -146,9 +149,17 @@ impl Stage {
                 ),
             },
         };
+        let prompt_tokens = token_count.clamp(1, options.get_max_prompt_tokens()) as u32;
+        let mut cache_policy = options.cache_policy;
+        if let Self::Tokenize(_, text) = self {
+            cache_policy.max_cached_tokens = text
+                .get_cacheable_share()
+                .map(|share| (share * f64::from(prompt_tokens)) as u32);
+        }
         Some(Estimate {
             options: options.clone(),
-            prompt_tokens: token_count.clamp(1, options.get_max_prompt_tokens()) as u32,
+            prompt_tokens,
+            cache_policy,
             chain,
         })
     }
@@ -201,7 +212,7 @@ impl Preparer<'_> {
                 let prompt = token_ids.hasher.into_prompt(namespace);
                 self.finish_request(pending.options, prompt, || token_ids.ids, None)
             }
-            PromptInput::Text(text) => self.start_tokenizing(pending, text, TextKind::Raw),
+            PromptInput::Text(text) => self.start_tokenizing(pending, text, TextKind::Raw, 0),
             PromptInput::Chat(conversation) => {
                 self.render_chat(pending, self.tokenizer.build_chat_context(conversation)?)
             }
@@ -210,7 +221,9 @@ impl Preparer<'_> {
 
     fn render_chat(&self, pending: PendingText, mut context: ChatContext) -> Step {
         match self.tokenizer.render_chat(&mut context)? {
-            Some(text) => self.start_tokenizing(pending, text, TextKind::Chat),
+            Some(chat) => {
+                self.start_tokenizing(pending, chat.text, TextKind::Chat, chat.breakpoint_bytes)
+            }
             None => Ok(ControlFlow::Continue(Stage::RenderChat(
                 pending.into(),
                 context,
@@ -218,7 +231,13 @@ impl Preparer<'_> {
         }
     }
 
-    fn start_tokenizing(&self, pending: PendingText, text: String, kind: TextKind) -> Step {
+    fn start_tokenizing(
+        &self,
+        pending: PendingText,
+        text: String,
+        kind: TextKind,
+        breakpoint_bytes: usize,
+    ) -> Step {
         let PendingText {
             options,
             namespace,
@@ -226,13 +245,14 @@ impl Preparer<'_> {
             ..
         } = pending;
         let builder = &self.tokenizer.prompt_builder;
-        let mut text = builder.start_prompt(
-            text,
-            kind,
-            adds_special_tokens,
-            namespace,
-            options.get_scope(self.tenant),
-        );
+        let input = TextInput {
+            max_cached_bytes: options
+                .cache_policy
+                .max_cached_tokens
+                .map(|_| breakpoint_bytes),
+            ..TextInput::new(text, kind, adds_special_tokens)
+        };
+        let mut text = builder.start_prompt(input, namespace, options.get_scope(self.tenant));
         text.deletion_batch_count = self.deletion_batch_count;
         self.continue_tokenizing(options, text)
     }
@@ -269,6 +289,7 @@ impl Preparer<'_> {
             json
         });
         self.set_text_context(&mut options, text.get_token_ids());
+        Arc::make_mut(&mut options).cache_policy.max_cached_tokens = text.get_max_cached_tokens();
         self.finish_request(
             options,
             prompt,
@@ -307,6 +328,7 @@ impl Preparer<'_> {
                 options.continued_tokens
             )));
         }
+        prompt.cache_policy = options.cache_policy;
         if self.config.model.engine != EngineKind::Simulated {
             let token_ids = get_token_ids();
             check_token_ids(field, &token_ids, &self.config.model)?;
@@ -535,6 +557,61 @@ mod tests {
         let request = parse_request(scanner.finish(), Api::Completions, &config, 100).unwrap();
         let format = request.into_input(&config).unwrap().0.answer_format.clone();
         assert!(format.as_ref().unwrap().contains(schema), "{format:?}");
+    }
+
+    /// The tokens of the built-in template before the first message's text.
+    const HEADER_TOKENS: u32 = 9;
+
+    fn build_explicit_chat(document: &str, question: &str) -> Value {
+        let parts = json!([
+            {"type": "text", "text": document, "prompt_cache_breakpoint": {"mode": "explicit"}},
+            {"type": "text", "text": question},
+        ]);
+        json!({
+            "messages": [{"role": "user", "content": parts}],
+            "prompt_cache_options": {"mode": "explicit"},
+            "prompt_cache_retention": "in_memory",
+        })
+    }
+
+    #[test]
+    fn nothing_after_the_last_breakpoint_is_cached() {
+        let config = Config::default();
+        let question = " secret".repeat(10_000);
+        for word_count in [1, 1636, 1637, 1638, 10_000] {
+            let tokenizer = Tokenizer::load(&config).unwrap();
+            let body = build_explicit_chat(&" word".repeat(word_count), &question);
+            // The second request finds the document in the tokenizer's cache.
+            for _ in 0..2 {
+                let step = run_steps_while(&config, &tokenizer, &body, |_| true).unwrap();
+                let expected = CachePolicy {
+                    is_memory_only: true,
+                    max_cached_tokens: Some(HEADER_TOKENS + word_count as u32),
+                };
+                assert_eq!(step.break_value().unwrap().prompt.cache_policy, expected);
+            }
+            let segment_count = tokenizer.prompt_builder.get_cached_segment_count();
+            assert_eq!(segment_count, word_count / 1636, "{word_count}");
+        }
+    }
+
+    #[test]
+    fn text_that_a_template_moves_before_the_breakpoint_is_not_cached() {
+        let mut body = build_explicit_chat(&" word".repeat(1000), "Why?");
+        let message = json!({"role": "developer", "content": "secret"});
+        body["messages"].as_array_mut().unwrap().push(message);
+        let prompt = prepare_request(&ModelConfig::default(), body)
+            .unwrap()
+            .prompt;
+        assert_eq!(prompt.cache_policy.max_cached_tokens, Some(HEADER_TOKENS));
+    }
+
+    #[test]
+    fn an_estimate_has_the_cache_policy() {
+        let text = " word".repeat(100_000);
+        let policy = estimate_request(build_explicit_chat(&text, &text)).cache_policy;
+        assert!(policy.is_memory_only);
+        assert!((90_000..110_000).contains(&policy.max_cached_tokens.unwrap()));
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use kvfleet_config::{ApiKey, Encryption, SecurityConfig};
+use kvfleet_config::{ApiKey, Encryption, KeyAccess, SecurityConfig};
 use subtle::ConstantTimeEq;
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -55,22 +55,26 @@ pub(crate) struct PoolGrant {
 }
 
 impl PoolGrant {
-    /// Returns whether a reload has removed the key or given it to another tenant.
+    /// Returns whether a reload has removed the key, limited it or given it to another tenant.
     pub fn is_revoked(&mut self) -> bool {
         let credentials = self.credentials.borrow_and_update();
         credentials.has_changed()
-            && find_tenant(&credentials.api_keys, self.api_key.as_deref()) != Some(&self.tenant)
+            && authenticate_key(&credentials.api_keys, self.api_key.as_deref())
+                != Some((&self.tenant, KeyAccess::Full))
     }
 }
 
-/// Returns the tenant of the `presented` key, compared in constant time. With no `api_keys`, every
-/// client belongs to the tenant `default`.
-pub fn find_tenant<'a>(api_keys: &'a [ApiKey], presented: Option<&str>) -> Option<&'a str> {
+/// Returns the tenant and the access of the `presented` key, compared in constant time. With no
+/// `api_keys`, every client has full access to the tenant `default`.
+pub fn authenticate_key<'a>(
+    api_keys: &'a [ApiKey],
+    presented: Option<&str>,
+) -> Option<(&'a str, KeyAccess)> {
     if api_keys.is_empty() {
-        return Some(DEFAULT_TENANT);
+        return Some((DEFAULT_TENANT, KeyAccess::Full));
     }
     let presented = presented?.as_bytes();
     (api_keys.iter())
         .find(|entry| entry.key.as_bytes().ct_eq(presented).into())
-        .map(|entry| entry.tenant.as_str())
+        .map(|entry| (entry.tenant.as_str(), entry.access))
 }

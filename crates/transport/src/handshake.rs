@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use kvfleet_config::Config;
+use kvfleet_config::{Config, KeyAccess};
 use kvfleet_model::{EngineKind, ModelConfig};
 use kvfleet_protocol::{NodeId, NodeInfo, Role};
 use prometheus_client::metrics::counter::Counter;
@@ -16,7 +16,7 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 
 use crate::connection::Connection;
-use crate::credentials::{Credentials, CurrentCredentials, PoolGrant, find_tenant};
+use crate::credentials::{Credentials, CurrentCredentials, PoolGrant, authenticate_key};
 use crate::quota::TenantQuota;
 use crate::record_socket::RecordSocket;
 use crate::socket::connect_socket;
@@ -366,11 +366,15 @@ impl Acceptor {
                 return Err("pool access beyond loopback requires security.api_keys".to_owned());
             }
             HandshakeRequest::Pool { api_key } => {
-                let tenant = find_tenant(api_keys, api_key.as_deref());
-                let tenant = tenant
-                    .ok_or("the API key is missing or not valid")?
-                    .to_owned();
-                return Ok(Peer::Pool { tenant });
+                return match authenticate_key(api_keys, api_key.as_deref()) {
+                    Some((tenant, KeyAccess::Full)) => Ok(Peer::Pool {
+                        tenant: tenant.to_owned(),
+                    }),
+                    Some((_, KeyAccess::Inference)) => Err(
+                        "the API key is limited to inference, so it cannot use the pool".to_owned(),
+                    ),
+                    None => Err("the API key is missing or not valid".to_owned()),
+                };
             }
             _ if !is_member => {
                 let name = tls::NODE_SERVER_NAME;

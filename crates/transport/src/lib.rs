@@ -50,7 +50,7 @@ pub use buffer::{Buffer, BufferPool, MIN_SLOT_BYTES};
 pub use certificates::write_certificates;
 pub use cipher::PlaintextReader;
 pub use connection::Connection;
-pub use credentials::find_tenant;
+pub use credentials::authenticate_key;
 pub use data_client::DataClient;
 pub use endpoint::Endpoint;
 pub use fetch::FetchStream;

@@ -159,10 +159,7 @@ pub(crate) mod tests {
 
     /// Each key is its tenant's name: "0", "1" and so on.
     pub fn create_keys(tenant_count: usize) -> Vec<ApiKey> {
-        let create_key = |index: usize| ApiKey {
-            key: index.to_string(),
-            tenant: index.to_string(),
-        };
+        let create_key = |index: usize| ApiKey::new(index.to_string(), index.to_string());
         (0..tenant_count).map(create_key).collect()
     }
 

@@ -205,10 +205,7 @@ async fn another_client_certificate_of_the_authority_is_not_a_node() {
 #[tokio::test]
 async fn an_api_key_selects_the_tenant() {
     let (mut config, directory) = create_tls_config();
-    config.security.api_keys = vec![ApiKey {
-        key: "key-1".to_owned(),
-        tenant: "first".to_owned(),
-    }];
+    config.security.api_keys = vec![ApiKey::new("key-1", "first")];
     let listener = bind_endpoint(&config, Role::Scheduler, &[]).await;
     let _queries = listener.accept_pool_queries();
     let connector = Connector::for_pool_client(Some(directory.path())).unwrap();
@@ -320,10 +317,7 @@ async fn handshakes_beyond_the_burst_of_an_address_are_paced() {
 #[tokio::test]
 async fn handshakes_with_a_valid_api_key_use_none_of_the_burst() {
     let mut config = Config::default();
-    config.security.api_keys = vec![ApiKey {
-        key: "key-1".to_owned(),
-        tenant: "first".to_owned(),
-    }];
+    config.security.api_keys = vec![ApiKey::new("key-1", "first")];
     let listener = bind_endpoint(&config, Role::Scheduler, &[]).await;
     let _queries = listener.accept_pool_queries();
     let connector = Connector::for_pool_client(None).unwrap();

@@ -9,9 +9,9 @@ use http::request::Parts;
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Version, header};
 use http_body_util::Either;
 use hyper::body::Body;
-use kvfleet_config::{Config, Reloader};
+use kvfleet_config::{Config, KeyAccess, Reloader};
 use kvfleet_protocol::{RequestId, TenantId};
-use kvfleet_transport::{QuotaCharge, TenantQuota};
+use kvfleet_transport::{QuotaCharge, TenantQuota, authenticate_key};
 use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
 
@@ -98,9 +98,7 @@ impl Router {
 
     /// Without API keys, the tenant of a connection is known before its first request.
     pub(super) fn charge_new_connection(&self, connection: &ConnectionState) {
-        if let Some(tenant) =
-            kvfleet_transport::find_tenant(&self.credentials.borrow().api_keys, None)
-        {
+        if let Some((tenant, _)) = authenticate_key(&self.credentials.borrow().api_keys, None) {
             let _ = connection.acquire_permit(&self.connection_quota, tenant);
         }
     }
@@ -203,7 +201,7 @@ impl Router {
         connection: &ConnectionState,
         record: &mut RequestRecord,
     ) -> Result<RequestHead, ApiError> {
-        let tenant = self.authenticate_tenant(&headers)?;
+        let (tenant, _) = self.authenticate_tenant(&headers)?;
         record.set_tenant(&tenant);
         let has_several_tenants = self.completions.body_memory.has_several_tenants();
         let tenant_id = has_several_tenants.then(|| TenantId::from_name(&tenant));
@@ -255,7 +253,14 @@ impl Router {
             &self.completions.body_memory,
         );
         let request = async {
-            let tenant = self.authenticate_tenant(&head.headers)?;
+            let (tenant, KeyAccess::Full) = self.authenticate_tenant(&head.headers)? else {
+                let message = "the API key is limited to inference, so it cannot use /v1/cache";
+                return Err(ApiError::reject(
+                    StatusCode::FORBIDDEN,
+                    "permission_denied",
+                    message,
+                ));
+            };
             let permit = self.acquire_request_permit(connection, &tenant)?;
             let mut charge = memory.create_charge(&tenant);
             let body =
@@ -291,15 +296,15 @@ impl Router {
         }
     }
 
-    fn authenticate_tenant(&self, headers: &HeaderMap) -> Result<String, ApiError> {
+    fn authenticate_tenant(&self, headers: &HeaderMap) -> Result<(String, KeyAccess), ApiError> {
         let key = headers
             .get(header::AUTHORIZATION)
             .and_then(|value| value.to_str().ok()?.split_once(' '))
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
             .map(|(_, key)| key.trim_start());
         let credentials = self.credentials.borrow();
-        kvfleet_transport::find_tenant(&credentials.api_keys, key)
-            .map(str::to_owned)
+        authenticate_key(&credentials.api_keys, key)
+            .map(|(tenant, access)| (tenant.to_owned(), access))
             .ok_or_else(|| {
                 let message = "the `Authorization` header must be `Bearer` and a valid API key";
                 ApiError::reject(StatusCode::UNAUTHORIZED, "invalid_api_key", message)

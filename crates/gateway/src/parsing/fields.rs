@@ -1,4 +1,4 @@
-//! The JSON fields of both completion endpoints, and those of OpenAI and vLLM that are not supported.
+//! The JSON fields of both completion endpoints, and those of other servers that are not supported.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use crate::error::ApiError;
 /// Fields, each with the JSON of its values that change nothing. Null is always such a value.
 pub(super) type FieldTable = &'static [(&'static str, &'static [&'static str])];
 
-/// The known fields that would change the prompt or the answer.
+/// The fields of OpenAI and vLLM that would change the prompt or the answer.
 const UNSUPPORTED_FIELDS: FieldTable = &[
     ("audio", &[]),
     ("bad_words", &["[]"]),
@@ -29,14 +29,16 @@ const UNSUPPORTED_FIELDS: FieldTable = &[
     ("length_penalty", &["1", "1.0"]),
     ("logits_processors", &["[]"]),
     ("logprob_token_ids", &["[]"]),
-    ("mm_payload", &[]),
+    ("mm_payload", &["\"tensors\""]),
     ("modalities", &["[\"text\"]"]),
+    ("moderation", &[]),
     ("n", &["1"]),
     ("prompt_embeds", &[]),
     ("prompt_logprobs", &[]),
     ("repetition_detection", &[]),
     ("return_prompt_text", &["false"]),
     ("return_token_offsets", &["false"]),
+    ("return_weight_versions", &["false"]),
     ("structural_tag", &[]),
     ("suffix", &["\"\""]),
     ("thinking_token_budget", &[]),
@@ -47,6 +49,53 @@ const UNSUPPORTED_FIELDS: FieldTable = &[
     ("watermarking", &["true"]),
     ("web_search_options", &[]),
 ];
+/// The same for SGLang. Its `extra_key` separates caches, like `cache_salt`.
+const SGLANG_FIELDS: FieldTable = &[
+    ("custom_logit_processor", &[]),
+    ("custom_params", &["{}"]),
+    ("ebnf", &[]),
+    ("extra_key", &[]),
+    ("input_ids", &[]),
+    ("json_schema", &[]),
+    ("lora_path", &[]),
+    ("no_stop_trim", &["false"]),
+    ("regex", &[]),
+    ("return_cached_tokens_details", &["false"]),
+    ("return_flat_raw_output_top_logprobs", &["false"]),
+    ("return_flat_raw_sampling_mask", &["false"]),
+    ("return_hidden_states", &["false"]),
+    ("return_input_ids_in_sglext", &["false"]),
+    ("return_meta_info", &["false"]),
+    ("return_output_ids_in_sglext", &["false"]),
+    ("return_prompt_token_ids", &["false"]),
+    ("return_routed_experts", &["false"]),
+    ("return_sampling_mask", &["false"]),
+    ("return_spec_tokens_details", &["false"]),
+    ("sampling_params", &["{}"]),
+    ("separate_reasoning", &["true"]),
+    ("session_params", &["{}"]),
+    ("stop_regex", &["[]"]),
+    ("stream_reasoning", &["true"]),
+    ("task", &[]),
+    ("thinking", &[]),
+    ("watermark", &["false"]),
+];
+/// The same for the Responses and Messages APIs, whose fields a client may send to a chat by mistake.
+const OTHER_API_FIELDS: FieldTable = &[
+    ("background", &["false"]),
+    ("context_management", &["[]"]),
+    ("conversation", &[]),
+    ("input", &[]),
+    ("instructions", &["\"\""]),
+    ("max_output_tokens", &[]),
+    ("output_config", &["{}"]),
+    ("previous_input_messages", &["[]"]),
+    ("previous_response_id", &[]),
+    ("reasoning", &["{}"]),
+    ("stop_sequences", &["[]"]),
+    ("system", &["\"\""]),
+    ("truncation", &["\"disabled\""]),
+];
 
 /// Every field may be null or absent.
 #[derive(Debug, Deserialize)]
@@ -56,6 +105,8 @@ pub(super) struct Fields {
     pub prompt: Option<Value>,
     pub add_special_tokens: Option<bool>,
     pub cache_salt: Option<String>,
+    pub prompt_cache_retention: Option<String>,
+    pub prompt_cache_options: Option<Map<String, Value>>,
     pub priority: Option<i64>,
 
     pub messages: Option<Vec<Message>>,
@@ -116,7 +167,10 @@ impl Fields {
 
     /// Unknown fields pass.
     pub fn check_support(&self) -> Result<(), ApiError> {
-        self.reject_fields(UNSUPPORTED_FIELDS, "other values are not supported")
+        self.reject_fields(OTHER_API_FIELDS, "it belongs to another API")?;
+        [UNSUPPORTED_FIELDS, SGLANG_FIELDS]
+            .into_iter()
+            .try_for_each(|table| self.reject_fields(table, "other values are not supported"))
     }
 
     /// Returns the entries of `table` whose field has a value that changes something.

@@ -2,6 +2,7 @@
 
 use serde_json::{Map, Value, json};
 
+use super::cache_options::{BREAKPOINT_KEY, BREAKPOINT_REQUIREMENT, is_valid_breakpoint};
 use super::reject_empty;
 use crate::error::ApiError;
 
@@ -18,7 +19,12 @@ pub(crate) struct Conversation {
     /// The template's other variables. `tools` and `documents` are always there, if only as null.
     pub variables: Map<String, Value>,
     pub continues_final_message: bool,
+    /// The last part that may be cached, if the request caches only up to its breakpoints.
+    pub cache_breakpoint: Option<PartIndex>,
 }
+
+/// The index of a message, and that of a part in its `content`.
+pub(crate) type PartIndex = (usize, usize);
 
 /// The fields of a request that shape a chat's prompt, with their long strings restored.
 pub(super) struct ChatFields {
@@ -27,6 +33,7 @@ pub(super) struct ChatFields {
     pub documents: Option<Vec<Value>>,
     pub template_variables: Map<String, Value>,
     pub reasoning_effort: Option<String>,
+    pub has_explicit_caching: bool,
     pub adds_generation_prompt: Option<bool>,
     pub continues_final_message: bool,
 }
@@ -72,11 +79,40 @@ pub(super) fn build_conversation(fields: ChatFields) -> Result<Conversation, Api
     variables
         .entry("tools")
         .or_insert(tools.transpose()?.into());
+    let mut messages = convert_items(fields.messages, "messages", convert_message)?;
     Ok(Conversation {
-        messages: convert_items(fields.messages, "messages", convert_message)?,
+        cache_breakpoint: remove_breakpoints(&mut messages)?
+            .filter(|_| fields.has_explicit_caching),
+        messages,
         variables,
         continues_final_message: fields.continues_final_message,
     })
+}
+
+/// Validates and removes the breakpoints, and returns the index of the last.
+fn remove_breakpoints(messages: &mut [Message]) -> Result<Option<PartIndex>, ApiError> {
+    let mut last_index = None;
+    for (message_index, message) in messages.iter_mut().enumerate() {
+        let parts = message["content"].as_array_mut();
+        for (part_index, part) in parts.into_iter().flatten().enumerate() {
+            match part
+                .as_object_mut()
+                .and_then(|part| part.shift_remove(BREAKPOINT_KEY))
+            {
+                None => {}
+                Some(value) if is_valid_breakpoint(&value) => {
+                    last_index = Some((message_index, part_index))
+                }
+                _ => {
+                    return Err(ApiError::reject_value(format!(
+                        "`messages[{message_index}].content[{part_index}].{BREAKPOINT_KEY}` must be \
+                         {BREAKPOINT_REQUIREMENT}"
+                    )));
+                }
+            }
+        }
+    }
+    Ok(last_index)
 }
 
 /// The path of a field within an item, and what its value must be.
@@ -188,6 +224,9 @@ fn convert_content(content: Option<Value>) -> Option<Vec<Value>> {
         Some(_) => return None,
     };
     let convert_part = |mut part: Value| {
+        let breakpoint = part
+            .as_object_mut()
+            .and_then(|part| take_field(part, BREAKPOINT_KEY));
         let text = match part["type"].as_str() {
             None if part.is_string() => part,
             Some("text" | "input_text" | "output_text") => part["text"].take(),
@@ -200,7 +239,8 @@ fn convert_content(content: Option<Value>) -> Option<Vec<Value>> {
             ("type", "text".into()),
             ("text", text.is_string().then_some(text)?),
         ];
-        Some(entries.into_iter().collect())
+        let breakpoint = breakpoint.map(|value| (BREAKPOINT_KEY, value));
+        Some(entries.into_iter().chain(breakpoint).collect())
     };
     parts.into_iter().map(convert_part).collect()
 }

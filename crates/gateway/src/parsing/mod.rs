@@ -2,6 +2,7 @@
 
 mod answer_format;
 mod bulk;
+mod cache_options;
 mod delimiters;
 mod fields;
 mod format_validation;
@@ -23,7 +24,7 @@ use serde_json::Value;
 
 use self::fields::Fields;
 use self::messages::{ChatFields, build_conversation};
-pub(crate) use self::messages::{Conversation, Message};
+pub(crate) use self::messages::{Conversation, Message, PartIndex};
 pub(crate) use self::numbers::{get_number_literal, wrap_number_literals};
 pub(crate) use self::options::{RequestOptions, TextOptions, check_token_ids};
 pub(crate) use self::scanner::{BodyScanner, ScannedBody};
@@ -177,6 +178,7 @@ impl ParsedRequest {
             documents: fields.documents,
             template_variables: fields.chat_template_kwargs.unwrap_or_default(),
             reasoning_effort: fields.reasoning_effort.map(map_effort),
+            has_explicit_caching: options.cache_policy.max_cached_tokens.is_some(),
             adds_generation_prompt: fields.add_generation_prompt,
             continues_final_message: fields.continue_final_message == Some(true),
         };

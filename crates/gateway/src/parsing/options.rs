@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use kvfleet_config::{ApiConfig, Config};
 use kvfleet_model::{EngineKind, ModelConfig};
-use kvfleet_protocol::{CacheScope, OutputLimits, SamplingParameters, TenantId};
+use kvfleet_protocol::{CachePolicy, CacheScope, OutputLimits, SamplingParameters, TenantId};
 
 use super::Api;
 use super::answer_format::needs_engine_format;
+use super::cache_options::parse_cache_policy;
 use super::fields::{Fields, StopStrings};
 use crate::error::ApiError;
 
@@ -59,6 +60,8 @@ pub(crate) struct RequestOptions {
     pub priority: i64,
     /// [`CacheScope::salt`].
     salt: u64,
+    /// A limit on the cached tokens is 0 until the prompt is tokenized.
+    pub cache_policy: CachePolicy,
     pub is_streaming: bool,
     /// A stream ends with a usage chunk.
     pub includes_usage: bool,
@@ -126,6 +129,10 @@ impl RequestOptions {
             max_tokens_field,
             context_limit,
             salt: CacheScope::hash_salt(fields.cache_salt.as_deref()),
+            cache_policy: parse_cache_policy(
+                fields.prompt_cache_retention.as_deref(),
+                fields.prompt_cache_options.as_ref(),
+            )?,
             api,
             sampling: validate_sampling(fields, &text.stop_token_ids, config)?,
             is_engine_formatted: needs_engine_format(fields, api, config)?,

@@ -458,3 +458,49 @@ fn parsed_request_keeps_the_length_of_its_structure_but_not_a_copy() {
     assert_eq!(request.body.get_total_bytes(), body.len());
     assert_eq!(request.body.structure.capacity(), 0);
 }
+
+#[test]
+fn invalid_cache_fields_and_dropped_fields_are_named() {
+    let build_messages = |breakpoint: Value| {
+        let part = json!({"type": "text", "text": "a", "prompt_cache_breakpoint": breakpoint});
+        json!([{"role": "user", "content": [part]}])
+    };
+    let breakpoint_path = "messages[0].content[0].prompt_cache_breakpoint";
+    for (field, value, expected) in [
+        ("prompt_cache_retention", json!("in-memory"), "in_memory"),
+        ("prompt_cache_retention", json!(1), "prompt_cache_retention"),
+        (
+            "prompt_cache_options",
+            json!("explicit"),
+            "prompt_cache_options",
+        ),
+        (
+            "prompt_cache_options",
+            json!({"mode": "off"}),
+            "options.mode",
+        ),
+        (
+            "prompt_cache_options",
+            json!({"mdoe": "explicit"}),
+            "options.mdoe",
+        ),
+        ("prompt_cache_options", json!({"ttl": "1h"}), "options.ttl"),
+        ("messages", build_messages(json!(true)), breakpoint_path),
+        ("messages", build_messages(json!({})), breakpoint_path),
+        (
+            "previous_response_id",
+            json!("resp_1"),
+            "previous_response_id",
+        ),
+        ("lora_path", json!("adapter"), "lora_path"),
+        ("extra_key", json!("user-1"), "extra_key"),
+    ] {
+        let mut body = json!({"messages": build_messages(Value::Null)});
+        body[field] = value;
+        let error = get_error(Api::Chat, &body.to_string());
+        assert!(
+            error.status == 400 && error.message.contains(expected),
+            "{error:?}"
+        );
+    }
+}

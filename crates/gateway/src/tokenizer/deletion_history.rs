@@ -60,7 +60,7 @@ mod tests {
     use kvfleet_protocol::Namespace;
 
     use super::*;
-    use crate::tokenizer::{TextKind, Tokenizer};
+    use crate::tokenizer::{TextInput, TextKind, Tokenizer};
 
     #[test]
     fn a_text_that_is_tokenized_during_its_deletion_is_not_cached() {
@@ -74,7 +74,11 @@ mod tests {
             let builder = Tokenizer::load(&Config::default()).unwrap().prompt_builder;
             let start_prompt = || {
                 let text = "word ".repeat(20_000);
-                builder.start_prompt(text, TextKind::Raw, false, Namespace::default(), scope)
+                builder.start_prompt(
+                    TextInput::new(text, TextKind::Raw, false),
+                    Namespace::default(),
+                    scope,
+                )
             };
             let (mut started, batch_count) = (start_prompt(), builder.count_deletion_batches());
             assert!(builder.advance_prompt(&mut started, 1).unwrap().is_none());

@@ -20,7 +20,7 @@ use kvfleet_config::Config;
 use serde_json::Value;
 
 pub(crate) use self::chat::ChatContext;
-use self::chat::ChatTemplate;
+use self::chat::{ChatTemplate, RenderedChat};
 use self::control_tokens::ControlTokens;
 pub(crate) use self::decoder::{Decoder, DecoderState, PROMPT_CONTEXT_TOKENS};
 use self::encoder::Encoder;
@@ -29,8 +29,8 @@ use self::files::TokenizerFiles;
 use self::length_bound::LengthBound;
 use self::normal_form::NormalForm;
 pub(crate) use self::text_estimate::TYPICAL_BYTES_PER_TOKEN;
-pub(crate) use self::text_prompt::TextPrompt;
 use self::text_prompt::TextPromptBuilder;
+pub(crate) use self::text_prompt::{TextInput, TextPrompt};
 use crate::error::ApiError;
 use crate::parsing::Conversation;
 
@@ -106,8 +106,8 @@ impl Tokenizer {
         (self.chat_template).build_context(conversation, &self.control_tokens)
     }
 
-    /// Returns a text of [`TextKind::Chat`], or `None` if `context` needs another call.
-    pub fn render_chat(&self, context: &mut ChatContext) -> Result<Option<String>, ApiError> {
+    /// Returns `None` if `context` needs another call.
+    pub fn render_chat(&self, context: &mut ChatContext) -> Result<Option<RenderedChat>, ApiError> {
         self.chat_template.render(context)
     }
 

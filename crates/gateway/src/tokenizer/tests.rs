@@ -26,9 +26,7 @@ pub(crate) fn encode_text(tokenizer: &Tokenizer, text: &str, namespace: u8) -> V
     let namespace = Namespace([namespace; 32]);
     let builder = &tokenizer.prompt_builder;
     let mut text = builder.start_prompt(
-        text.into(),
-        TextKind::Raw,
-        true,
+        TextInput::new(text.into(), TextKind::Raw, true),
         namespace,
         Default::default(),
     );
@@ -122,7 +120,7 @@ fn load_from(path: &std::path::Path) -> anyhow::Result<Tokenizer> {
 fn render_chat(tokenizer: &Tokenizer, messages: Value) -> Result<String, ApiError> {
     let conversation = parse_conversation(&json!({"messages": messages}));
     let text = tokenizer.render_chat(&mut tokenizer.build_chat_context(conversation)?)?;
-    Ok(text.unwrap())
+    Ok(text.unwrap().text)
 }
 
 #[test]
@@ -160,9 +158,7 @@ fn text_without_spaces_is_cached_too() {
             encode_whole(&REFERENCE, &text)
         );
         let follow_up = builder.start_prompt(
-            text + "?",
-            TextKind::Raw,
-            true,
+            TextInput::new(text + "?", TextKind::Raw, true),
             Namespace([0; 32]),
             Default::default(),
         );
@@ -180,9 +176,7 @@ fn full_cache_keeps_a_new_document_until_its_first_follow_up() {
         encode_text(&tokenizer, &text, namespace);
     }
     let follow_up = (tokenizer.prompt_builder).start_prompt(
-        text,
-        TextKind::Raw,
-        true,
+        TextInput::new(text, TextKind::Raw, true),
         Namespace([195; 32]),
         Default::default(),
     );
@@ -205,9 +199,7 @@ fn step_ends_at_its_limit_and_an_unbounded_word_is_an_error() {
     let encode = |text: &str| {
         let builder = &BUILT_IN.prompt_builder;
         let mut text = builder.start_prompt(
-            text.into(),
-            TextKind::Raw,
-            true,
+            TextInput::new(text.into(), TextKind::Raw, true),
             Namespace([7; 32]),
             Default::default(),
         );
@@ -259,9 +251,7 @@ fn control_tokens_and_markers_in_messages_stay_text() {
     let text = render_chat(&BUILT_IN, json!([{"role": "user", "content": content}])).unwrap();
     let builder = &BUILT_IN.prompt_builder;
     let mut prompt = builder.start_prompt(
-        text,
-        TextKind::Chat,
-        false,
+        TextInput::new(text, TextKind::Chat, false),
         Namespace::default(),
         Default::default(),
     );
@@ -304,9 +294,7 @@ fn custom_tokenizer_keeps_its_special_tokens_spaces_and_template() {
         assert_eq!(ids[..4], [1, 5, 2, 4]);
         let builder = &tokenizer.prompt_builder;
         let mut plain = builder.start_prompt(
-            text.clone(),
-            TextKind::Raw,
-            false,
+            TextInput::new(text.clone(), TextKind::Raw, false),
             Namespace([0; 32]),
             Default::default(),
         );
@@ -364,8 +352,11 @@ fn cached_ids_expire_unless_a_prompt_uses_them() {
     let builder = Tokenizer::load(&Config::default()).unwrap().prompt_builder;
     let build_prompt = |word: &str| {
         let (text, namespace) = (word.repeat(5000), Namespace::default());
-        let mut prompt =
-            builder.start_prompt(text, TextKind::Raw, false, namespace, Default::default());
+        let mut prompt = builder.start_prompt(
+            TextInput::new(text, TextKind::Raw, false),
+            namespace,
+            Default::default(),
+        );
         builder.advance_prompt(&mut prompt, usize::MAX).unwrap();
     };
     build_prompt("idle ");
@@ -387,8 +378,11 @@ fn a_deletion_removes_the_cached_ids_of_its_scope_only() {
     let scopes = [("a", Some("x")), ("a", Some("y")), ("b", Some("x"))];
     for (tenant, salt) in scopes {
         let (text, scope) = ("word ".repeat(5000), CacheScope::new(tenant, salt));
-        let mut prompt =
-            builder.start_prompt(text, TextKind::Raw, false, Namespace::default(), scope);
+        let mut prompt = builder.start_prompt(
+            TextInput::new(text, TextKind::Raw, false),
+            Namespace::default(),
+            scope,
+        );
         builder.advance_prompt(&mut prompt, usize::MAX).unwrap();
     }
     let segment_count = builder.get_cached_segment_count() / scopes.len();

@@ -70,6 +70,26 @@ fn round_to_size_class(byte_count: usize) -> usize {
     byte_count.next_multiple_of((byte_count.next_power_of_two() / 8).max(1))
 }
 
+/// A text, and how to tokenize it.
+pub(crate) struct TextInput {
+    pub text: String,
+    pub kind: TextKind,
+    pub adds_special_tokens: bool,
+    /// No text after this many bytes is cached, here or as blocks.
+    pub max_cached_bytes: Option<usize>,
+}
+
+impl TextInput {
+    pub fn new(text: String, kind: TextKind, adds_special_tokens: bool) -> Self {
+        Self {
+            text,
+            kind,
+            adds_special_tokens,
+            max_cached_bytes: None,
+        }
+    }
+}
+
 /// A text, and the result for its first `encoded_bytes`.
 pub(crate) struct TextPrompt {
     text: String,
@@ -81,6 +101,9 @@ pub(crate) struct TextPrompt {
     id_count: usize,
     /// The special tokens that follow the text.
     suffix: Vec<u32>,
+    max_cached_bytes: Option<usize>,
+    /// The ids so far that end within `max_cached_bytes`.
+    cacheable_id_count: usize,
     /// The cache key of the last segment.
     key: PrefixKey,
     /// [`TextPromptBuilder::count_deletion_batches`] when the request arrived.
@@ -107,6 +130,26 @@ impl TextPrompt {
         (self.id_count * self.text.len()).checked_div(self.encoded_bytes)
     }
 
+    /// Returns the share of the text that may be cached, if that is limited.
+    pub fn get_cacheable_share(&self) -> Option<f64> {
+        Some(self.max_cached_bytes? as f64 / self.text.len().max(1) as f64)
+    }
+
+    /// Returns [`kvfleet_protocol::CachePolicy::max_cached_tokens`], once the text is finished.
+    pub fn get_max_cached_tokens(&self) -> Option<u32> {
+        self.max_cached_bytes
+            .map(|_| self.cacheable_id_count as u32)
+    }
+
+    /// Returns the start of the next segment that lies within `max_cached_bytes`.
+    fn get_cacheable_text(&self) -> &str {
+        let segment = self.get_next_segment();
+        let max_bytes = self.max_cached_bytes.unwrap_or(usize::MAX);
+        &segment[..segment
+            .len()
+            .min(max_bytes.saturating_sub(self.encoded_bytes))]
+    }
+
     pub fn get_next_segment(&self) -> &str {
         &self.text[self.encoded_bytes..][..self.next_segment_bytes]
     }
@@ -122,6 +165,10 @@ impl TextPrompt {
     }
 
     fn append_segment(&mut self, segment: Arc<Segment>, encoder: &Encoder) {
+        if self.next_segment_bytes > 0 && self.get_cacheable_text().len() == self.next_segment_bytes
+        {
+            self.cacheable_id_count = self.id_count + segment.ids.len();
+        }
         self.encoded_bytes += self.next_segment_bytes;
         self.next_segment_bytes = encoder
             .find_first_segment(&self.text[self.encoded_bytes..])
@@ -178,15 +225,19 @@ impl TextPromptBuilder {
         }
     }
 
-    /// Takes the longest prefix of `text` from the cache, without tokenizing.
+    /// Takes the longest prefix of `input` from the cache, without tokenizing.
     pub fn start_prompt(
         &self,
-        text: String,
-        kind: TextKind,
-        adds_special_tokens: bool,
+        input: TextInput,
         namespace: Namespace,
         scope: CacheScope,
     ) -> TextPrompt {
+        let TextInput {
+            text,
+            kind,
+            adds_special_tokens,
+            max_cached_bytes,
+        } = input;
         let [prefix, suffix] = match adds_special_tokens {
             true => self.encoder.get_special_tokens(),
             false => Default::default(),
@@ -197,6 +248,8 @@ impl TextPromptBuilder {
             encoded_bytes: 0,
             id_count: prefix.len(),
             suffix,
+            max_cached_bytes,
+            cacheable_id_count: 0,
             estimate: None,
             deletion_batch_count: self.count_deletion_batches(),
             key: PrefixKey {
@@ -267,6 +320,18 @@ impl TextPromptBuilder {
             {
                 self.cache.remove(key);
             }
+            let cacheable_text = prompt.get_cacheable_text();
+            if (1..prompt.next_segment_bytes).contains(&cacheable_text.len()) {
+                // A token that spans the breakpoint differs from that of the shorter text.
+                let ids = self
+                    .encoder
+                    .encode_segment(cacheable_text, prompt.key.kind)?;
+                let common_ids = ids
+                    .iter()
+                    .zip(&segment.ids)
+                    .take_while(|(left, right)| left == right);
+                prompt.cacheable_id_count = prompt.id_count + common_ids.count();
+            }
             prompt.append_segment(segment, &self.encoder);
             prompt.key = key.unwrap_or(prompt.key);
         }
@@ -303,16 +368,18 @@ impl TextPromptBuilder {
     }
 
     /// Returns the cache key of the next segment. Only the last segment of a text can be short, and
-    /// it has no key because it seldom recurs.
+    /// it has no key because it seldom recurs. Nor has one that ends after `max_cached_bytes`.
     fn compute_next_key(&self, prompt: &TextPrompt) -> Option<PrefixKey> {
         let text = prompt.get_next_segment();
-        (text.len() >= SEGMENT_BYTES).then(|| {
-            let hashes = [prompt.key.hash, self.hash_bytes(text.as_bytes())];
-            PrefixKey {
-                hash: self.hash_bytes(hashes.map(u128::to_le_bytes).as_flattened()),
-                ..prompt.key
-            }
-        })
+        (text.len() >= SEGMENT_BYTES && prompt.get_cacheable_text().len() == text.len()).then(
+            || {
+                let hashes = [prompt.key.hash, self.hash_bytes(text.as_bytes())];
+                PrefixKey {
+                    hash: self.hash_bytes(hashes.map(u128::to_le_bytes).as_flattened()),
+                    ..prompt.key
+                }
+            },
+        )
     }
 
     fn hash_bytes(&self, bytes: &[u8]) -> u128 {

@@ -72,10 +72,7 @@ mod tests {
 
     fn create_memory(tenants: &[&str]) -> BodyMemory {
         let mut config = Config::default();
-        let keys = tenants.iter().map(|&name| ApiKey {
-            key: name.into(),
-            tenant: name.into(),
-        });
+        let keys = tenants.iter().map(|&name| ApiKey::new(name, name));
         config.security.api_keys = keys.collect();
         BodyMemory::new(&config, Arc::default())
     }

@@ -248,6 +248,7 @@ impl CompletionHandler {
         self.metrics.estimated_requests.inc();
         let placeholder = Prompt {
             chain: estimate.chain,
+            cache_policy: estimate.cache_policy,
             ..build_prompt(Namespace::default(), &[], self.config.model.block_tokens)
         };
         let request = submit(

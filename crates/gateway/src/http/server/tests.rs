@@ -273,10 +273,7 @@ fn create_truncated_gzip(decoded_bytes: usize) -> Vec<u8> {
 /// Sends a gzip body for each tenant and decompressed size. Returns how many ended before the last.
 async fn count_earlier_responses(tenants: &[&str], uploads: &[(&str, usize)]) -> usize {
     let mut config = Config::default();
-    config.security.api_keys = Vec::from_iter(tenants.iter().map(|&name| ApiKey {
-        key: name.into(),
-        tenant: name.into(),
-    }));
+    config.security.api_keys = Vec::from_iter(tenants.iter().map(|&name| ApiKey::new(name, name)));
     let server = start_configured_server(start_pool(), config, Arc::default()).await;
     let (mut client, connection) = h2::client::handshake(server).await.unwrap();
     tokio::spawn(connection);

@@ -1,6 +1,7 @@
 //! Renders a conversation as one text, the way vLLM does with `transformers`.
 //! `tests/python/test_chat_templates.py` compares the two.
 
+mod breakpoint;
 mod content_format;
 mod environment;
 mod python_json;
@@ -54,10 +55,19 @@ struct NamedTemplate {
 /// A conversation as the variables of a template.
 pub(crate) struct ChatContext {
     variables: minijinja::Value,
+    /// The same with the tags that locate the cache breakpoint, if there is one.
+    tagged_variables: Option<minijinja::Value>,
     has_tools: bool,
     continued_text: Option<String>,
     /// The next attempt's index in `FUEL_LIMITS`.
     attempt_index: usize,
+}
+
+pub(crate) struct RenderedChat {
+    /// Of [`super::TextKind::Chat`].
+    pub text: String,
+    /// The length of `text` up to [`Conversation::cache_breakpoint`], or 0 without one.
+    pub breakpoint_bytes: usize,
 }
 
 impl ChatContext {
@@ -143,13 +153,42 @@ impl ChatTemplate {
         conversation: Conversation,
         control_tokens: &ControlTokens,
     ) -> Result<ChatContext, ApiError> {
+        let has_tools = !conversation.variables["tools"].is_null();
+        let template = self.select_template(has_tools);
+        let tagged_variables = conversation.cache_breakpoint.map(|index| {
+            let tagged = Conversation {
+                messages: breakpoint::tag_messages(conversation.messages.clone(), index),
+                variables: conversation.variables.clone(),
+                ..conversation
+            };
+            self.build_variables(tagged, template, control_tokens)
+        });
+        let (variables, continued_text) =
+            self.build_variables(conversation, template, control_tokens)?;
+        Ok(ChatContext {
+            variables,
+            tagged_variables: tagged_variables
+                .transpose()?
+                .map(|(variables, _)| variables),
+            has_tools,
+            continued_text,
+            attempt_index: 0,
+        })
+    }
+
+    /// Also returns the text of the final message, if the answer continues it.
+    fn build_variables(
+        &self,
+        conversation: Conversation,
+        template: &NamedTemplate,
+        control_tokens: &ControlTokens,
+    ) -> Result<(minijinja::Value, Option<String>), ApiError> {
         let Conversation {
             mut messages,
             mut variables,
             continues_final_message,
+            ..
         } = conversation;
-        let has_tools = !variables["tools"].is_null();
-        let template = self.select_template(has_tools);
         for message in &mut messages {
             if !template.reads_content_parts || message["role"] == "tool" {
                 message["content"] = join_parts(message["content"].take()).into();
@@ -184,20 +223,43 @@ impl ChatTemplate {
             false => None,
         };
         variables.insert("messages".into(), messages.into());
-        Ok(ChatContext {
-            variables: values::convert_json(variables.into()),
-            has_tools,
-            continued_text,
-            attempt_index: 0,
-        })
+        Ok((values::convert_json(variables.into()), continued_text))
     }
 
     /// Returns `None` if `context` needs another attempt.
-    pub(super) fn render(&self, context: &mut ChatContext) -> Result<Option<String>, ApiError> {
-        let environment = &self.environments[context.attempt_index];
+    pub(super) fn render(
+        &self,
+        context: &mut ChatContext,
+    ) -> Result<Option<RenderedChat>, ApiError> {
         context.attempt_index += 1;
+        let Some(mut text) = self.render_variables(context, &context.variables)? else {
+            return Ok(None);
+        };
+        let mut breakpoint_bytes = 0;
+        if let Some(variables) = &context.tagged_variables {
+            let Some(tagged_text) = self.render_variables(context, variables)? else {
+                return Ok(None);
+            };
+            breakpoint_bytes = breakpoint::count_bytes_before_tag(&text, &tagged_text);
+        }
+        if let Some(continued_text) = &context.continued_text {
+            text = cut_at_tag(text, continued_text)?;
+        }
+        Ok(Some(RenderedChat {
+            breakpoint_bytes: breakpoint_bytes.min(text.len()),
+            text,
+        }))
+    }
+
+    /// Returns `None` if the current attempt of `context` has too little fuel.
+    fn render_variables(
+        &self,
+        context: &ChatContext,
+        variables: &minijinja::Value,
+    ) -> Result<Option<String>, ApiError> {
+        let environment = &self.environments[context.attempt_index - 1];
         let template = &self.select_template(context.has_tools).compiled;
-        let text = match template.render(environment, context.variables.clone()) {
+        let text = match template.render(environment, variables.clone()) {
             Ok(text) => text,
             Err(error) if !is_out_of_fuel(&error) => {
                 let message = format!("the chat template rejects `messages`: {error}");
@@ -211,12 +273,8 @@ impl ChatTemplate {
                 )));
             }
         };
-        let get_variable = |name: &str| context.variables.get_attr(name).ok();
-        let text = self.boundaries.resolve_markers(text, &get_variable);
-        match &context.continued_text {
-            Some(continued_text) => cut_at_tag(text, continued_text).map(Some),
-            None => Ok(Some(text)),
-        }
+        let get_variable = |name: &str| variables.get_attr(name).ok();
+        Ok(Some(self.boundaries.resolve_markers(text, &get_variable)))
     }
 }
 
