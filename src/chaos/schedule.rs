@@ -147,6 +147,7 @@ mod tests {
             prefill_workers: 8,
             decode_workers: 12,
             elastic_workers: 0,
+            locations: Default::default(),
         };
         let period = Duration::ZERO..Duration::from_secs(600);
         let generate =

@@ -95,6 +95,7 @@ fn select_faults(args: &Args, job: &LoadJob) -> anyhow::Result<Vec<ScriptedFault
         prefill_workers: args.cluster.get_count(Role::Prefill),
         decode_workers: args.cluster.get_count(Role::Decode),
         elastic_workers: args.cluster.get_count(Role::Auto),
+        locations: Default::default(),
     };
     let period = get_fault_period(job);
     let mut faults = generate_faults(topology, args.workload.seed, period, args.fault_gap);

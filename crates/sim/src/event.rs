@@ -14,6 +14,7 @@ use kvfleet_worker::engine::simulated::JobResult;
 use kvfleet_worker::{FetchId, OutboundId, SsdReadJob};
 
 use crate::clients::ClientEvent;
+use crate::fabric::Transit;
 use crate::topology::NodeIndex;
 
 /// Names a fetch stream among those of one reader, across its restarts.
@@ -53,10 +54,12 @@ pub(crate) enum Event<P> {
     Packet {
         sender: u16,
         receiver: u16,
-        /// It has waited for its sender's link, so it is out of order with other packets.
+        /// It has waited for a link or crossed domains, so it is out of order with other packets.
         was_queued: bool,
         packet: Packet<P>,
     },
+    /// The packet has reached the next of the links between its domains.
+    Transit(Box<Transit<P>>),
     /// The packets that `receiver` holds from `sender` may pass.
     ReleasePackets {
         sender: NodeIndex,

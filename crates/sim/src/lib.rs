@@ -8,7 +8,9 @@ mod degradation;
 mod deletion;
 mod devices;
 mod event;
+mod fabric;
 mod faults;
+mod locations;
 mod monitor;
 mod network;
 mod node;
@@ -28,6 +30,7 @@ mod worker;
 
 pub use degradation::RETRANSMISSION_TIMEOUT;
 pub use deletion::{DeletionCounts, run_deletion_seed};
+pub use locations::{LocationOptions, Segment};
 pub use network::NetworkConditions;
 pub use parallel::choose_thread_count;
 pub use recovery::check_fault_run;

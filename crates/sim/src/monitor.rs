@@ -1,13 +1,13 @@
 //! What only the simulator can see: counters, stores and the nodes' final state.
 
-use kvfleet_bench::{FleetObservations, FleetState, Recorder, Report, ViolationKind};
+use kvfleet_bench::{FleetObservations, FleetState, FleetUsage, Recorder, Report, ViolationKind};
 use kvfleet_gateway::requests::{DeletionOutcome, RequestCounters};
 use kvfleet_protocol::Role;
 
 use crate::node::{Node, Process};
 use crate::payload_mode::PayloadMode;
 use crate::pipeline::RecordSink;
-use crate::simulation::Simulation;
+use crate::simulation::{SAMPLE_INTERVAL, Simulation};
 use crate::topology::NodeIndex;
 
 impl<E: PayloadMode> Simulation<E> {
@@ -26,6 +26,9 @@ impl<E: PayloadMode> Simulation<E> {
             }
         }
         self.usage.finish_round(elapsed);
+        let is_scored = (elapsed.checked_sub(SAMPLE_INTERVAL))
+            .is_some_and(|start| self.setup.plan.scored_time.contains(&start));
+        (self.get_fabric()).finish_sample(SAMPLE_INTERVAL * u32::from(is_scored));
         if !self.hot_chain.is_empty() && elapsed <= self.setup.plan.scored_time.end {
             let block_count: usize = topology
                 .get_workers()
@@ -81,6 +84,8 @@ impl<E: PayloadMode> Simulation<E> {
             .clients
             .take()
             .expect("the gateways' shard has the clients");
+        let scale = (self.setup.config.hardware).get_scale(&self.setup.config.model);
+        let shared_links = self.get_fabric().get_usage(scale);
         let history = clients.checker.finish_history();
         let recorder = match history.sink {
             RecordSink::Recorder(recorder) => *recorder,
@@ -93,7 +98,10 @@ impl<E: PayloadMode> Simulation<E> {
             }
         };
         let mut report = recorder.create_report(FleetObservations {
-            usage: Some(self.usage.into_usage()),
+            usage: Some(FleetUsage {
+                shared_links,
+                ..self.usage.into_usage()
+            }),
             prefilled_requests: self
                 .shards
                 .iter()

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use anyhow::ensure;
 use kvfleet_protocol::{NetworkCommand, NetworkEvent, NodeInfo, RedialSchedule, Role, Timestamp};
 use rand::Rng;
 
@@ -22,9 +23,37 @@ pub struct NetworkConditions {
     pub latency_jitter: Duration,
     /// Added to everything that a worker sends to a scheduler.
     pub report_delay: Duration,
+    /// The total link rate of a domain's workers, over the rate of its uplink.
+    pub oversubscription: f64,
+    /// The rate of a zone's link, as a share of the total link rate of its workers.
+    pub zone_link_share: f64,
 }
 
 impl NetworkConditions {
+    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        ensure!(
+            !self.get_fabric_delay().is_zero(),
+            "--latency must be positive, and at least 2ns"
+        );
+        ensure!(
+            (1.0..=10_000.0).contains(&self.oversubscription),
+            "--oversubscription is {}, but must be from 1 to 10000",
+            self.oversubscription
+        );
+        ensure!(
+            self.zone_link_share >= 0.0001,
+            "--zone-link-share is {}, but must be at least 0.01%",
+            self.zone_link_share
+        );
+        Ok(())
+    }
+
+    /// Returns the least delay of a packet to the shared links, and from them.
+    #[inline]
+    pub(crate) fn get_fabric_delay(&self) -> Duration {
+        self.latency / 2
+    }
+
     /// Returns the delay of a packet without jitter.
     #[inline]
     pub(crate) fn get_least_delay(
@@ -171,7 +200,11 @@ impl<E: PayloadMode> Shard<E> {
     ) {
         let (conditions, topology) = (self.setup.scenario.network, self.setup.scenario.topology);
         let sent_at = self.queue_on_egress(sender, receiver, &packet);
-        let mut at = sent_at + conditions.get_least_delay(topology, sender, receiver);
+        let is_cross_domain = self.fabric.is_cross_domain(sender, receiver);
+        let mut at = match is_cross_domain {
+            true => sent_at + conditions.get_fabric_delay(),
+            false => sent_at + conditions.get_least_delay(topology, sender, receiver),
+        };
         let host = self.get_node_mut(sender);
         if !conditions.latency_jitter.is_zero() {
             // The cube keeps most packets quick and a few slow.
@@ -181,6 +214,9 @@ impl<E: PayloadMode> Shard<E> {
             let last_arrival = host.last_arrivals.entry(receiver).or_default();
             at = at.max(*last_arrival);
             *last_arrival = at;
+        }
+        if is_cross_domain {
+            return self.post_transit(at, sender, receiver, packet);
         }
         let key = host.keys.create_key(at);
         self.post_event(
@@ -343,7 +379,7 @@ impl<E: PayloadMode> Shard<E> {
             role,
             name: topology.get_name(peer),
             incarnation: incarnation.into(),
-            location: Default::default(),
+            location: topology.get_location(peer),
         };
         let is_listed = role == Role::Scheduler && !self.unlisted_schedulers.contains(&peer);
         let scheduler_rank = is_listed.then_some(peer as u32);

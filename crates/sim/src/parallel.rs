@@ -12,6 +12,7 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use kvfleet_protocol::{Payload, Timestamp};
 
+use crate::fabric::get_fabric_node;
 use crate::payload_mode::PayloadMode;
 use crate::shard::{Mailbox, Shard};
 use crate::topology::NodeIndex;
@@ -77,8 +78,15 @@ pub(crate) struct ShardRunner<P> {
 impl<P: Payload + Sync> ShardRunner<P> {
     pub fn new(scenario: &Scenario, node_ranges: &[Range<NodeIndex>]) -> anyhow::Result<Self> {
         let shard_count = node_ranges.len();
-        // Schedulers come first and workers last, so these two nodes have the least delay.
+        let has_fabric = |shard: usize| {
+            scenario.topology.get_domain_count() > 1
+                && node_ranges[shard].contains(&get_fabric_node(scenario.topology))
+        };
         let get_least_delay = |sender: usize, receiver: usize| {
+            if has_fabric(sender) || has_fabric(receiver) {
+                return scenario.network.get_fabric_delay();
+            }
+            // Schedulers come first and workers last, so these two nodes have the least delay.
             let (sender, receiver) = (node_ranges[sender].start, node_ranges[receiver].end - 1);
             (scenario.network).get_least_delay(scenario.topology, sender, receiver)
         };
@@ -208,13 +216,7 @@ mod tests {
     #[test]
     fn the_thread_count_is_bounded_by_the_cores_and_the_fleet() {
         let choose_for = |(worker_count, core_count)| {
-            let topology = Topology {
-                schedulers: 1,
-                gateways: 1,
-                prefill_workers: worker_count,
-                decode_workers: worker_count,
-                elastic_workers: 0,
-            };
+            let topology = Topology::new(1, 1, worker_count, worker_count);
             choose_thread_count(topology, core_count)
         };
         let cases = [(10, 64), (500, 0), (500, 2), (500, 8), (500, 64)];
@@ -223,13 +225,7 @@ mod tests {
 
     #[test]
     fn shards_cover_every_node_once_and_keep_the_gateways_together() {
-        let topology = Topology {
-            schedulers: 3,
-            gateways: 2,
-            prefill_workers: 4,
-            decode_workers: 6,
-            elastic_workers: 0,
-        };
+        let topology = Topology::new(3, 2, 4, 6);
         for thread_count in 0..100 {
             let shards = divide_nodes(topology, thread_count);
             assert!(

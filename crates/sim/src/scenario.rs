@@ -75,6 +75,8 @@ impl Scenario {
                 latency: Duration::from_micros(500),
                 latency_jitter: Duration::ZERO,
                 report_delay: Duration::ZERO,
+                oversubscription: 8.0,
+                zone_link_share: 0.01,
             },
             straggler_share: 0.0,
             straggler_speed: 1.0,

@@ -34,6 +34,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         prefill_workers,
         decode_workers: prefill_workers + random.random_range(0..=2),
         elastic_workers: 0,
+        locations: Default::default(),
     };
     // A generator of its own leaves the other choices of each seed as they are.
     let role_random = &mut Xoshiro256PlusPlus::seed_from_u64(!seed);

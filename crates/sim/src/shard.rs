@@ -15,6 +15,7 @@ use crate::clients::{ClientAction, Clients};
 use crate::degradation::DelayedWork;
 use crate::deletion::Response;
 use crate::event::{Event, Input};
+use crate::fabric::Fabric;
 use crate::network::NetworkFaults;
 use crate::node::Node;
 use crate::payload_mode::PayloadMode;
@@ -46,6 +47,7 @@ pub(crate) struct Shard<E: PayloadMode> {
     pub index: usize,
     pub now: Timestamp,
     pub faults: NetworkFaults,
+    pub fabric: Fabric,
     /// The schedulers that run, but are not in the configured list.
     pub unlisted_schedulers: BTreeSet<NodeIndex>,
     pub delayed_work: DelayedWork<E::Payload>,
@@ -80,6 +82,7 @@ impl<E: PayloadMode> Shard<E> {
             index: setup.shard_indices[nodes.start].into(),
             now: Timestamp::ZERO,
             faults: NetworkFaults::default(),
+            fabric: Fabric::new(&setup),
             unlisted_schedulers: BTreeSet::new(),
             delayed_work: DelayedWork::default(),
             queue: EventQueue::default(),
@@ -219,6 +222,7 @@ impl<E: PayloadMode> Shard<E> {
                 packet,
                 ..
             } => self.queue_on_ingress(sender.into(), receiver.into(), packet),
+            Event::Transit(transit) => self.forward_transit(transit),
             Event::ReleasePackets { sender, receiver } => self.release_packets(sender, receiver),
             Event::IngressEnd {
                 sender,

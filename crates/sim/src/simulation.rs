@@ -15,6 +15,7 @@ use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::clients::Clients;
+use crate::fabric::{Fabric, get_fabric_node};
 use crate::faults::{FaultStage, FaultState};
 use crate::network::NetworkFaults;
 use crate::node::Node;
@@ -28,7 +29,7 @@ use crate::{FaultTrigger, Scenario};
 
 /// The time from the nodes' start to the workload's, beyond a few network round trips.
 const STARTUP_TIME: Duration = Duration::from_secs(2);
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long an idle cluster may take to become clean. Demotion holds pins until it has written
 /// what DRAM holds, which takes three minutes at full size.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -83,7 +84,8 @@ impl<E: PayloadMode> Simulation<E> {
             origin + plan.scored_time.end < Timestamp(END_OF_TIME.0 / 2),
             "the run is longer than the limit of {max_hours} hours"
         );
-        ensure!(!network.latency.is_zero(), "--latency must be positive");
+        network.validate()?;
+        scenario.topology.validate_locations()?;
         let hot_chain = plan.hot_time.as_ref().map(|_| {
             let namespace = derive_namespace(&config.model, &plan.tenants[0].name, None);
             E::build_prompt(&workload.get_hot_prefix(), namespace, &config.model).chain
@@ -234,6 +236,12 @@ impl<E: PayloadMode> Simulation<E> {
 
     pub fn get_gateway_shard(&mut self) -> &mut Shard<E> {
         self.get_shard(self.setup.scenario.topology.get_nodes(Role::Gateway).start)
+    }
+
+    pub fn get_fabric(&mut self) -> &mut Fabric {
+        &mut self
+            .get_shard(get_fabric_node(self.setup.scenario.topology))
+            .fabric
     }
 
     pub fn get_clients(&mut self) -> &mut Clients {

@@ -6,6 +6,8 @@ use std::ops::Range;
 use kvfleet_bench::FleetSize;
 use kvfleet_protocol::{NodeId, Role};
 
+use crate::LocationOptions;
+
 /// Schedulers come first, then gateways, prefill workers and decode workers.
 pub type NodeIndex = usize;
 
@@ -19,9 +21,22 @@ pub struct Topology {
     pub decode_workers: u32,
     /// The workers that may change their role: the last prefill and the first decode workers.
     pub elastic_workers: u32,
+    pub locations: LocationOptions,
 }
 
 impl Topology {
+    /// Returns a cluster with fixed roles on a flat network.
+    pub fn new(schedulers: u32, gateways: u32, prefill_workers: u32, decode_workers: u32) -> Self {
+        Self {
+            schedulers,
+            gateways,
+            prefill_workers,
+            decode_workers,
+            elastic_workers: 0,
+            locations: LocationOptions::default(),
+        }
+    }
+
     pub fn set_fleet(&mut self, fleet: FleetSize) {
         (self.prefill_workers, self.decode_workers) = (fleet.prefill_workers, fleet.decode_workers);
         self.elastic_workers = u32::from(fleet.is_elastic) * fleet.get_worker_count();

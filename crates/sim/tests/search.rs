@@ -36,6 +36,7 @@ fn create_scenario(prefill_workers: u32, rate: Option<f64>) -> Scenario {
         prefill_workers,
         decode_workers: prefill_workers,
         elastic_workers: 0,
+        locations: Default::default(),
     };
     let workload = WorkloadOptions {
         rate,

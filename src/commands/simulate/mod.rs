@@ -16,9 +16,9 @@ use kvfleet_bench::{FleetSize, Report, ReportOptions, WorkloadOptions};
 use kvfleet_config::{ConfigArgs, PolicyName};
 use kvfleet_model::duration::parse_duration;
 use kvfleet_sim::{
-    FaultTarget, Objective, Scenario, ScriptedFault, Search, Topology, add_random_faults,
-    check_fault_run, choose_thread_count, estimate_busy_workers, generate_scenario, parse_share,
-    run_simulation,
+    FaultTarget, LocationOptions, Objective, Scenario, ScriptedFault, Search, Topology,
+    add_random_faults, check_fault_run, choose_thread_count, estimate_busy_workers,
+    generate_scenario, parse_share, run_simulation,
 };
 use rayon::prelude::*;
 use tracing::subscriber::NoSubscriber;
@@ -30,7 +30,10 @@ const MAX_REAL_PAYLOAD_WORKERS: u32 = 100;
 const SEED_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The flags and groups of flags that `--seeds` replaces.
-const SCENARIO_FLAGS: [&str; 21] = [
+const SCENARIO_FLAGS: [&str; 24] = [
+    "LocationOptions",
+    "oversubscription",
+    "zone_link_share",
     "workers",
     "prefill",
     "decode",
@@ -66,12 +69,20 @@ pub struct Args {
     /// number searches for an elastic fleet
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(2..=25_000), conflicts_with_all = ["prefill", "decode"])]
     workers: Option<u32>,
-    /// Gateways [default: 1, or 2 if a fault can target one]
+    /// Gateways [default: one for each zone, and at least 2 if a fault can target one]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=100))]
     gateways: Option<u32>,
-    /// Scheduler replicas [default: 1, or 3 if a fault can target one]
+    /// Scheduler replicas [default: one for each zone, and at least 3 if a fault can target one]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=9))]
     schedulers: Option<u32>,
+    #[command(flatten)]
+    locations: LocationOptions,
+    /// The total link rate of a domain's workers, divided by the rate of its uplink [default: 8]
+    #[arg(long, value_name = "RATIO")]
+    oversubscription: Option<f64>,
+    /// The rate of a zone's link, as a share of its workers' total link rate [default: 1%]
+    #[arg(long, value_name = "SHARE", value_parser = parse_share)]
+    zone_link_share: Option<f64>,
     /// One-way network latency
     #[arg(long, value_name = "TIME", default_value = "500us", value_parser = parse_duration)]
     latency: Duration,
@@ -339,16 +350,22 @@ fn create_base_scenario(args: &Args, seed: u64) -> anyhow::Result<Scenario> {
     let decode_workers = args
         .decode
         .or(drawn_fleet.map(|fleet| fleet.decode_workers));
+    let zone_count = args.locations.get_zone_count();
     let mut topology = Topology {
-        schedulers: args
-            .schedulers
-            .unwrap_or(if is_fault_target("scheduler") { 3 } else { 1 }),
-        gateways: args
-            .gateways
-            .unwrap_or(if is_fault_target("gateway") { 2 } else { 1 }),
+        schedulers: args.schedulers.unwrap_or(if is_fault_target("scheduler") {
+            zone_count.max(3)
+        } else {
+            zone_count
+        }),
+        gateways: args.gateways.unwrap_or(if is_fault_target("gateway") {
+            zone_count.max(2)
+        } else {
+            zone_count
+        }),
         prefill_workers,
         decode_workers: decode_workers.unwrap_or((prefill_workers * 3).div_ceil(2)),
         elastic_workers: 0,
+        locations: args.locations,
     };
     if let Some(worker_count) = args.workers {
         topology.set_fleet(FleetSize::from_elastic_workers(worker_count));
@@ -370,8 +387,10 @@ fn create_base_scenario(args: &Args, seed: u64) -> anyhow::Result<Scenario> {
         thread::available_parallelism()?.get() / run_count.min(rayon::current_num_threads());
     scenario.thread_count =
         (args.threads).map_or(choose_thread_count(topology, core_count), usize::from);
-    scenario.network.latency = args.latency;
-    scenario.network.report_delay = args.report_delay;
+    let network = &mut scenario.network;
+    (network.latency, network.report_delay) = (args.latency, args.report_delay);
+    network.oversubscription = args.oversubscription.unwrap_or(network.oversubscription);
+    network.zone_link_share = args.zone_link_share.unwrap_or(network.zone_link_share);
     scenario.straggler_share = args.stragglers;
     scenario.straggler_speed = args.straggler_speed;
     scenario.faults = scripts.clone();

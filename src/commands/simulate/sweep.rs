@@ -52,7 +52,10 @@ pub(super) fn compare_results(paths: &[PathBuf]) -> anyhow::Result<()> {
 fn describe_conditions(args: &Args, scenario: &Scenario) -> String {
     let collect_settings = |scenario: &Scenario| {
         let Scenario {
-            config, network, ..
+            config,
+            network,
+            topology,
+            ..
         } = scenario;
         let sections = [
             json!(scenario.workload),
@@ -61,6 +64,11 @@ fn describe_conditions(args: &Args, scenario: &Scenario) -> String {
             json!({
                 "latency": network.latency.as_secs_f64(),
                 "report_delay": network.report_delay.as_secs_f64(),
+                "zones": topology.locations.zones,
+                "domain_size": topology.locations.domain_size,
+                "single_role_domains": topology.locations.has_single_role_domains,
+                "oversubscription": network.oversubscription,
+                "zone_link_share": network.zone_link_share,
                 "stream_interval": config.worker.stream_interval.as_secs_f64(),
                 "jitter": config.worker.jitter,
                 "stragglers": [scenario.straggler_share, scenario.straggler_speed * scenario.straggler_share.ceil()],

@@ -31,7 +31,10 @@ pub use search::{SearchReport, SearchTrial};
 pub use statistics::{GroupReport, LatencySummary, RequestCounts};
 pub(crate) use statistics::{GroupStatistics, LatencyHistogram};
 pub use tables::format_share;
-pub use usage::{DeviceUtilization, FleetUsage, LinkUsage, ProcessUsage, UsageMeter, UsageWindow};
+pub use usage::{
+    DeviceUtilization, FleetUsage, LinkUsage, ProcessUsage, SharedLinkUsage, UplinkUsage,
+    UsageMeter, UsageWindow,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NamedGroup {
@@ -71,6 +74,10 @@ pub struct Report {
     pub wasted_prefill_share: Option<f64>,
     /// The block bytes that workers sent, over the KV bytes of the completed requests' prompts.
     pub network_bytes_per_prompt_byte: Option<f64>,
+    /// The same for the bytes that left a domain. Absent with a single domain.
+    pub cross_domain_bytes_per_prompt_byte: Option<f64>,
+    /// The same for the bytes that left a zone. Absent with a single zone.
+    pub cross_zone_bytes_per_prompt_byte: Option<f64>,
     pub missed_targets: BTreeMap<MissedTarget, u64>,
     /// Simulator only.
     pub prediction: Option<PredictionReport>,

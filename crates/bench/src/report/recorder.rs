@@ -159,6 +159,10 @@ impl Recorder {
         let good_input_tokens_per_second = counts.good_input_tokens as f64 / seconds;
         let prompt_bytes =
             counts.completed_input_tokens * u64::from(self.plan.model.bytes_per_token);
+        let divide_by_prompt_bytes = |count_bytes: fn(&FleetUsage) -> Option<u64>| {
+            let byte_count = observations.usage.as_ref().and_then(count_bytes)?;
+            (prompt_bytes > 0).then(|| byte_count as f64 / prompt_bytes as f64)
+        };
         let class_names = self.by_class.keys().map(super::get_variant_name);
         let length_names = LENGTH_BUCKETS.iter().map(|(name, _)| (*name).to_owned());
         let tenant_names = self
@@ -188,9 +192,13 @@ impl Recorder {
                     .checked_sub(self.useful_prefill_tokens)?;
                 Some(compute_share(wasted_tokens, usage.prefill_tokens))
             }),
-            network_bytes_per_prompt_byte: (observations.usage.as_ref())
-                .filter(|_| prompt_bytes > 0)
-                .map(|usage| usage.sent_bytes as f64 / prompt_bytes as f64),
+            network_bytes_per_prompt_byte: divide_by_prompt_bytes(|usage| Some(usage.sent_bytes)),
+            cross_domain_bytes_per_prompt_byte: divide_by_prompt_bytes(|usage| {
+                usage.shared_links.cross_domain_bytes
+            }),
+            cross_zone_bytes_per_prompt_byte: divide_by_prompt_bytes(|usage| {
+                usage.shared_links.cross_zone_bytes
+            }),
             missed_targets: self.missed_targets,
             prediction: self.prediction_errors.create_report(),
             refusal_latency: self.refusal_latency.create_summary(),

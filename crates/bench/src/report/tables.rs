@@ -179,6 +179,33 @@ fn create_summary_table(report: &Report) -> Table {
         add_row("network", format!("{ratio:.2} bytes for each prompt byte"));
     }
     if let Some(usage) = &report.usage {
+        let links = &usage.shared_links;
+        for (name, ratio, busiest) in [
+            (
+                "between domains",
+                report.cross_domain_bytes_per_prompt_byte,
+                &links.busiest_uplink,
+            ),
+            (
+                "between zones",
+                report.cross_zone_bytes_per_prompt_byte,
+                &links.busiest_zone_link,
+            ),
+        ] {
+            let Some(ratio) = ratio else { continue };
+            let busiest = busiest.as_ref().map_or(String::new(), |link| {
+                format!(
+                    "; busiest link {}, mean {}, peak {}",
+                    link.name,
+                    format_share(link.mean_utilization),
+                    format_share(link.max_utilization)
+                )
+            });
+            add_row(
+                name,
+                format!("{ratio:.3} bytes for each prompt byte{busiest}"),
+            );
+        }
         add_row(
             "blocks",
             format!(

@@ -17,6 +17,26 @@ pub struct LinkUsage {
     pub utilization: f64,
 }
 
+/// One direction of a domain's uplink or of a zone's link, over the scored time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UplinkUsage {
+    /// Of the domain or the zone.
+    pub name: String,
+    pub mean_utilization: f64,
+    /// In its busiest second.
+    pub max_utilization: f64,
+}
+
+/// The traffic between domains and between zones. A figure is absent if there is only one of them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SharedLinkUsage {
+    /// The bytes that left a domain, including those that also left its zone.
+    pub cross_domain_bytes: Option<u64>,
+    pub cross_zone_bytes: Option<u64>,
+    pub busiest_uplink: Option<UplinkUsage>,
+    pub busiest_zone_link: Option<UplinkUsage>,
+}
+
 /// The fleet between two rounds of samples.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct UsageWindow {
@@ -82,6 +102,8 @@ pub struct FleetUsage {
     pub decode_devices: DeviceUtilization,
     /// Absent if the rate limiters are off.
     pub busiest_link: Option<LinkUsage>,
+    #[serde(flatten)]
+    pub shared_links: SharedLinkUsage,
     pub windows: Vec<UsageWindow>,
 }
 

@@ -88,6 +88,7 @@ fn generate_scenario(random: &mut impl Rng, seed: u64) -> Scenario {
         prefill_workers: pick(random, &[1, 2]),
         decode_workers: pick(random, &[1, 2]),
         elastic_workers: 0,
+        locations: Default::default(),
     };
     let mut config = Config::default();
     config.pool.max_idle_age = Duration::from_secs(pick(random, &[3, 3600]));

@@ -22,6 +22,7 @@ fn check_hits_after_202(reaches_workers: bool) -> anyhow::Result<()> {
         prefill_workers: 1,
         decode_workers: 1,
         elastic_workers: 0,
+        locations: Default::default(),
     };
     let mut cluster = create_cluster(Scenario::new(
         Config::default(),
@@ -88,6 +89,7 @@ fn a_restarted_gateway_hits_after_a_restore_of_all_other_nodes() {
         prefill_workers: 1,
         decode_workers: 1,
         elastic_workers: 0,
+        locations: Default::default(),
     };
     let scenario = Scenario::new(Config::default(), WorkloadOptions::default(), topology);
     let (mut cluster, gateway) = (create_cluster(scenario).unwrap(), 1);

@@ -18,6 +18,7 @@ pub fn create_scenario(prefill_workers: u32, seconds: u64, faults: &[&str]) -> S
         prefill_workers,
         decode_workers: prefill_workers * 3 / 2,
         elastic_workers: 0,
+        locations: Default::default(),
     };
     let workload = WorkloadOptions {
         load: 0.8,

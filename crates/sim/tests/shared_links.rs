@@ -1,0 +1,76 @@
+//! The simulator's model of domain uplinks and zone links.
+
+mod common;
+
+use std::time::Duration;
+
+use common::{create_scenario, run_scenario};
+use kvfleet_config::PolicyName;
+use kvfleet_sim::Scenario;
+
+/// Returns 8+12 workers in two zones of two domains, with a policy that ignores their locations.
+fn create_zoned_scenario(seconds: u64, faults: &[&str]) -> Scenario {
+    let mut scenario = create_scenario(8, seconds, faults);
+    scenario.topology.locations.zones = Some(2);
+    scenario.topology.locations.domain_size = Some(5);
+    scenario.config.policy.name = PolicyName::LeastLoaded;
+    scenario.config.model.mean_output_tokens = 10;
+    scenario.workload.load = 0.2;
+    scenario.has_real_payloads = false;
+    scenario
+}
+
+#[test]
+fn the_history_with_congested_links_does_not_depend_on_the_threads() {
+    let run_on_threads = |thread_count| {
+        let mut scenario = create_zoned_scenario(2, &["500ms:pause:decode-1:600ms"]);
+        scenario.network.latency = Duration::from_millis(4);
+        scenario.network.latency_jitter = Duration::from_millis(1);
+        scenario.network.report_delay = Duration::from_millis(20);
+        (scenario.workload.load, scenario.network.zone_link_share) = (0.8, 0.05);
+        scenario.config.model.bytes_per_token = 64;
+        scenario.thread_count = thread_count;
+        let report = run_scenario(&scenario);
+        (
+            report.figures["history_digest"],
+            report.usage.unwrap().shared_links,
+        )
+    };
+    let expected = run_on_threads(1);
+    assert!(
+        expected
+            .1
+            .busiest_zone_link
+            .as_ref()
+            .unwrap()
+            .max_utilization
+            > 0.5,
+        "{expected:?}"
+    );
+    assert_eq!(run_on_threads(2), expected);
+    assert_eq!(run_on_threads(5), expected);
+}
+
+#[test]
+fn a_zone_link_carries_at_most_its_share_of_the_link_rates() {
+    let measure_zone_link = |zone_link_share| {
+        let mut scenario = create_zoned_scenario(20, &[]);
+        scenario.network.zone_link_share = zone_link_share;
+        let report = run_scenario(&scenario);
+        let profile = report.plan.hardware.scale_to(&report.plan.model);
+        let max_bytes = 20.0 * 20.0 * zone_link_share * profile.link_bytes_per_second.unwrap();
+        let links = report.usage.unwrap().shared_links;
+        assert!(links.cross_domain_bytes > links.cross_zone_bytes);
+        links.cross_zone_bytes.unwrap() as f64 / max_bytes
+    };
+    let narrow_utilization = measure_zone_link(0.002);
+    assert!(
+        (0.9..1.05).contains(&narrow_utilization),
+        "{narrow_utilization}"
+    );
+    let wide_utilization = measure_zone_link(0.2);
+    assert!(
+        (0.02..0.2).contains(&wide_utilization),
+        "{wide_utilization}"
+    );
+}
