@@ -188,7 +188,7 @@ fn bad_flags_name_their_cause() {
         ("--faults --duration 5s", "--duration over"),
         ("--latency 0s", "--latency"),
         ("--stragglers 120%", "not a share"),
-        ("--duration 100h", "39 hours"),
+        ("--duration 100h", "72 hours"),
         ("--seeds 5..5", "empty"),
         ("--seeds 0..3 --load 2", "cannot be used with"),
         ("--seeds 0..3 --json report.json", "single seed"),

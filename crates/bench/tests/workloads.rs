@@ -25,14 +25,15 @@ struct Command {
     options: WorkloadOptions,
 }
 
-fn create_arrivals_with(
-    arguments: &str,
-    mut config: Config,
-) -> anyhow::Result<Vec<ScheduledRequest>> {
+fn create_workload(arguments: &str, mut config: Config) -> anyhow::Result<Workload> {
     let options =
         Command::try_parse_from([""].into_iter().chain(arguments.split_whitespace()))?.options;
     options.adjust_config(&mut config);
-    Ok(Workload::new(&options, &config, FLEET)?.collect())
+    Workload::new(&options, &config, FLEET)
+}
+
+fn create_arrivals_with(arguments: &str, config: Config) -> anyhow::Result<Vec<ScheduledRequest>> {
+    Ok(create_workload(arguments, config)?.collect())
 }
 
 fn create_arrivals(arguments: &str) -> Vec<ScheduledRequest> {
@@ -350,4 +351,120 @@ fn slow_links_attention_and_slow_ssds_lower_the_ceiling() {
         151.0,
         0.03,
     );
+}
+
+/// Returns the sorted seconds from the previous request about the same document to each request of
+/// `class`, and checks that every request extends that one.
+fn list_gaps(arrivals: &[ScheduledRequest], class: RequestClass) -> Vec<f64> {
+    let (mut gaps, mut documents) = (Vec::new(), HashMap::new());
+    for arrival in arrivals {
+        let Some(previous) = documents.insert(arrival.prompt.segments[0].content_id, arrival)
+        else {
+            assert_eq!(
+                (arrival.class, arrival.reusable_tokens),
+                (RequestClass::Upload, 0)
+            );
+            continue;
+        };
+        let previous_tokens = previous.prompt.get_token_count();
+        assert_eq!(
+            (
+                arrival.prompt.get_token_count(),
+                arrival.reusable_tokens,
+                arrival.tenant_index
+            ),
+            (
+                previous_tokens + 500,
+                previous_tokens / 512 * 512,
+                previous.tenant_index
+            )
+        );
+        if arrival.class == class {
+            gaps.push((arrival.at - previous.at).as_secs_f64());
+        }
+    }
+    gaps.sort_by(f64::total_cmp);
+    gaps
+}
+
+#[test]
+fn returning_has_its_rate_mix_and_gaps() {
+    let arrivals = create_arrivals(
+        "--workload returning --short-run --rate 20 --duration 4h --tenants a:1,b:3",
+    );
+    assert!(arrivals.is_sorted_by_key(|arrival| arrival.at));
+    let steady = get_time_slice(&arrivals, 3000, 15_000);
+    assert_near(steady.len() as f64, 240_000.0, 0.02);
+    assert_near(
+        compute_share(steady, |arrival| arrival.tenant_index == 1),
+        0.75,
+        0.02,
+    );
+    for (class, share, median, sigma) in [
+        (RequestClass::FollowUp, 0.595, 14.0, 0.59_f64.hypot(0.84)),
+        (RequestClass::Return, 0.105, 360.0, 0.8),
+    ] {
+        assert_near(
+            compute_share(steady, |arrival| arrival.class == class),
+            share,
+            0.03,
+        );
+        let gaps = list_gaps(&arrivals, class);
+        assert_near(gaps[gaps.len() / 2], median, 0.04);
+        assert_near(gaps[gaps.len() * 841 / 1000], median * sigma.exp(), 0.04);
+    }
+}
+
+#[test]
+fn a_returning_session_with_more_requests_is_more_likely_to_continue() {
+    let arrivals =
+        create_arrivals("--workload returning --rate 50 --load-steps 2h:0 --duration 24h");
+    // The sessions that reach each number of requests.
+    let (mut session_counts, mut request_counts) = ([0.0; 8], HashMap::new());
+    for arrival in &arrivals {
+        let count = request_counts
+            .entry(arrival.prompt.segments[0].content_id)
+            .or_insert(0);
+        *count = if arrival.class == RequestClass::FollowUp {
+            *count + 1
+        } else {
+            1
+        };
+        session_counts[(*count).min(7)] += 1.0;
+    }
+    // The mean of Beta(2.35 + follow-ups, 2.6).
+    assert_near(session_counts[2] / session_counts[1], 0.475, 0.02);
+    assert_near(session_counts[6] / session_counts[5], 0.71, 0.02);
+}
+
+#[test]
+fn daily_requests_and_returns_follow_the_curve() {
+    let arrivals = create_arrivals("--workload daily --short-run --rate 60");
+    assert_near(arrivals.last().unwrap().at.as_secs_f64(), 17_280.0, 0.001);
+    for (hour, factor) in [(24, 0.2), (30, 0.6), (36, 1.0), (42, 0.6)] {
+        let slice = get_time_slice(&arrivals, hour * 360 - 180, hour * 360 + 180);
+        assert_near(slice.len() as f64, 60.0 * 360.0 * factor, 0.08);
+    }
+    let count_returns = |hour: u64| {
+        let slice = get_time_slice(&arrivals, hour * 360 - 180, hour * 360 + 180);
+        slice
+            .iter()
+            .filter(|arrival| arrival.class == RequestClass::Return)
+            .count()
+    };
+    assert!(count_returns(36) > 3 * count_returns(24));
+}
+
+#[test]
+fn daily_scores_the_last_whole_peak_hour() {
+    for (arguments, expected_seconds) in [
+        ("", 127_800..131_400),
+        ("--short-run", 12_780..13_140),
+        ("--duration 48h", 214_200..217_800),
+        ("--warm-up 12h --duration 1h", 43_200..46_800),
+    ] {
+        let workload = create_workload(&format!("--workload daily {arguments}"), Config::default());
+        let time = workload.unwrap().get_plan().get_scored_arrival_time();
+        assert_eq!(time.start.as_secs()..time.end.as_secs(), expected_seconds);
+    }
 }

@@ -8,6 +8,7 @@ pub mod duration;
 mod hardware;
 mod prompt;
 mod sequence;
+mod wear;
 
 pub use block::{DigestHasher, compute_digest, derive_digest, fill_block, fill_block_part, mix};
 pub use config::{EngineKind, MAX_CONTEXT_TOKENS, ModelConfig};
@@ -15,3 +16,4 @@ pub use device::FifoDevice;
 pub use hardware::{HardwareProfile, SPLIT_OVERHEAD, serialize_exact_size};
 pub use prompt::{PrefixHasher, build_prompt, derive_namespace, extend_prompt, split_blocks};
 pub use sequence::{PrefixState, Sequence, generate_answer, generate_reference};
+pub use wear::{RATED_DRIVE_WRITES_PER_DAY, RATED_DRIVE_YEARS, project_drive_life_years};

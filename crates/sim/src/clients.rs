@@ -84,6 +84,10 @@ pub(crate) struct Clients {
     /// Refusals and failures by their code.
     pub error_counts: BTreeMap<&'static str, u64>,
     pub violations: Violations,
+    /// The requests that had prefill work and did not complete.
+    pub prefilled_requests: FxHashSet<RequestId>,
+    /// Since the last call of `record_prefills`.
+    completed_requests: Vec<RequestId>,
     clients: Slab<Client>,
     /// By slot: the request that is open on a gateway. It is apart from `clients` so that it stays
     /// in the cache.
@@ -124,6 +128,8 @@ impl Clients {
             checker,
             error_counts: BTreeMap::new(),
             violations: Violations::default(),
+            prefilled_requests: FxHashSet::default(),
+            completed_requests: Vec::new(),
             clients: Slab::new(),
             request_ids: Vec::new(),
             scenario: scenario.clone(),
@@ -240,6 +246,7 @@ impl Clients {
                 ..
             } => {
                 self.checker.add_chunk(slot, elapsed, tokens);
+                self.completed_requests.push(id);
                 client.record.cached_tokens = cached_tokens.min(client.record.prompt_tokens);
                 return self.finish_client(now, slot, Outcome::Completed, Some(finish_reason));
             }
@@ -279,6 +286,15 @@ impl Clients {
                 record.predicted_first_token_at = Some(record.scheduled_at + predicted_seconds);
             }
             *plan = Some(reservation.plan.clone());
+        }
+    }
+
+    /// `request_ids` had prefill work since the last call. The audit concerns only refusals, so
+    /// completed requests are dropped, and memory does not grow with them.
+    pub fn record_prefills(&mut self, request_ids: Vec<RequestId>) {
+        self.prefilled_requests.extend(request_ids);
+        for id in self.completed_requests.drain(..) {
+            self.prefilled_requests.remove(&id);
         }
     }
 

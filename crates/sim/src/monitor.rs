@@ -39,6 +39,14 @@ impl<E: PayloadMode> Simulation<E> {
         }
     }
 
+    /// Passes the prefill work since the last call to the clients' audit of refused requests.
+    pub(crate) fn collect_prefilled_requests(&mut self) {
+        let request_ids = (self.shards.iter_mut())
+            .flat_map(|shard| shard.prefilled_requests.drain(..))
+            .collect();
+        self.get_clients().record_prefills(request_ids);
+    }
+
     /// Returns the blocks of the hot prefix that the node holds in either tier.
     pub(crate) fn count_hot_blocks(&self, node: NodeIndex) -> usize {
         let chain = &self.hot_chain;
@@ -102,12 +110,7 @@ impl<E: PayloadMode> Simulation<E> {
                 shared_links,
                 ..self.usage.into_usage()
             }),
-            prefilled_requests: self
-                .shards
-                .iter()
-                .flat_map(|shard| &shard.prefilled_requests)
-                .copied()
-                .collect(),
+            prefilled_requests: clients.prefilled_requests,
             state,
             ..FleetObservations::default()
         });

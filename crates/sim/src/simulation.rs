@@ -33,6 +33,8 @@ pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long an idle cluster may take to become clean. Demotion holds pins until it has written
 /// what DRAM holds, which takes three minutes at full size.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// The virtual time that is left for the last answers and faults to end.
+const MIN_TIME_AFTER_ARRIVALS: Duration = Duration::from_secs(6 * 3600);
 
 /// Runs `scenario`, and calls `report_progress` after each simulated second.
 pub fn run_simulation(scenario: &Scenario, report_progress: &dyn Fn()) -> anyhow::Result<Report> {
@@ -79,9 +81,10 @@ impl<E: PayloadMode> Simulation<E> {
                 .saturating_mul(2),
         );
         let origin = Timestamp::ZERO + STARTUP_TIME + round_trip.saturating_mul(4);
-        let max_hours = END_OF_TIME.as_secs_f64() as u64 / 2 / 3600;
+        let max_hours =
+            (END_OF_TIME.as_secs_f64() as u64 - MIN_TIME_AFTER_ARRIVALS.as_secs()) / 3600;
         ensure!(
-            origin + plan.scored_time.end < Timestamp(END_OF_TIME.0 / 2),
+            origin + plan.scored_time.end + MIN_TIME_AFTER_ARRIVALS < END_OF_TIME,
             "the run is longer than the limit of {max_hours} hours"
         );
         network.validate()?;
@@ -169,6 +172,7 @@ impl<E: PayloadMode> Simulation<E> {
                 GlobalEvent::Sample => {
                     report_progress();
                     self.sample_workers();
+                    self.collect_prefilled_requests();
                     if self.now <= start {
                         timing_start = (self.now, Instant::now());
                     } else if self.now >= end && speed.is_none() {

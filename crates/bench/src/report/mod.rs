@@ -32,8 +32,8 @@ pub use statistics::{GroupReport, LatencySummary, RequestCounts};
 pub(crate) use statistics::{GroupStatistics, LatencyHistogram};
 pub use tables::format_share;
 pub use usage::{
-    DeviceUtilization, FleetUsage, LinkUsage, ProcessUsage, SharedLinkUsage, UplinkUsage,
-    UsageMeter, UsageWindow,
+    DeviceUtilization, DriveWritesPerDay, FleetUsage, LinkUsage, ProcessUsage, SharedLinkUsage,
+    UplinkUsage, UsageMeter, UsageWindow,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,6 +60,8 @@ pub struct Report {
     /// Absent in a report of version 0.1.
     pub is_simulated: Option<bool>,
     pub total: GroupReport,
+    /// The arrivals of the whole scored time, if the other figures cover only the peak hour's.
+    pub whole_day: Option<GroupReport>,
     pub offered_requests_per_second: f64,
     pub good_requests_per_second: f64,
     pub good_input_tokens_per_second: f64,
@@ -69,6 +71,7 @@ pub struct Report {
     pub admitted_good_share: f64,
     /// One LRU cache with the fleet's total bytes, on the requests that `total.hit_ratio` covers.
     pub reference_hit_ratio: f64,
+    /// An unlimited cache, on all offered requests, so that no policy affects it.
     pub unlimited_hit_ratio: f64,
     /// Over the whole run: tokens computed for requests that did not complete, over all.
     pub wasted_prefill_share: Option<f64>,
@@ -78,6 +81,10 @@ pub struct Report {
     pub cross_domain_bytes_per_prompt_byte: Option<f64>,
     /// The same for the bytes that left a zone. Absent with a single zone.
     pub cross_zone_bytes_per_prompt_byte: Option<f64>,
+    /// The mean over the workers' SSDs and the whole scored time, at full size.
+    pub drive_writes_per_day: Option<f64>,
+    /// The projected life of the SSD with the most writes. Absent if nothing was written.
+    pub drive_life_years: Option<f64>,
     pub missed_targets: BTreeMap<MissedTarget, u64>,
     /// Simulator only.
     pub prediction: Option<PredictionReport>,

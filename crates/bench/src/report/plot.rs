@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use itertools::Itertools;
 use plotters::prelude::*;
 
 /// The Okabe-Ito palette, which color-blind readers can tell apart.
@@ -103,7 +104,7 @@ impl Plot {
                     0
                 };
                 let line = LineSeries::new(
-                    series.points.iter().copied(),
+                    reduce_points(&series.points),
                     color.filled().stroke_width(2),
                 );
                 chart.draw_series(line.point_size(marker_size))?;
@@ -112,6 +113,20 @@ impl Plot {
         }
         Ok(svg)
     }
+}
+
+/// Keeps the lowest and the highest point of each pixel column, which draw the same line as all.
+fn reduce_points(points: &[(f64, f64)]) -> impl Iterator<Item = (f64, f64)> {
+    let columns = points.chunks((points.len() / WIDTH as usize).max(1));
+    columns.flat_map(|column| {
+        let extremes =
+            (column.iter()).position_minmax_by(|first, second| first.1.total_cmp(&second.1));
+        let (lowest, highest) = extremes.into_option().unwrap_or_default();
+        let indices = [lowest.min(highest), lowest.max(highest)]
+            .into_iter()
+            .dedup();
+        indices.map(|index| column[index])
+    })
 }
 
 pub(crate) fn format_number(value: f64) -> String {

@@ -1,7 +1,10 @@
 //! Turns a stream of request records into a report, in memory that does not grow with them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
 
+use kvfleet_model::project_drive_life_years;
 use kvfleet_protocol::RequestId;
 use rustc_hash::FxHashSet;
 
@@ -32,10 +35,13 @@ pub struct FleetObservations {
 
 pub struct Recorder {
     plan: RunPlan,
-    scored_seconds: std::ops::Range<f64>,
+    /// [`RunPlan::get_scored_arrival_time`] in seconds.
+    scored_seconds: Range<f64>,
     checker: Checker,
     fault_tracker: Option<FaultTracker>,
     total: GroupStatistics,
+    /// Present if `total` covers only the peak hour.
+    whole_day: Option<GroupStatistics>,
     by_class: BTreeMap<RequestClass, GroupStatistics>,
     by_length: [GroupStatistics; LENGTH_BUCKETS.len()],
     by_tenant: Vec<GroupStatistics>,
@@ -59,11 +65,11 @@ impl Recorder {
     /// fill in [`FleetObservations::prefilled_requests`].
     pub fn new(plan: RunPlan, faults: Vec<Fault>, is_audited: bool) -> Self {
         Self {
-            scored_seconds: plan.scored_time.start.as_secs_f64()
-                ..plan.scored_time.end.as_secs_f64(),
+            scored_seconds: convert_to_seconds(&plan.get_scored_arrival_time()),
             checker: Checker::new(&faults, is_audited),
             fault_tracker: (!faults.is_empty()).then(|| FaultTracker::new(faults)),
             total: GroupStatistics::default(),
+            whole_day: plan.peak_hour.is_some().then(GroupStatistics::default),
             by_class: BTreeMap::new(),
             by_length: Default::default(),
             by_tenant: plan
@@ -107,6 +113,11 @@ impl Recorder {
             self.useful_prefill_tokens +=
                 u64::from(record.prompt_tokens.saturating_sub(record.cached_tokens));
         }
+        if let Some(statistics) = &mut self.whole_day
+            && convert_to_seconds(&self.plan.scored_time).contains(&record.scheduled_at)
+        {
+            statistics.add_record(record, is_good);
+        }
         if self.scored_seconds.contains(&record.scheduled_at) {
             self.add_scored_record(record, missed_target);
         }
@@ -120,8 +131,9 @@ impl Recorder {
             Some(self.by_class.entry(record.class).or_default()),
             self.by_length.get_mut(length_index),
             self.by_tenant.get_mut(usize::from(record.tenant_index)),
-            (record.is_served_from_ssd && record.class == RequestClass::FollowUp)
-                .then_some(&mut self.ssd_follow_ups),
+            (record.is_served_from_ssd
+                && matches!(record.class, RequestClass::FollowUp | RequestClass::Return))
+            .then_some(&mut self.ssd_follow_ups),
         ];
         for statistics in groups.into_iter().flatten() {
             statistics.add_record(record, missed_target.is_none());
@@ -131,8 +143,8 @@ impl Recorder {
         }
         self.demand.add_record(record, &self.plan.model);
         self.prediction_errors.add_record(record);
+        self.reusable_tokens += u64::from(record.reusable_tokens);
         if record.is_completed() {
-            self.reusable_tokens += u64::from(record.reusable_tokens);
             self.chunk_gap.add_seconds(record.max_gap);
         }
         if let Some(latency) = record.get_refusal_latency() {
@@ -157,8 +169,10 @@ impl Recorder {
             .demand
             .compute_ceiling(&self.plan.hardware, self.plan.fleet);
         let good_input_tokens_per_second = counts.good_input_tokens as f64 / seconds;
+        // The workers' totals cover the whole scored time.
+        let whole_counts = self.whole_day.as_ref().map_or(counts, |day| day.counts);
         let prompt_bytes =
-            counts.completed_input_tokens * u64::from(self.plan.model.bytes_per_token);
+            whole_counts.completed_input_tokens * u64::from(self.plan.model.bytes_per_token);
         let divide_by_prompt_bytes = |count_bytes: fn(&FleetUsage) -> Option<u64>| {
             let byte_count = observations.usage.as_ref().and_then(count_bytes)?;
             (prompt_bytes > 0).then(|| byte_count as f64 / prompt_bytes as f64)
@@ -173,10 +187,12 @@ impl Recorder {
                 0 => tenant.name.clone(),
                 priority => format!("{}, priority {priority}", tenant.name),
             });
+        let wear = (observations.usage.as_ref()).and_then(|usage| usage.drive_writes_per_day);
         Report {
             is_simulated: Some(false),
             search: None,
             total: self.total.create_report(),
+            whole_day: self.whole_day.as_ref().map(GroupStatistics::create_report),
             offered_requests_per_second: counts.offered as f64 / seconds,
             good_requests_per_second: counts.good as f64 / seconds,
             good_input_tokens_per_second,
@@ -184,7 +200,7 @@ impl Recorder {
             ceiling_share: good_input_tokens_per_second / ceiling.input_tokens_per_second.max(1.0),
             admitted_good_share: compute_share(counts.good, counts.admitted),
             reference_hit_ratio: counts.get_reference_hit_ratio(),
-            unlimited_hit_ratio: compute_share(self.reusable_tokens, counts.completed_input_tokens),
+            unlimited_hit_ratio: compute_share(self.reusable_tokens, counts.offered_input_tokens),
             // A killed worker takes its last counts with it, and then the total may be too low.
             wasted_prefill_share: observations.usage.as_ref().and_then(|usage| {
                 let wasted_tokens = usage
@@ -199,6 +215,8 @@ impl Recorder {
             cross_zone_bytes_per_prompt_byte: divide_by_prompt_bytes(|usage| {
                 usage.shared_links.cross_zone_bytes
             }),
+            drive_writes_per_day: wear.map(|wear| wear.mean),
+            drive_life_years: wear.and_then(|wear| project_drive_life_years(wear.max)),
             missed_targets: self.missed_targets,
             prediction: self.prediction_errors.create_report(),
             refusal_latency: self.refusal_latency.create_summary(),
@@ -226,6 +244,10 @@ impl Recorder {
             plan: self.plan,
         }
     }
+}
+
+fn convert_to_seconds(time: &Range<Duration>) -> Range<f64> {
+    time.start.as_secs_f64()..time.end.as_secs_f64()
 }
 
 fn create_group_reports<'a>(

@@ -5,9 +5,10 @@ use std::fmt;
 use bytesize::ByteSize;
 use comfy_table::{CellAlignment, presets};
 use itertools::Itertools;
+use kvfleet_model::{RATED_DRIVE_WRITES_PER_DAY, RATED_DRIVE_YEARS};
 
 use super::plot::format_number;
-use super::{GroupReport, LatencySummary, Report, get_variant_name};
+use super::{DriveWritesPerDay, GroupReport, LatencySummary, Report, get_variant_name};
 use crate::{FleetSize, RecoveryReport};
 
 pub(super) struct Table {
@@ -67,10 +68,24 @@ fn format_p99(summary: &LatencySummary) -> String {
     format_latency(summary, summary.p99)
 }
 
+fn format_wear(wear: DriveWritesPerDay, life_years: Option<f64>) -> String {
+    let life = life_years.map(|years| {
+        format!(
+            ", at most {:.2}; life {years:.2} years, if rated for {RATED_DRIVE_WRITES_PER_DAY} a day over {RATED_DRIVE_YEARS}",
+            wear.max
+        )
+    });
+    format!(
+        "{:.2} drive writes a day{}",
+        wear.mean,
+        life.unwrap_or_default()
+    )
+}
+
 pub(super) fn format_title(report: &Report) -> String {
     let plan = &report.plan;
     format!(
-        "{}{} on {} workers, policy {}, seed {}, {:.0} s scored after {:.0} s of warm-up{}",
+        "{}{} on {} workers, policy {}, seed {}, {:.0} s scored after {:.0} s of warm-up{}{}",
         plan.workload,
         plan.load
             .map(|load| format!(" at load {load:.2}"))
@@ -83,6 +98,11 @@ pub(super) fn format_title(report: &Report) -> String {
             .saturating_sub(plan.scored_time.start)
             .as_secs_f64(),
         plan.scored_time.start.as_secs_f64(),
+        if plan.peak_hour.is_some() {
+            ", requests of the peak hour"
+        } else {
+            ""
+        },
         if plan.is_short_run { ", short run" } else { "" },
     )
 }
@@ -164,7 +184,7 @@ fn create_summary_table(report: &Report) -> Table {
     add_row(
         "token hit ratio",
         format!(
-            "{}; one perfect LRU cache {}, unlimited cache {}",
+            "{}; one perfect LRU cache {}; unlimited cache {} of offered",
             format_share(report.total.hit_ratio),
             format_share(report.reference_hit_ratio),
             format_share(report.unlimited_hit_ratio)
@@ -213,6 +233,9 @@ fn create_summary_table(report: &Report) -> Table {
                 usage.evicted_dram_blocks, usage.evicted_ssd_blocks, usage.ssd_read_blocks
             ),
         );
+        if let Some(wear) = usage.drive_writes_per_day {
+            add_row("SSD wear", format_wear(wear, report.drive_life_years));
+        }
         if let Some(link) = &usage.busiest_link {
             for (name, devices) in [
                 ("prefill devices", usage.prefill_devices),
@@ -276,7 +299,8 @@ fn create_group_table(report: &Report) -> Table {
         .chain(&report.by_length)
         .chain(tenants))
     .map(|group| (&*group.name, &group.report))
-    .chain([("follow-up from SSD", &report.ssd_follow_ups)]);
+    .chain([("follow-up from SSD", &report.ssd_follow_ups)])
+    .chain(report.whole_day.iter().map(|day| ("whole day", day)));
     let rows = groups
         .filter(|(_, report)| report.counts.offered > 0)
         .map(|(name, report)| {

@@ -1,5 +1,6 @@
 //! What the workers did, from samples of their counters.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -88,6 +89,13 @@ impl DeviceTotals {
     }
 }
 
+/// The bytes that a worker writes to its SSD in a day, over the SSD's capacity.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DriveWritesPerDay {
+    pub mean: f64,
+    pub max: f64,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct FleetUsage {
@@ -100,6 +108,8 @@ pub struct FleetUsage {
     pub sent_bytes: u64,
     pub prefill_devices: DeviceUtilization,
     pub decode_devices: DeviceUtilization,
+    /// Absent if the workers have no SSD.
+    pub drive_writes_per_day: Option<DriveWritesPerDay>,
     /// Absent if the rate limiters are off.
     pub busiest_link: Option<LinkUsage>,
     #[serde(flatten)]
@@ -122,6 +132,7 @@ pub struct ProcessUsage {
 /// last request has ended.
 pub struct UsageMeter {
     scored_time: Range<Duration>,
+    day: Duration,
     block_bytes: u64,
     profile: WorkerProfile,
     fleet: FleetSize,
@@ -135,6 +146,8 @@ pub struct UsageMeter {
     window: UsageWindow,
     /// Of the prefill and of the decode workers.
     device_totals: [DeviceTotals; 2],
+    /// The scored seconds of each worker index, and the bytes that it wrote to its SSD in them.
+    ssd_writes: BTreeMap<usize, (f64, u64)>,
     usage: FleetUsage,
 }
 
@@ -142,6 +155,7 @@ impl UsageMeter {
     pub fn new(plan: &RunPlan) -> Self {
         Self {
             scored_time: plan.scored_time.clone(),
+            day: plan.get_day(),
             block_bytes: plan.model.get_block_bytes(),
             profile: plan.hardware.scale_to(&plan.model),
             fleet: plan.fleet,
@@ -151,6 +165,7 @@ impl UsageMeter {
             window_start: Duration::ZERO,
             window: UsageWindow::default(),
             device_totals: Default::default(),
+            ssd_writes: BTreeMap::new(),
             usage: FleetUsage::default(),
         }
     }
@@ -219,7 +234,11 @@ impl UsageMeter {
         totals.received_bytes += get_increase(|counters| counters.received_bytes);
         totals.sent_bytes += get_increase(|counters| counters.sent_bytes);
         totals.ssd_read_bytes += get_increase(|counters| counters.ssd_read_bytes);
-        totals.ssd_written_bytes += get_increase(|counters| counters.ssd_written_bytes);
+        let written_bytes = get_increase(|counters| counters.ssd_written_bytes);
+        totals.ssd_written_bytes += written_bytes;
+        let (worker_seconds, worker_bytes) = self.ssd_writes.entry(worker_index).or_default();
+        *worker_seconds += seconds;
+        *worker_bytes += written_bytes;
         let busiest = self
             .usage
             .busiest_link
@@ -253,6 +272,16 @@ impl UsageMeter {
         }
     }
 
+    fn compute_drive_writes_per_day(&self) -> Option<DriveWritesPerDay> {
+        let rates = self.ssd_writes.values().map(|&(seconds, byte_count)| {
+            byte_count as f64 / self.profile.ssd_bytes as f64 * self.day.as_secs_f64() / seconds
+        });
+        (self.profile.ssd_bytes > 0 && !self.ssd_writes.is_empty()).then(|| DriveWritesPerDay {
+            mean: rates.clone().sum::<f64>() / rates.len() as f64,
+            max: rates.fold(0.0, f64::max),
+        })
+    }
+
     pub fn into_usage(self) -> FleetUsage {
         let [prefill, decode] = self.device_totals;
         FleetUsage {
@@ -260,6 +289,7 @@ impl UsageMeter {
             sent_bytes: prefill.sent_bytes + decode.sent_bytes,
             prefill_devices: prefill.compute_utilization(&self.profile),
             decode_devices: decode.compute_utilization(&self.profile),
+            drive_writes_per_day: self.compute_drive_writes_per_day(),
             ..self.usage
         }
     }

@@ -3,6 +3,7 @@
 mod options;
 mod random;
 mod reference_cache;
+mod returning;
 mod schedule;
 mod sessions;
 mod synthetic;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Demand, PromptContent, RequestRecord, Segment};
 pub use options::{LoadStep, OutputStep, TenantShare, WorkloadName, WorkloadOptions};
 use reference_cache::ReferenceTiers;
+use returning::ReturningTraffic;
 use synthetic::SyntheticTraffic;
 pub use trace::TimeUnit;
 
@@ -38,6 +40,8 @@ pub enum RequestClass {
     HotPrefix,
     Burst,
     Trace,
+    /// The first request of a later session about a document.
+    Return,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -184,8 +188,11 @@ pub struct RunPlan {
     /// The workload, its load, the fleet and the policy are within the scope of P5.
     #[serde(default)]
     pub has_latency_promise: bool,
-    /// Arrivals in this range are scored. None comes after it.
+    /// The time that the report covers. No arrival comes after it.
     pub scored_time: Range<Duration>,
+    /// The part of `scored_time` to which `daily` limits the figures about requests.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peak_hour: Option<Range<Duration>>,
     /// When hot-prefix traffic arrives.
     pub hot_time: Option<Range<Duration>>,
     /// Never empty.
@@ -193,6 +200,18 @@ pub struct RunPlan {
     pub fleet: FleetSize,
     pub model: ModelConfig,
     pub hardware: HardwareProfile,
+}
+
+impl RunPlan {
+    /// Returns the time whose arrivals count in the good share, the rates and the ceiling.
+    pub fn get_scored_arrival_time(&self) -> Range<Duration> {
+        self.peak_hour.as_ref().unwrap_or(&self.scored_time).clone()
+    }
+
+    /// Returns the length of a day, which a short run divides as it does the SSDs.
+    pub fn get_day(&self) -> Duration {
+        options::scale_time(options::DAY, self.is_short_run)
+    }
 }
 
 /// An iterator of arrivals in time order. The same options give the same arrivals.
@@ -255,11 +274,16 @@ impl Workload {
                     let load = plan.load.unwrap_or_default();
                     Box::new(random.create_arrivals(load, &options.load_steps, rate_at_full_load))
                 }
-                (None, None) => Box::new(SyntheticTraffic::new(
-                    options,
-                    &plan,
-                    namespace_indices.clone(),
-                )?),
+                (None, None) => match options.workload {
+                    WorkloadName::Returning | WorkloadName::Daily => {
+                        Box::new(ReturningTraffic::new(options, &plan)?)
+                    }
+                    _ => Box::new(SyntheticTraffic::new(
+                        options,
+                        &plan,
+                        namespace_indices.clone(),
+                    )?),
+                },
             };
         let Range { start, end } = plan.scored_time;
         ensure!(
@@ -310,9 +334,9 @@ impl Workload {
 
     /// Returns the work of the scored arrivals.
     pub fn measure_demand(self) -> Demand {
-        let (model, start) = (self.plan.model.clone(), self.plan.scored_time.start);
+        let (model, time) = (self.plan.model.clone(), self.plan.get_scored_arrival_time());
         let mut demand = Demand::default();
-        for arrival in self.filter(|arrival| arrival.at >= start) {
+        for arrival in self.filter(|arrival| time.contains(&arrival.at)) {
             demand.add_record(&RequestRecord::new(&arrival), &model);
         }
         demand
@@ -391,6 +415,7 @@ fn create_plan(
     let load = options
         .rate
         .map_or(options.load, |rate| rate / rate_at_full_load);
+    let scored_time = warm_up..warm_up + duration;
     Ok(RunPlan {
         has_latency_promise: (options.workload, options.burst) == (WorkloadName::Rated, 0)
             && options.trace.is_none()
@@ -411,7 +436,9 @@ fn create_plan(
         seed: options.seed,
         is_short_run: options.short_run,
         load: options.trace.is_none().then_some(load),
-        scored_time: warm_up..warm_up + duration,
+        peak_hour: returning::find_peak_hour(&scored_time, options.scale_time(options::DAY))
+            .filter(|_| options.workload == WorkloadName::Daily),
+        scored_time,
         hot_time,
         tenants,
         fleet,

@@ -13,8 +13,15 @@ use serde::{Deserialize, Serialize};
 use super::random::RandomWorkload;
 use super::{FleetSize, TimeUnit};
 
-/// A short run divides think time, DRAM and SSD by this.
-pub(super) const SHORT_RUN_DIVISOR: u32 = 10;
+/// A short run divides DRAM, SSD and the workload's times by this.
+const SHORT_RUN_DIVISOR: u32 = 10;
+pub(super) const HOUR: Duration = Duration::from_secs(3600);
+pub(super) const DAY: Duration = Duration::from_secs(24 * 3600);
+
+/// Returns what a full-size `time` of the workload takes in the run.
+pub(super) fn scale_time(time: Duration, is_short_run: bool) -> Duration {
+    time / if is_short_run { SHORT_RUN_DIVISOR } else { 1 }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -33,8 +40,21 @@ pub enum WorkloadName {
     Bursty,
     /// The ideal share of prefill workers drifts between 20% and 70%, at a constant total demand
     ShiftingMix,
+    /// The sizes of `rated` in sessions like a real trace's. 15% of follow-ups return after about
+    /// an hour
+    Returning,
+    /// `returning` under a daily curve, with returns after about 4 hours. The load and the good
+    /// share are the peak hour's
+    Daily,
     /// The seed draws the requests, their arrivals, the tenants, the links and the fleet
     Random,
+}
+
+impl WorkloadName {
+    /// Returns whether the default warm-up and duration measure a steady state.
+    pub fn has_own_warm_up(self) -> bool {
+        matches!(self, Self::Returning | Self::Daily | Self::Random)
+    }
 }
 
 /// A change of load, written `TIME:LOAD`.
@@ -155,14 +175,15 @@ pub struct WorkloadOptions {
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub mix_period: Option<Duration>,
     /// Scored time, after the warm-up [default: 60s, the whole trace, one period of shifting-mix,
-    /// or from the seed of random]
+    /// 1h for returning, 24h for daily, or from the seed of random]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub duration: Option<Duration>,
-    /// Unscored time at the start [default: 270s for a short run, from the seed of random,
-    /// otherwise 0s]
+    /// Unscored time at the start [default: 2h for returning, 24h for daily, from the seed of
+    /// random, 270s for another short run, otherwise 0s]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub warm_up: Option<Duration>,
-    /// Divide think time, DRAM and SSD by 10, so that the caches fill in minutes
+    /// Divide think time, DRAM and SSD by 10, so that the caches fill in minutes. It also divides
+    /// the day, and the default times of returning and daily
     #[arg(long)]
     pub short_run: bool,
     /// Seed of the arrivals and the prompts
@@ -229,15 +250,20 @@ impl WorkloadOptions {
         (self.workload == WorkloadName::Random).then(|| RandomWorkload::from_seed(self.seed))
     }
 
+    pub(super) fn scale_time(&self, time: Duration) -> Duration {
+        scale_time(time, self.short_run)
+    }
+
     pub(super) fn get_mix_period(&self) -> Duration {
-        let divisor = if self.short_run { SHORT_RUN_DIVISOR } else { 1 };
-        (self.mix_period).unwrap_or(Duration::from_secs(1800) / divisor)
+        (self.mix_period).unwrap_or(self.scale_time(HOUR / 2))
     }
 
     pub(super) fn get_warm_up(&self) -> Duration {
         self.warm_up
             .unwrap_or_else(|| match self.get_random_workload() {
                 Some(random) => random.get_warm_up(),
+                None if self.workload == WorkloadName::Returning => self.scale_time(2 * HOUR),
+                None if self.workload == WorkloadName::Daily => self.scale_time(DAY),
                 None if self.short_run => Duration::from_secs(270),
                 None => Duration::ZERO,
             })
@@ -249,6 +275,8 @@ impl WorkloadOptions {
             .unwrap_or_else(|| match self.get_random_workload() {
                 Some(random) => random.scored_duration,
                 None if self.workload == WorkloadName::ShiftingMix => self.get_mix_period(),
+                None if self.workload == WorkloadName::Returning => self.scale_time(HOUR),
+                None if self.workload == WorkloadName::Daily => self.scale_time(DAY),
                 None => Duration::from_secs(60),
             })
     }

@@ -11,7 +11,6 @@ use rand_distr::{Exp1, StandardNormal, Zipf};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashSet;
 
-use super::options::SHORT_RUN_DIVISOR;
 use super::schedule::{ArrivalClock, RateCycle};
 use super::sessions::SessionPool;
 use super::{
@@ -20,12 +19,12 @@ use super::{
 };
 use crate::{PromptContent, Segment};
 
-const FOLLOW_UP_SHARE: f64 = 0.7;
-const MEDIAN_THINK_SECONDS: f64 = 120.0;
+pub(super) const FOLLOW_UP_SHARE: f64 = 0.7;
+const MEDIAN_THINK_TIME: Duration = Duration::from_secs(120);
 /// The median that makes the mean 60,000 tokens after clipping.
 const MEDIAN_DOCUMENT_TOKENS: f64 = 45_594.8;
 const DOCUMENT_SIGMA: f64 = 0.8;
-const QUESTION_TOKENS: u32 = 500;
+pub(super) const QUESTION_TOKENS: u32 = 500;
 const HOT_SHARE: f64 = 0.25;
 const HOT_PREFIX_TOKENS: u32 = 80_000;
 /// The seeding request precedes the hot traffic by this much, so that it has finished prefill
@@ -77,7 +76,7 @@ pub(super) fn get_hot_segment(seed: u64) -> Segment {
     create_segment(seed, ContentKind::HotPrefix, 0, HOT_PREFIX_TOKENS)
 }
 
-fn create_arrival(
+pub(super) fn create_arrival(
     workload: WorkloadName,
     at: Duration,
     class: RequestClass,
@@ -165,7 +164,7 @@ pub(super) fn create_fixed_arrivals(
     arrivals
 }
 
-fn sample_document_tokens(random: &mut impl Rng) -> u32 {
+pub(super) fn sample_document_tokens(random: &mut impl Rng) -> u32 {
     let deviation: f64 = random.sample(StandardNormal);
     (MEDIAN_DOCUMENT_TOKENS * (DOCUMENT_SIGMA * deviation).exp()).clamp(2000.0, 200_000.0) as u32
 }
@@ -203,12 +202,7 @@ impl SyntheticTraffic {
             _ => RateCycle::new_constant(),
         };
         let load = plan.load.unwrap_or_default();
-        let divisor = if options.short_run {
-            SHORT_RUN_DIVISOR
-        } else {
-            1
-        };
-        let median_think_time = MEDIAN_THINK_SECONDS / f64::from(divisor);
+        let median_think_time = options.scale_time(MEDIAN_THINK_TIME).as_secs_f64();
         Ok(Self {
             workload: options.workload,
             seed: options.seed,

@@ -255,3 +255,79 @@ fn usage_meter_finds_the_busiest_link_and_survives_a_restart() {
     let report = create_report([record], Vec::new(), observations);
     assert_eq!(report.network_bytes_per_prompt_byte, Some(0.5));
 }
+
+#[test]
+fn refusals_do_not_change_the_unlimited_hit_ratio() {
+    let [expected, actual] = [None, Some(RequestClass::Upload)].map(|refused_class| {
+        let records = create_workload().take(1000).map(|arrival| {
+            match Some(arrival.class) == refused_class {
+                true => create_refused_record(&arrival, 3),
+                false => create_good_record(&arrival),
+            }
+        });
+        create_report(records, Vec::new(), FleetObservations::default()).unlimited_hit_ratio
+    });
+    assert!((0.6..0.8).contains(&expected), "{expected}");
+    assert_eq!(actual, expected);
+}
+
+#[test]
+fn daily_reports_the_requests_of_the_peak_hour_and_the_wear_of_the_day() {
+    let options = WorkloadOptions {
+        workload: WorkloadName::Daily,
+        rate: Some(2.0),
+        short_run: true,
+        ..WorkloadOptions::default()
+    };
+    let mut config = Config::default();
+    options.adjust_config(&mut config);
+    let workload = Workload::new(&options, &config, FLEET).unwrap();
+    let plan = workload.get_plan().clone();
+    let ssd_bytes = plan.hardware.scale_to(&plan.model).ssd_bytes;
+    let mut meter = UsageMeter::new(&plan);
+    // No write is in the peak hour.
+    for (second, drive_write_counts) in [
+        (0, [0, 0]),
+        (8640, [50, 50]),
+        (9000, [52, 60]),
+        (17_280, [52, 60]),
+    ] {
+        for (index, count) in drive_write_counts.into_iter().enumerate() {
+            let counters = WorkerCounters {
+                ssd_written_bytes: count * ssd_bytes,
+                ..Default::default()
+            };
+            meter.add_sample(
+                Duration::from_secs(second),
+                index,
+                "worker",
+                Role::Prefill,
+                &counters,
+            );
+        }
+    }
+    let peak_hour = plan.get_scored_arrival_time();
+    let mut recorder = Recorder::new(plan, Vec::new(), false);
+    for arrival in workload {
+        recorder.add_record(&match peak_hour.contains(&arrival.at) {
+            true => create_refused_record(&arrival, 3),
+            false => create_good_record(&arrival),
+        });
+    }
+    let report = recorder.create_report(FleetObservations {
+        usage: Some(meter.into_usage()),
+        ..Default::default()
+    });
+    assert_eq!(report.total.good_share, 0.0);
+    assert!((1.6..2.4).contains(&report.offered_requests_per_second));
+    assert!((0.91..0.95).contains(&report.whole_day.as_ref().unwrap().good_share));
+    assert_eq!(
+        (report.drive_writes_per_day, report.drive_life_years),
+        (Some(6.0), Some(1.5))
+    );
+    let text = report.to_string();
+    assert!(
+        text.contains("6.00 drive writes a day, at most 10.00; life 1.50 years"),
+        "{text}"
+    );
+}

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use kvfleet_bench::{
     Comparison, Fault, FleetObservations, FleetSize, FleetState, HistoryWriter, LoadJob,
-    MissedTarget, Outcome, Recorder, Report, ReportOptions, RequestRecord, RunPlan, RunSummary,
-    ScheduledRequest, Shard, UsageMeter, Verdict, ViolationKind, Workload, WorkloadOptions,
-    check_histories,
+    MissedTarget, Outcome, Recorder, Report, ReportOptions, RequestClass, RequestRecord, RunPlan,
+    RunSummary, ScheduledRequest, Shard, UsageMeter, Verdict, ViolationKind, Workload,
+    WorkloadName, WorkloadOptions, check_histories,
 };
 use kvfleet_client::ClientOptions;
 use kvfleet_config::Config;

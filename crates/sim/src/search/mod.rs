@@ -60,7 +60,8 @@ fn measure_workload(scenario: &Scenario) -> anyhow::Result<(f64, Ceiling)> {
     let (_, workload) = scenario.create_workload()?;
     let plan = workload.get_plan().clone();
     let demand = workload.measure_demand();
-    let seconds = (plan.scored_time.end - plan.scored_time.start).as_secs_f64();
+    let time = plan.get_scored_arrival_time();
+    let seconds = (time.end - time.start).as_secs_f64();
     let rate = demand.get_request_count() / seconds;
     ensure!(
         rate > 0.0,

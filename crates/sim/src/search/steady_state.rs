@@ -18,7 +18,7 @@ const MAX_DURATION: Duration = Duration::from_secs(30 * 60);
 pub(super) fn add_warm_up(scenario: &Scenario, rate: f64) -> anyhow::Result<Scenario> {
     let mut scenario = scenario.clone();
     let options = &scenario.workload;
-    if options.warm_up.is_some() || options.short_run || options.workload == WorkloadName::Random {
+    if options.warm_up.is_some() || options.short_run || options.workload.has_own_warm_up() {
         return Ok(scenario);
     }
     let steps = options.load_steps.iter().map(|step| step.at);
