@@ -2,6 +2,7 @@
 
 mod answers;
 mod body_memory;
+mod cache_policies;
 mod client;
 #[path = "../common/mod.rs"]
 mod common;

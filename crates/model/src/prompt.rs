@@ -121,6 +121,7 @@ impl PrefixHasher {
             engine_input: None,
             namespace,
             cache_policy: CachePolicy::default(),
+            request_nonce: 0,
             owner: BlockOwner::default(),
             chain: (hashes.clone().map(|hash| derive_key(&namespace, hash))).collect(),
             log_position: None,
@@ -144,6 +145,10 @@ pub fn extend_prompt(prompt: &Prompt, tokens: &[u32], block_tokens: u32) -> Prom
     hasher.append_tokens(tokens);
     let mut extension = hasher.into_prompt(prompt.namespace);
     extension.cache_policy = prompt.cache_policy;
+    if let Some(limit) = &mut extension.cache_policy.max_cached_tokens {
+        *limit = limit.saturating_sub(prompt.get_block_count() * block_tokens);
+    }
+    extension.bind_cache_policy(prompt.request_nonce, block_tokens);
     extension.set_owner(prompt.owner);
     let mut engine_input = prompt.engine_input.clone();
     if let Some(input) = &mut engine_input {
@@ -151,6 +156,7 @@ pub fn extend_prompt(prompt: &Prompt, tokens: &[u32], block_tokens: u32) -> Prom
     }
     Prompt {
         engine_input,
+        cache_policy: prompt.cache_policy,
         log_position: prompt.log_position.clone(),
         chain: [&prompt.chain[..], &extension.chain[..]].concat().into(),
         block_seeds: [&prompt.block_seeds[..], &extension.block_seeds[..]].concat(),

@@ -1,5 +1,7 @@
 use kvfleet_model::*;
-use kvfleet_protocol::{FinishReason, Namespace, OutputLimits};
+use kvfleet_protocol::{
+    BlockClass, BlockOwner, CachePolicy, FinishReason, Namespace, OutputLimits,
+};
 use serde::Deserialize;
 
 #[derive(Deserialize)]
@@ -109,4 +111,34 @@ fn keys_differ_by_model_geometry_tenant_and_salt() {
         .map(|&namespace| build_prompt(namespace, &tokens, 512).chain[0])
         .collect();
     assert_eq!(keys.len(), namespaces.len());
+}
+
+#[test]
+fn block_classes_outlast_an_epoch_and_an_extension() {
+    use BlockClass::*;
+    let create_prompt = |token_count, is_memory_only, request_nonce| {
+        let mut prompt = build_prompt(Namespace::default(), &vec![1; token_count], 16);
+        prompt.cache_policy = CachePolicy {
+            is_memory_only,
+            max_cached_tokens: Some(47),
+        };
+        prompt.bind_cache_policy(request_nonce, 16);
+        prompt.set_owner(BlockOwner {
+            epoch: u64::MAX,
+            ..BlockOwner::default()
+        });
+        prompt
+    };
+    for (is_memory_only, class) in [(false, Persistent), (true, MemoryOnly)] {
+        let prompt = create_prompt(70, is_memory_only, 1);
+        let classes = Vec::from_iter(prompt.chain.iter().map(|key| key.get_class()));
+        assert_eq!(classes, [class, class, Transient, Transient]);
+        assert_eq!(
+            extend_prompt(&create_prompt(47, is_memory_only, 1), &[1; 23], 16),
+            prompt
+        );
+        let other = create_prompt(70, is_memory_only, 2);
+        assert_eq!(other.chain[1], prompt.chain[1]);
+        assert_ne!(other.chain[2], prompt.chain[2]);
+    }
 }

@@ -17,6 +17,8 @@ pub struct Prompt {
     pub namespace: Namespace,
     /// Set before admission, which binds the keys to it.
     pub cache_policy: CachePolicy,
+    /// Set at admission, by [`Self::bind_cache_policy`].
+    pub request_nonce: u64,
     /// Set at admission, by [`Self::set_owner`].
     #[serde(default)]
     pub owner: BlockOwner,
@@ -73,13 +75,25 @@ pub struct SamplingParameters {
 }
 
 impl Prompt {
+    /// Gives the keys the classes of `cache_policy`. Call it once. Only prompts with the same
+    /// `request_nonce` share a transient key.
+    pub fn bind_cache_policy(&mut self, request_nonce: u64, block_tokens: u32) {
+        let policy = self.cache_policy;
+        self.request_nonce = request_nonce;
+        if policy != CachePolicy::default() {
+            self.chain = (self.chain.iter().zip(1..))
+                .map(|(&key, count)| policy.bind_key(key, count * block_tokens, request_nonce))
+                .collect();
+        }
+    }
+
     /// Binds the keys to the owner's epoch, so that no request can name a block from before a
     /// deletion that it knew of. Epoch 0 leaves them as they were hashed.
     pub fn set_owner(&mut self, owner: BlockOwner) {
         let difference = u128::from(std::mem::replace(&mut self.owner, owner).epoch ^ owner.epoch);
         if difference != 0 {
             let mask = difference << 64 | difference;
-            let bind_key = |key: &BlockKey| BlockKey::from_bits(u128::from_le_bytes(key.0) ^ mask);
+            let bind_key = |key: &BlockKey| key.apply_mask(mask);
             self.chain = self.chain.iter().map(bind_key).collect();
         }
     }

@@ -18,6 +18,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashSet;
 use slab::Slab;
 
+use crate::cache_policies::CachePolicies;
 use crate::event::ClientInput;
 use crate::pipeline::{AnswerChecker, Arrivals, EndedRequest};
 use crate::topology::NodeIndex;
@@ -88,6 +89,7 @@ pub(crate) struct Clients {
     pub prefilled_requests: FxHashSet<RequestId>,
     /// Since the last call of `record_prefills`.
     completed_requests: Vec<RequestId>,
+    pub cache_policies: CachePolicies,
     clients: Slab<Client>,
     /// By slot: the request that is open on a gateway. It is apart from `clients` so that it stays
     /// in the cache.
@@ -130,6 +132,7 @@ impl Clients {
             violations: Violations::default(),
             prefilled_requests: FxHashSet::default(),
             completed_requests: Vec::new(),
+            cache_policies: CachePolicies::new(plan.seed, plan.model.block_tokens),
             clients: Slab::new(),
             request_ids: Vec::new(),
             scenario: scenario.clone(),
@@ -248,6 +251,15 @@ impl Clients {
                 self.checker.add_chunk(slot, elapsed, tokens);
                 self.completed_requests.push(id);
                 client.record.cached_tokens = cached_tokens.min(client.record.prompt_tokens);
+                if let Some(limit) = client.prompt.cache_policy.max_cached_tokens
+                    && cached_tokens > limit
+                {
+                    self.violations.add_violation(ViolationKind::Leak, || {
+                        format!(
+                            "request {id} hit {cached_tokens} tokens with max_cached_tokens {limit}"
+                        )
+                    });
+                }
                 return self.finish_client(now, slot, Outcome::Completed, Some(finish_reason));
             }
             RequestEvent::Refused(refusal) => {
@@ -279,7 +291,13 @@ impl Clients {
     pub fn record_plan(&mut self, reservation: &Reservation) {
         let id = reservation.attempt.request;
         if self.request_ids[get_slot(id)] == Some(id) {
-            let Client { record, plan, .. } = &mut self.clients[get_slot(id)];
+            let Client {
+                record,
+                plan,
+                prompt,
+                ..
+            } = &mut self.clients[get_slot(id)];
+            (self.cache_policies).record_attempt(prompt.cache_policy, &reservation.prompt.chain);
             // A later plan is a migration, which admission did not promise.
             if !record.is_admitted() || record.predicted_first_token_at.is_none() {
                 let predicted_seconds = reservation.plan.predicted_first_token_after.as_secs_f64();
@@ -331,9 +349,12 @@ impl Clients {
     }
 
     fn handle_arrival(&mut self, now: Timestamp) {
-        let Some((arrival, prompt)) = self.next_arrival.take() else {
+        let Some((arrival, mut prompt)) = self.next_arrival.take() else {
             return;
         };
+        if self.scenario.has_cache_policies {
+            self.cache_policies.draw_policy(&mut prompt);
+        }
         if self.random.random_bool(self.scenario.disconnect_share) {
             let key = self.open_client(now, &arrival, prompt.clone(), false);
             let delay = MAX_TIME_TO_DISCONNECT.mul_f64(self.random.random::<f64>().powi(4));
@@ -400,7 +421,7 @@ impl Clients {
         (self.request_ids[slot], client.plan) = (Some(id), None);
         client.state.handle_sent(now);
         client.record.record_sent(now - self.origin);
-        let prompt = match client.state.get_tokens() {
+        let mut prompt = match client.state.get_tokens() {
             [] => client.prompt.clone(),
             tokens => Arc::new(extend_prompt(
                 &client.prompt,
@@ -408,6 +429,9 @@ impl Clients {
                 self.plan.model.block_tokens,
             )),
         };
+        if self.scenario.planted_bug == Some(PlantedBug::DropCachePolicy) {
+            Arc::make_mut(&mut prompt).cache_policy = Default::default();
+        }
         let tenant = &self.plan.tenants[usize::from(client.record.tenant_index)];
         let submission = Box::new(Submission {
             id,

@@ -33,6 +33,8 @@ pub struct Scenario {
     pub estimate_share: f64,
     /// The share of requests that a second, unscored client sends too and then abandons.
     pub disconnect_share: f64,
+    /// Some requests are memory-only, or limit their cached tokens.
+    pub has_cache_policies: bool,
     pub planted_bug: Option<PlantedBug>,
     /// The threads that run the nodes. It changes the speed, never the history.
     pub thread_count: usize,
@@ -50,6 +52,8 @@ pub enum PlantedBug {
     StartBeforeAdmission,
     /// Breaks P4: blocks are unpinned while a slow reader has yet to take them.
     UnpinBeforeFlush,
+    /// Breaks cache policies: a gateway receives every request without its policy.
+    DropCachePolicy,
     /// Breaks deletion: a disk reports an erasure that it has not executed.
     SkipErasure,
     /// Breaks deletion: a worker that starts after a torn write does not scrub its slots.
@@ -87,6 +91,7 @@ impl Scenario {
             max_job_delay: Duration::ZERO,
             estimate_share: 0.0,
             disconnect_share: 0.0,
+            has_cache_policies: false,
             planted_bug: None,
             thread_count: 1,
         }

@@ -54,6 +54,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     scenario.max_job_delay = Duration::from_millis(pick(random, &[0, 1, 20]));
     scenario.estimate_share = pick(random, &[0.0, 0.1]);
     scenario.disconnect_share = pick(random, &[0.0, 0.1]);
+    scenario.has_cache_policies = seed.is_multiple_of(10);
     let fault_count = pick(random, &[2, 5, 10, 20]);
     scenario.faults = generate_faults(random, topology, Duration::ZERO..FAULT_PHASE, fault_count);
     if topology.elastic_workers > 0 {

@@ -224,6 +224,12 @@ impl<E: PayloadMode> Shard<E> {
                 self.finish_job(node, process, Input::SsdRead(Box::new(job)))
             }
             BlockCommand::WriteSsd(job) => {
+                if (self.clients.as_ref())
+                    .is_some_and(|clients| !clients.cache_policies.allows_write(job.get_keys()))
+                {
+                    let description = "wrote a block to its SSD against a cache policy";
+                    self.add_violation(node, ViolationKind::Leak, description);
+                }
                 self.finish_job(node, process, Input::SsdWrite(Box::new(job)))
             }
             BlockCommand::EraseSsd(job) => self.finish_job(node, process, Input::SsdErasure(job)),

@@ -148,6 +148,27 @@ fn the_checker_detects_deleted_blocks_on_the_disk_of_a_worker_that_was_away() {
     assert_detected(scenario, PlantedBug::SkipErasure, ViolationKind::Leak);
 }
 
+#[test]
+fn the_checker_detects_writes_and_hits_against_a_cache_policy() {
+    let faults = [
+        "2s:kill:decode-0:1s",
+        "3s:drain:prefill-0:3s",
+        "4s:kill:scheduler-0:1s",
+    ];
+    let mut scenario = create_scenario(2, 8, &faults);
+    scenario.has_cache_policies = true;
+    run_scenario(&scenario).require_no_violations().unwrap();
+    scenario.planted_bug = Some(PlantedBug::DropCachePolicy);
+    for (ssd_capacity, expected) in [
+        (ByteSize::tb(4), "to its SSD"),
+        (ByteSize(0), "max_cached_tokens"),
+    ] {
+        scenario.config.hardware.ssd_capacity = ssd_capacity;
+        let violations = format!("{:?}", run_scenario(&scenario).check.violations);
+        assert!(violations.contains(expected), "{violations}");
+    }
+}
+
 /// One request, whose answer crosses a block boundary, loses a node after each of its frames.
 #[test]
 fn an_answer_survives_a_kill_at_every_frame_boundary() {

@@ -1,6 +1,6 @@
 //! Totals that follow every change to a span.
 
-use kvfleet_protocol::{BlockKey, StoreDigest, TierDigest};
+use kvfleet_protocol::{BlockClass, BlockKey, StoreDigest, TierDigest};
 
 use crate::bookkeeping::Bookkeeping;
 use crate::extent::{DramState, Span, SsdState};
@@ -24,8 +24,10 @@ pub(crate) struct Accounting {
     /// Free memory between small values, which only values of the same size can use.
     pub fragmented_bytes: u64,
     pub home_bytes: u64,
-    /// Home bytes in DRAM without an SSD copy.
+    /// Home bytes in DRAM that have no SSD copy, and may get one.
     pub dirty_bytes: u64,
+    pub memory_only_home_bytes: u64,
+    pub transient_bytes: u64,
     pub pinned_bytes: u64,
     pub reserved_bytes: u64,
     pub unscrubbed_bytes: u64,
@@ -46,8 +48,10 @@ impl Accounting {
         };
         adjust_total(&mut self.dram_bytes, Span::is_in_dram);
         adjust_total(&mut self.home_bytes, |span| span.dram == DramState::Home);
-        adjust_total(&mut self.dirty_bytes, |span| {
-            span.dram == DramState::Home && !span.is_on_ssd()
+        adjust_total(&mut self.dirty_bytes, Span::is_dirty);
+        adjust_total(&mut self.memory_only_home_bytes, Span::is_memory_only_home);
+        adjust_total(&mut self.transient_bytes, |span| {
+            span.is_in_dram() && span.class == BlockClass::Transient
         });
         adjust_total(&mut self.pinned_bytes, |span| {
             span.is_in_dram() && span.pin_count > 0

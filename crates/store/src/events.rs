@@ -3,7 +3,7 @@
 //! Schedulers see runs: maximal ranges of one extent with one tier and retention. Events are the
 //! difference between an extent's runs and those last reported, so changes in between coalesce.
 
-use kvfleet_protocol::{BlockRange, ExtentEvent, Tier};
+use kvfleet_protocol::{BlockClass, BlockRange, ExtentEvent, Tier};
 use smallvec::SmallVec;
 
 use crate::extent::{DramState, Extent, count_blocks};
@@ -106,7 +106,7 @@ impl<P> Extent<P> {
         for tier in [Tier::Dram, Tier::Ssd] {
             for (blocks, span) in self.iter_spans() {
                 let is_home = match tier {
-                    _ if span.is_unverified => continue,
+                    _ if span.is_unverified || span.class == BlockClass::Transient => continue,
                     Tier::Dram if span.is_in_dram() => span.dram == DramState::Home,
                     Tier::Ssd if span.is_on_ssd() => true,
                     _ => continue,

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, CacheScope, Retention, Tier, Timestamp};
+use kvfleet_protocol::{
+    BlockClass, BlockKey, BlockOwner, BlockRange, CacheScope, Retention, Tier, Timestamp,
+};
 use smallvec::SmallVec;
 
 use crate::bookkeeping::Bookkeeping;
@@ -44,6 +46,8 @@ pub(crate) struct Span {
     pub slot_offset: u32,
     pub slot_class_index: SlotClassIndex,
     pub last_use: Timestamp,
+    /// That of the keys. Transient blocks are never home copies.
+    pub class: BlockClass,
     pub dram: DramState,
     pub ssd: SsdState,
     /// A deletion that the store does not know of may cover the blocks, so they take no new pin.
@@ -82,12 +86,25 @@ impl Span {
     }
 
     pub fn get_expiry(&self) -> Timestamp {
-        self.last_use + Duration::from_millis(self.keep_for_milliseconds.into())
+        match self.class {
+            BlockClass::Transient => Timestamp::ZERO,
+            _ => self.last_use + Duration::from_millis(self.keep_for_milliseconds.into()),
+        }
+    }
+
+    /// Returns whether these are home copies that have no SSD copy, and may get one.
+    pub fn is_dirty(&self) -> bool {
+        self.dram == DramState::Home && self.class == BlockClass::Persistent && !self.is_on_ssd()
+    }
+
+    pub fn is_memory_only_home(&self) -> bool {
+        self.dram == DramState::Home && self.class == BlockClass::MemoryOnly
     }
 
     /// Keeps the blocks in DRAM at least as long as `retention` says.
     pub fn apply_retention(&mut self, retention: Retention) {
         match retention {
+            _ if self.class == BlockClass::Transient => self.dram = DramState::Surplus,
             Retention::Home => self.dram = DramState::Home,
             Retention::Surplus { .. } if self.dram == DramState::Home => {}
             Retention::Surplus { keep_for } => {
@@ -117,6 +134,7 @@ impl Span {
         }
         if self.is_vacant() {
             self.block_bytes = 0;
+            self.class = BlockClass::default();
             self.is_unverified = false;
             self.last_use = Timestamp::ZERO;
         }

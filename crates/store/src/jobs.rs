@@ -61,6 +61,10 @@ pub struct SsdWrite<P> {
 }
 
 impl<P> SsdWrite<P> {
+    pub fn get_keys(&self) -> &[BlockKey] {
+        &self.keys
+    }
+
     /// Lets a driver convert the payloads to the form that its disk holds.
     pub fn get_payloads_mut(&mut self) -> &mut [P] {
         &mut self.payloads

@@ -18,8 +18,10 @@ pub(crate) enum Queue {
     Surplus,
     /// Unpinned home copies in DRAM with an SSD copy.
     CleanHome,
-    /// Unpinned home copies in DRAM without one.
+    /// Unpinned home copies in DRAM that may get one.
     DirtyHome,
+    /// Unpinned home copies that may not.
+    MemoryOnlyHome,
     /// Home copies that can be written to SSD.
     Demotion,
     /// Unpinned SSD copies.
@@ -28,10 +30,11 @@ pub(crate) enum Queue {
     SsdOnlyValue,
 }
 
-const QUEUES: [Queue; 6] = [
+const QUEUES: [Queue; 7] = [
     Queue::Surplus,
     Queue::CleanHome,
     Queue::DirtyHome,
+    Queue::MemoryOnlyHome,
     Queue::Demotion,
     Queue::Ssd,
     Queue::SsdOnlyValue,
@@ -50,9 +53,10 @@ impl Queue {
             }
             Self::Surplus => false,
             Self::CleanHome => is_unpinned && is_home && span.is_on_ssd(),
-            Self::DirtyHome => is_unpinned && is_home && !span.is_on_ssd(),
+            Self::DirtyHome => is_unpinned && span.is_dirty(),
+            Self::MemoryOnlyHome => is_unpinned && span.is_memory_only_home(),
             Self::Demotion => {
-                is_home
+                span.is_dirty()
                     && span.ssd == SsdState::Absent
                     && !extent.is_covered
                     && options.get_charged_slot_bytes(compute_slot_bytes(

@@ -1,4 +1,4 @@
-//! The epoch of a request's keys.
+//! Binds a request's keys to its cache policy and to an epoch.
 //!
 //! A request takes the epoch of its scope at submission. Once any node finds that a deletion may
 //! cover it, its further attempts use a random epoch. No other request has those keys, and every
@@ -6,11 +6,16 @@
 
 use std::sync::Arc;
 
-use kvfleet_protocol::{AttemptId, BlockOwner, Timestamp};
+use kvfleet_protocol::{AttemptId, BlockOwner, Prompt, Timestamp};
 use rand::Rng;
 
 use super::request::Phase;
 use super::{RequestManager, Resumption, Submission};
+
+pub(super) fn bind_cache_policy(prompt: &mut Prompt, random: &mut impl Rng, block_tokens: u32) {
+    let request_nonce = (prompt.cache_policy.max_cached_tokens).map_or(0, |_| random.random());
+    prompt.bind_cache_policy(request_nonce, block_tokens);
+}
 
 impl<C> RequestManager<C> {
     /// Returns the token that a resumption of `submission` must bring if it is submitted now, or
@@ -38,6 +43,7 @@ impl<C> RequestManager<C> {
             &mut self.requests[slot].submission,
         );
         let prompt = Arc::make_mut(&mut submission.prompt);
+        bind_cache_policy(prompt, &mut self.random, self.block_tokens);
         prompt.set_owner(view.log.get_owner(submission.scope));
         prompt.log_position = Some(view.get_position().into());
         if token.is_none() {

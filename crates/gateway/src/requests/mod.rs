@@ -138,6 +138,7 @@ impl<C> RequestManager<C> {
         submission.prompt = Arc::new(Prompt {
             namespace: Namespace::default(),
             cache_policy: submission.prompt.cache_policy,
+            request_nonce: 0,
             owner: Default::default(),
             log_position: None,
             chain: keys.collect(),
@@ -164,6 +165,7 @@ impl<C> RequestManager<C> {
         let request = &mut self.requests[slot];
         if std::mem::take(&mut request.is_estimate) {
             let (estimate, exact) = (&request.submission.prompt, Arc::make_mut(&mut prompt));
+            epochs::bind_cache_policy(exact, &mut self.random, self.block_tokens);
             exact.set_owner(estimate.owner);
             exact.log_position.clone_from(&estimate.log_position);
             request.estimate_chain = Some(estimate.chain.clone());

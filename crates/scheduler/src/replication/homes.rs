@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{BlockKey, BlockRange, PlanRequest, Tier, Timestamp};
+use kvfleet_protocol::{BlockKey, BlockRange, PlanRequest, Tier, Timestamp, strip_transient_keys};
 use smallvec::SmallVec;
 
 use super::layout::Layout;
@@ -159,7 +159,7 @@ impl HomeDirectory {
     }
 
     /// Visits the chain's ranges in order. `visit` returns the end of the part that it handled,
-    /// which must not be empty.
+    /// which must not be empty. Transient blocks get no home, and are not visited.
     pub fn visit_ranges(
         &self,
         now: Timestamp,
@@ -168,6 +168,7 @@ impl HomeDirectory {
         placement: &Placement,
         mut visit: impl FnMut(ChainRange) -> u32,
     ) {
+        let chain = strip_transient_keys(chain);
         let indexed_end = (lookup.get_holdings().last()).map_or(0, |holding| holding.blocks.end);
         let stripe_keys = chain.iter().step_by(self.stripe_blocks as usize);
         for key in stripe_keys.skip((indexed_end / self.stripe_blocks) as usize) {

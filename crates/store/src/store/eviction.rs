@@ -52,12 +52,22 @@ impl<P: Payload> Store<P> {
             Some(surplus) if over_share_bytes > 0 => {
                 return Some((surplus, excess_bytes.min(over_share_bytes)));
             }
-            surplus => self
-                .peek_queue(Queue::CleanHome)
+            surplus => (self.find_oldest_memory_only_home())
+                .or_else(|| self.peek_queue(Queue::CleanHome))
                 .or(surplus)
                 .or_else(|| self.peek_queue(Queue::DirtyHome))?,
         };
         Some((victim, excess_bytes))
+    }
+
+    /// Returns the least recently used home copy in DRAM if it is memory-only. If those were evicted
+    /// after the copies that the SSD can take, they would fill DRAM.
+    fn find_oldest_memory_only_home(&mut self) -> Option<Candidate> {
+        self.peek_queue(Queue::MemoryOnlyHome).filter(|candidate| {
+            (self.peek_queue(Queue::CleanHome))
+                .or_else(|| self.peek_queue(Queue::DirtyHome))
+                .is_none_or(|other| candidate.time <= other.time)
+        })
     }
 
     /// Evicts until `byte_count` more bytes fit in DRAM. Evicts nothing if they cannot fit.
@@ -86,7 +96,7 @@ impl<P: Payload> Store<P> {
             let block_count = u64::from(count_blocks(&extent_range.blocks));
             let counters = &mut self.accounting.counters;
             counters.evicted_dram_blocks += block_count;
-            if span.dram == DramState::Home && !span.is_on_ssd() {
+            if span.is_dirty() {
                 match self.ssd_space.get_usable_bytes() {
                     0 => self.evicted_last_use = Some(span.last_use),
                     _ => {

@@ -1,8 +1,10 @@
 //! Adds blocks: new ones to DRAM, and those of a recovered disk to the SSD tier.
 
 use kvfleet_protocol::{
-    BlockKey, BlockOwner, BlockRange, CacheScope, NO_POOL_SALT, Payload, Retention, Timestamp,
+    BlockClass, BlockKey, BlockOwner, BlockRange, CacheScope, NO_POOL_SALT, Payload, Retention,
+    Timestamp,
 };
+use smallvec::SmallVec;
 
 use super::{ReservedBytes, Store, StoreFull, clip_extent_ranges, push_extent_range};
 use crate::bookkeeping::Bookkeeping;
@@ -214,13 +216,19 @@ impl<P: Payload> Store<P> {
             entry.get_or_insert_with(|| payload.clone());
         }
         let model_bytes = self.options.block_bytes;
+        let mut groups = SmallVec::<[((u64, BlockClass), u32); 2]>::new();
+        for (payload, key) in payloads.iter().zip(extent.get_keys(&extent_range.blocks)) {
+            let size_and_class = (payload.get_byte_count(model_bytes), key.get_class());
+            match groups.last_mut() {
+                Some((last, block_count)) if *last == size_and_class => *block_count += 1,
+                _ => groups.push((size_and_class, 1)),
+            }
+        }
         let mut start = extent_range.blocks.start;
-        for group in payloads.chunk_by(|left, right| {
-            left.get_byte_count(model_bytes) == right.get_byte_count(model_bytes)
-        }) {
-            let block_bytes = u32::try_from(group[0].get_byte_count(model_bytes))
-                .expect("frame size limits keep a value below 4 GiB");
-            let blocks = start..start + group.len() as u32;
+        for ((byte_count, class), block_count) in groups {
+            let block_bytes =
+                u32::try_from(byte_count).expect("frame size limits keep a value below 4 GiB");
+            let blocks = start..start + block_count;
             start = blocks.end;
             self.change_spans(
                 &ExtentRange {
@@ -239,6 +247,7 @@ impl<P: Payload> Store<P> {
                         span.block_bytes = block_bytes;
                     }
                     span.last_use = span.last_use.max(now);
+                    span.class = class;
                     span.apply_retention(retention);
                 },
             );

@@ -3,7 +3,9 @@
 use kvfleet_protocol::{Payload, Timestamp};
 
 use super::Store;
+use crate::extent::DramState;
 use crate::jobs::SsdErasure;
+use crate::queues::Queue;
 use crate::ssd_space::SizedSlots;
 use crate::table::ExtentId;
 
@@ -12,9 +14,15 @@ use crate::table::ExtentId;
 const SCANS_PER_IDLE_AGE: u32 = 100;
 
 impl<P: Payload> Store<P> {
-    /// Removes the unpinned blocks that have been idle for `max_idle_age`. The first call also
-    /// corrects the times of a disk whose clock was ahead.
+    /// Removes the unpinned blocks that are transient, or have been idle for `max_idle_age`. The
+    /// first call also corrects the times of a disk whose clock was ahead.
     pub fn expire_blocks(&mut self, now: Timestamp) {
+        while self.accounting.transient_bytes > 0
+            && let Some(surplus) = self.peek_queue(Queue::Surplus)
+            && surplus.time == Timestamp::ZERO
+        {
+            self.update_spans(&surplus.extent_range, |span| span.dram = DramState::Absent);
+        }
         if now < self.next_idle_scan_at {
             return;
         }

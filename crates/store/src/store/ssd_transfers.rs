@@ -286,6 +286,7 @@ impl<P: Payload> Store<P> {
     fn get_unevictable_bytes(&self) -> u64 {
         let accounting = &self.accounting;
         accounting.dirty_bytes
+            + accounting.memory_only_home_bytes
             + accounting.pinned_bytes
             + accounting.reserved_bytes
             + accounting.get_overhead_bytes()

@@ -1,6 +1,7 @@
 //! Tests of the store through its public interface.
 
 mod behavior;
+mod block_classes;
 mod collisions;
 mod disk;
 mod interleavings;
