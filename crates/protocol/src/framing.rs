@@ -10,11 +10,13 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 /// Nodes connect only if their versions are equal. An increment rules out a rolling upgrade, so
 /// messages change in compatible ways instead.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 pub const PREAMBLE_BYTES: usize = 8;
 /// The largest frame payload after the handshake.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 
+const UPGRADE_STEP: &str = "upgrade every node and pool client of the cluster to the newer release, \
+                            as its CHANGELOG.md describes under Upgrading";
 const MAGIC: [u8; 4] = *b"KVFL";
 const LENGTH_BYTES: usize = 4;
 const CHECKSUM_BYTES: usize = 8;
@@ -29,7 +31,9 @@ pub enum FrameError {
     UnexpectedTls,
     #[error("the peer is not a kvfleet node: it sent the bytes {0:02x?}")]
     UnknownProtocol([u8; 4]),
-    #[error("the peer has protocol version {0}, but this build has {PROTOCOL_VERSION}")]
+    #[error(
+        "the peer has protocol version {0}, but this build has {PROTOCOL_VERSION}; {UPGRADE_STEP}"
+    )]
     VersionMismatch(u32),
     #[error("a frame of {byte_count} bytes exceeds the limit of {max_bytes}")]
     TooLarge { byte_count: usize, max_bytes: usize },
@@ -53,6 +57,19 @@ impl From<FrameError> for std::io::Error {
 pub fn encode_preamble(output: &mut Vec<u8>) {
     output.extend_from_slice(&MAGIC);
     output.extend_from_slice(&PROTOCOL_VERSION.to_le_bytes());
+}
+
+/// Appends a listener's whole answer to a dialer with another protocol version. It has the dialer's
+/// version, or the dialer would not read the reason. Every version must be able to decode it.
+pub fn encode_version_refusal(dialer_version: u32, output: &mut Vec<u8>) -> Result<(), FrameError> {
+    output.extend_from_slice(&MAGIC);
+    output.extend_from_slice(&dialer_version.to_le_bytes());
+    let reason = format!(
+        "it runs kvfleet {} with protocol version {PROTOCOL_VERSION}, but this side has version \
+         {dialer_version}; {UPGRADE_STEP}",
+        env!("CARGO_PKG_VERSION")
+    );
+    encode_frame(&Err::<(), _>(reason), output)
 }
 
 /// Returns whether `input` starts with a whole preamble; `false` means that more bytes are needed.

@@ -1,12 +1,13 @@
-//! This build reads the frames of a later one. `framing.rs` decodes those of earlier releases.
+//! This build reads the frames of earlier and later builds with its protocol version.
 
 mod samples;
 
 use kvfleet_protocol::*;
 use rmpv::Value;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-fn decode_value<T: DeserializeOwned>(value: &Value) -> Result<T, FrameError> {
+fn decode_value<T: DeserializeOwned>(value: &impl Serialize) -> Result<T, FrameError> {
     let mut frame = Vec::new();
     encode_frame(value, &mut frame).unwrap();
     decode_frame(&frame, MAX_FRAME_BYTES).map(|frame| frame.unwrap().0)
@@ -25,7 +26,7 @@ fn add_fields(value: &mut Value) {
             entries
                 .iter_mut()
                 .for_each(|entry| add_fields(&mut entry.1));
-            let key = entries[0].0.as_str().unwrap();
+            let key = (entries.first().and_then(|entry| entry.0.as_str())).unwrap_or_default();
             if key.starts_with(char::is_lowercase) && !["secs", "start"].contains(&key) {
                 entries.insert(0, ("later_field".into(), create_variant("Later")));
             }
@@ -34,9 +35,10 @@ fn add_fields(value: &mut Value) {
     }
 }
 
-fn check_unknown_fields<T: DeserializeOwned + PartialEq + std::fmt::Debug>(name: &str) {
+fn check_unknown_fields<T: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug>(name: &str) {
     let mut changed_count = 0;
-    for original in samples::read_frames::<Value>(name) {
+    for value in samples::generate_values::<T>(2000) {
+        let original: Value = decode_value(&value).unwrap();
         let mut changed = original.clone();
         add_fields(&mut changed);
         changed_count += usize::from(changed != original);
@@ -54,6 +56,35 @@ fn unknown_fields_are_skipped_at_every_depth() {
     check_unknown_fields::<PoolRequest>("pool_request");
     check_unknown_fields::<PoolQuery<Vec<PoolKey>>>("pool_query");
     check_unknown_fields::<PoolAnswer>("pool_answer");
+}
+
+/// Decodes the file `name`, which `UPDATE_SAMPLES=1` first fills with `frame_count` frames.
+fn check_recorded_frames<T: Serialize + DeserializeOwned>(name: &str, frame_count: usize) {
+    let directory = env!("CARGO_MANIFEST_DIR");
+    let path = format!("{directory}/tests/samples/{name}-v{PROTOCOL_VERSION}.frames");
+    if std::env::var_os("UPDATE_SAMPLES").is_some() {
+        let mut bytes = Vec::new();
+        for value in samples::generate_values::<T>(frame_count) {
+            encode_frame(&value, &mut bytes).unwrap();
+        }
+        std::fs::write(&path, bytes).unwrap();
+    }
+    let bytes = std::fs::read(&path).unwrap();
+    let mut input = &bytes[..];
+    for index in 0..frame_count {
+        let frame = decode_frame::<T>(input, MAX_FRAME_BYTES).unwrap_or_else(|error| {
+            panic!("frame {index} of {path}: {error}; see CONTRIBUTING.md, Changing a message")
+        });
+        input = &input[frame.expect("the file holds whole frames").1..];
+    }
+}
+
+#[test]
+fn the_recorded_frames_of_this_protocol_version_decode() {
+    check_recorded_frames::<ReplyFrame>("fetch_reply", 20);
+    check_recorded_frames::<PoolRequest>("pool_request", 20);
+    check_recorded_frames::<PoolQuery<Vec<PoolKey>>>("pool_query", 20);
+    check_recorded_frames::<PoolAnswer>("pool_answer", 20);
 }
 
 #[test]
@@ -93,7 +124,7 @@ fn a_report_loses_only_its_unknown_elements_and_missing_fields_default() {
 
 #[test]
 fn unknown_enum_values_have_fallbacks() {
-    let value = "Later".into();
+    let value = "Later";
     assert_eq!(decode_value(&value), Ok(RefusalReason::PrefillOverload));
     assert_eq!(decode_value(&value), Ok(RejectionReason::WouldBeLate));
     assert_eq!(decode_value(&value), Ok(AbortReason::Expired));

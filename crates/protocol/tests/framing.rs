@@ -10,6 +10,7 @@ use kvfleet_protocol::*;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use samples::generate_values;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -110,25 +111,22 @@ fn fuzz_decoder<T: Serialize + DeserializeOwned + Debug>(seeds: &[T], iteration_
 
 #[test]
 fn fuzz_control_messages() {
-    // The first file is constructed, and the second is a running cluster's traffic.
-    for name in ["control", "captured"] {
-        fuzz_decoder(&samples::read_frames::<Message>(name), 100_000);
-    }
+    fuzz_decoder(&generate_values::<Message>(500), 200_000);
+    let report = WorkerReport {
+        updates: generate_values(10),
+        events: generate_values(10),
+        ..WorkerReport::default()
+    };
+    fuzz_decoder(&[report], 10_000);
 }
 
 #[test]
 fn fuzz_data_frames() {
-    fuzz_decoder(
-        &samples::read_frames::<SharedFetchFrame>("shared_fetch"),
-        30_000,
-    );
-    fuzz_decoder(&samples::read_frames::<ReplyFrame>("fetch_reply"), 30_000);
-    fuzz_decoder(&samples::read_frames::<PoolRequest>("pool_request"), 30_000);
-    fuzz_decoder(
-        &samples::read_frames::<PoolQuery<Vec<PoolKey>>>("pool_query"),
-        30_000,
-    );
-    fuzz_decoder(&samples::read_frames::<PoolAnswer>("pool_answer"), 30_000);
+    fuzz_decoder(&generate_values::<SharedFetchFrame>(100), 30_000);
+    fuzz_decoder(&generate_values::<ReplyFrame>(20), 30_000);
+    fuzz_decoder(&generate_values::<PoolRequest>(20), 30_000);
+    fuzz_decoder(&generate_values::<PoolQuery<Vec<PoolKey>>>(20), 30_000);
+    fuzz_decoder(&generate_values::<PoolAnswer>(20), 30_000);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, BytesMut};
 use kvfleet_protocol::{
     FrameError, FrameValidator, PREAMBLE_BYTES, decode_frame, decode_preamble, encode_frame,
-    encode_preamble,
+    encode_preamble, encode_version_refusal,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -235,6 +235,19 @@ impl Connection {
         }
         self.consume_input(PREAMBLE_BYTES);
         Ok(())
+    }
+
+    /// Like [`Self::read_preamble`], and tells a dialer with another version why it is refused.
+    pub(crate) async fn accept_preamble(&mut self) -> io::Result<()> {
+        let result = self.read_preamble().await;
+        if result.is_err()
+            && let Err(FrameError::VersionMismatch(version)) = decode_preamble(&self.read_buffer)
+        {
+            self.write_buffer.clear();
+            encode_version_refusal(version, &mut self.write_buffer)?;
+            self.close().await?;
+        }
+        result
     }
 
     /// Returns the next frame if all of it is buffered. Skips the messages of later versions.

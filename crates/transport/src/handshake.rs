@@ -299,7 +299,7 @@ impl Acceptor {
         let mut connection = Connection::new(stream);
         let read_handshake = async {
             connection.read_available()?;
-            connection.read_preamble().await?;
+            connection.accept_preamble().await?;
             connection.read_required_frame(MAX_HANDSHAKE_BYTES).await
         };
         let handshake = match read_handshake.await {

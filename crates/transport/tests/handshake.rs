@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use common::*;
 use kvfleet_config::{ApiKey, Config};
-use kvfleet_protocol::Role;
+use kvfleet_protocol::{PROTOCOL_VERSION, Role, decode_frame};
 use kvfleet_transport::{
     Connector, Endpoint, HandshakeRequest, HandshakeResponse, ModelIdentity, is_mismatch,
     load_https_config, write_certificates,
@@ -253,16 +253,37 @@ async fn a_pool_client_trusts_the_last_valid_content_of_its_authority_file() {
 }
 
 #[tokio::test]
-async fn other_versions_and_oversized_handshakes_get_only_the_preamble() {
+async fn a_dialer_with_another_version_can_read_the_upgrade_step() {
+    let listener = bind_endpoint(&Config::default(), Role::Scheduler, &[]).await;
+    for version in [PROTOCOL_VERSION - 1, PROTOCOL_VERSION + 1] {
+        let preamble = [*b"KVFL", version.to_le_bytes()].concat();
+        let mut socket = tokio::net::TcpStream::connect(listener.get_listen_address())
+            .await
+            .unwrap();
+        // A pool client sends its first put before it reads.
+        let input = [&preamble[..], &vec![0; 8 << 20]].concat();
+        socket.write_all(&input).await.unwrap();
+        let mut output = Vec::new();
+        socket.read_to_end(&mut output).await.unwrap();
+        let frame = output.strip_prefix(&preamble[..]).unwrap();
+        let (response, _) = decode_frame::<Result<(), String>>(frame, 4096)
+            .unwrap()
+            .unwrap();
+        let reason = response.unwrap_err();
+        assert!(
+            reason.contains(&format!("version {version}; upgrade every node")),
+            "{reason}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn other_protocols_and_oversized_handshakes_get_only_the_preamble() {
     let listener = bind_endpoint(&Config::default(), Role::Scheduler, &[]).await;
     let mut preamble = Vec::new();
     kvfleet_protocol::encode_preamble(&mut preamble);
     let oversized = [&preamble[..], &100_000u32.to_le_bytes()].concat();
-    for input in [
-        &b"KVFL\xff\xff\0\0"[..],
-        b"GET / HTTP/1.1\r\n\r\n",
-        &oversized,
-    ] {
+    for input in [&b"GET / HTTP/1.1\r\n\r\n"[..], &oversized] {
         let mut socket = tokio::net::TcpStream::connect(listener.get_listen_address())
             .await
             .unwrap();
