@@ -307,7 +307,7 @@ fn a_client_that_stalls_within_a_large_value_loses_its_dram() {
     let put = PoolRequest::Put {
         keys,
         lengths: vec![VALUE_BYTES],
-        owner: Default::default(),
+        scope: None,
     };
     for request in [get, put] {
         let start_time = Instant::now();

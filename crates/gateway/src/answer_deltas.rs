@@ -29,7 +29,7 @@ impl DeltaQueue {
         }
     }
 
-    /// Returns whether every token so far has its delta. A worker of release 0.2.0 sends none.
+    /// Returns whether every token so far has its delta.
     pub fn record_tokens(&self, token_count: usize) -> bool {
         let state = &mut *self.0.lock();
         state.token_count += token_count;

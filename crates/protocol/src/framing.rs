@@ -1,9 +1,8 @@
 //! Bytes on a connection: one preamble in each direction, then frames.
 //!
 //! A frame is a little-endian `u32` length followed by that many bytes: a MessagePack value and
-//! its checksum. Release 0.3.0 writes no checksum, and ignores what follows the value. Fields and
-//! enum variants are named, so a reader skips the fields that it does not know. CONTRIBUTING.md
-//! lists the changes that are compatible with the previous release.
+//! its checksum. Fields and enum variants are named, so a reader skips the fields that it does not
+//! know. CONTRIBUTING.md lists the changes that are compatible within one protocol version.
 
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -123,8 +122,6 @@ fn measure_value_length(input: &[u8]) -> Option<usize> {
 /// Detects corrupt frames in one direction of a connection.
 #[derive(Default)]
 pub struct FrameValidator {
-    /// Set by the first frame. Either all frames of a peer have a checksum, or none has.
-    has_checksums: Option<bool>,
     /// The bytes of the incomplete frame at its last check.
     checked_byte_count: usize,
 }
@@ -140,13 +137,9 @@ impl FrameValidator {
             return self.validate_length(length, rest);
         };
         self.checked_byte_count = 0;
-        let has_checksum = (payload.split_last_chunk())
-            .is_some_and(|(value_bytes, checksum)| compute_checksum(value_bytes) == *checksum);
-        // Without a checksum, the value fills its frame.
-        let needs_checksum = || has_checksum || measure_value_length(payload) != Some(length);
-        match *self.has_checksums.get_or_insert_with(needs_checksum) == has_checksum {
-            true => Ok(()),
-            false => Err(FrameError::ChecksumMismatch),
+        match payload.split_last_chunk() {
+            Some((value_bytes, checksum)) if compute_checksum(value_bytes) == *checksum => Ok(()),
+            _ => Err(FrameError::ChecksumMismatch),
         }
     }
 

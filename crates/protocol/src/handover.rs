@@ -43,8 +43,6 @@ pub struct HomeRun {
     pub block_count: u32,
     pub byte_count: u64,
     pub owner: Option<BlockOwner>,
-    /// False from or through release 0.3.0, whose pool values have salt 0 in `owner`.
-    pub is_salt_recorded: bool,
 }
 
 impl HomeRun {
@@ -74,7 +72,6 @@ pub struct HandoverReply {
 pub enum HandoverResult {
     Stored,
     /// The blocks are deleted, or older than all that a full receiver holds.
-    #[serde(rename = "Unwanted")]
     Obsolete,
     /// Another receiver may take them.
     #[serde(other)]

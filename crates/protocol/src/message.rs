@@ -93,9 +93,7 @@ pub enum Message {
     FleetSize {
         worker_count: u32,
         /// The scheduler's gateways, each of which dials the worker.
-        #[serde(default)]
         gateway_count: usize,
-        #[serde(default)]
         authority: RoleAuthority,
     },
     /// The shortest time between the stream's reports, once its snapshot is complete.

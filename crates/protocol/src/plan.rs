@@ -19,9 +19,7 @@ pub struct PlanRequest {
     pub attempt: AttemptId,
     pub tenant: TenantId,
     /// With `tenant`, the fields of the blocks' [`BlockOwner`].
-    #[serde(default)]
     pub salt: u64,
-    #[serde(default)]
     pub deletion_epoch: u64,
     /// As in [`crate::Prompt`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -40,14 +38,11 @@ pub struct PlanRequest {
     /// What is left of the request's deadline.
     pub deadline_after: Duration,
     /// The request was admitted earlier, so load shedding does not apply to it.
-    #[serde(rename = "is_resumed")]
     pub is_admitted: bool,
     /// The request was admitted before it had workers. It is never refused, and is placed like a
     /// new one.
-    #[serde(default)]
     pub is_credited: bool,
     /// The gateway's mean round trip to schedulers and workers.
-    #[serde(default)]
     pub round_trip: Duration,
     /// Workers that this attempt must not use, as participants or as sources.
     pub excluded_workers: Vec<NodeId>,
@@ -103,7 +98,6 @@ pub struct Assignment {
     pub home_ranges: Vec<BlockRange>,
     /// When the worker is predicted to hold every block and, for decode, the memory. Only
     /// schedulers use it.
-    #[serde(default)]
     pub ready_after: Duration,
     /// Compute, link and SSD queues serve the earliest due time first. Zero gives FIFO order.
     pub due_after: Duration,
@@ -122,7 +116,6 @@ pub struct Plan {
     pub is_admission_checked: bool,
     /// If the sequence does not fit its decode worker, that worker aborts sequences of this tenant,
     /// which holds more than its share of the decode memory.
-    #[serde(default)]
     pub preempted_tenant: Option<TenantId>,
     pub predicted_first_token_after: Duration,
     /// Workers stop an attempt that cannot produce its first token in this time.
@@ -223,10 +216,8 @@ pub enum PoolOrder {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         further_steps: Vec<FetchStep>,
         retention: Retention,
-        #[serde(default)]
         owner: BlockOwner,
         /// The time since a request used the blocks. The order itself is no use of them.
-        #[serde(default)]
         idle_for: Duration,
     },
     /// Remove unpinned copies: surplus ones, and with `includes_home` those of every tier.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{BlockKey, BlockRange, CacheScope, Chain, FetchStep, LogPosition, NodeId};
+use crate::{BlockKey, BlockRange, Chain, FetchStep, LogPosition, NodeId};
 
 /// The most keys in a pool client's chain.
 pub const MAX_POOL_KEYS: usize = 1 << 16;
@@ -18,7 +18,7 @@ pub const MAX_POOL_VALUE_BYTES: usize = 256 << 20;
 /// The largest frame from a pool client: its keys, a length for each, and a header.
 pub const MAX_POOL_FRAME_BYTES: usize = MAX_POOL_KEYS * (18 + 5) + 4096;
 
-/// The [`CacheScope::salt`] of values that have no salt. Release 0.3.0 stored all values with 0.
+/// The [`crate::CacheScope::salt`] of values that have no salt. On disks of release 0.3.0, all have 0.
 pub const NO_POOL_SALT: u64 = 4;
 
 /// A salt, and the deletions that preceded a pool client's request. It is valid for every client of
@@ -38,7 +38,6 @@ pub struct ScopeAnswer {
     /// if there is none.
     pub deletion_age: Option<Duration>,
     /// Those of the query's `workers` that may lack such a deletion.
-    #[serde(default)]
     pub lagging_workers: Vec<NodeId>,
 }
 
@@ -83,11 +82,7 @@ pub fn derive_pool_chain(tenant: &str, keys: &[PoolKey]) -> Chain {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PoolQuery<K = Chain> {
     /// The answer lists the holders of every indexed block, best first.
-    Locate {
-        chain: K,
-        #[serde(default = "get_unknown_salt")]
-        salt: u64,
-    },
+    Locate { chain: K, salt: u64 },
     /// The answer names one worker for each of `blocks`, which have `byte_count` bytes in all. A
     /// block that already has a home goes to that home.
     Place {
@@ -96,20 +91,14 @@ pub enum PoolQuery<K = Chain> {
         byte_count: u64,
         /// If a deletion may have covered it, the answer is one step without blocks, which names
         /// the first block's worker.
-        #[serde(default)]
         scope: Option<PoolScope>,
     },
     /// Answered by a [`ScopeAnswer`], if the scheduler is ready.
     Scope {
         salt: u64,
         /// At most [`MAX_POOL_KEYS`]. See [`ScopeAnswer::lagging_workers`].
-        #[serde(default)]
         workers: Vec<NodeId>,
     },
-}
-
-fn get_unknown_salt() -> u64 {
-    CacheScope::UNKNOWN_SALT
 }
 
 /// Sorted and disjoint steps, or `None` from a scheduler that is not ready.
@@ -127,26 +116,10 @@ pub enum PoolRequest {
     Put {
         keys: Vec<PoolKey>,
         lengths: Vec<u32>,
-        #[serde(default)]
-        owner: PutOwner,
+        /// The put fails if a deletion has covered the scope since it was opened. Without a scope, the
+        /// values have [`NO_POOL_SALT`]. The tenant is always the authenticated one.
+        scope: Option<PoolScope>,
     },
-    /// A `Put` that a worker of release 0.3.0 refuses, because it would not record the salt.
-    ScopedPut {
-        keys: Vec<PoolKey>,
-        lengths: Vec<u32>,
-        owner: PutOwner,
-    },
-}
-
-/// Decides which deletions cover the values of a put. The tenant is always the authenticated one.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub enum PutOwner {
-    /// Clients of release 0.3.0 name no salt, although their values may have one.
-    #[default]
-    UnknownSalt,
-    Unsalted,
-    /// The put fails if a deletion has covered the scope since it was opened.
-    Scoped(PoolScope),
 }
 
 /// The worker's reason for not storing the blocks, if any.

@@ -20,10 +20,8 @@ pub struct Prompt {
     /// Set at admission, by [`Self::bind_cache_policy`].
     pub request_nonce: u64,
     /// Set at admission, by [`Self::set_owner`].
-    #[serde(default)]
     pub owner: BlockOwner,
-    /// Where the epoch of `owner` was current. `None` from release 0.3.0 and for a random epoch,
-    /// which no node fences.
+    /// Where the epoch of `owner` was current. `None` for a random epoch, which no node fences.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub log_position: Option<Arc<LogPosition>>,
     /// One key for each full block.

@@ -15,14 +15,12 @@ pub struct WorkerProfile {
     pub decode_memory_tokens: u64,
     pub prefill_tokens_per_second: f64,
     /// The context at which a prompt token takes twice as long as the first, or 0 for none.
-    #[serde(default)]
     pub prefill_context_tokens: u32,
     pub decode_step_base: Duration,
     pub decode_step_seconds_per_token: f64,
     pub link_bytes_per_second: Option<f64>,
     pub ssd_read_bytes_per_second: Option<f64>,
     pub ssd_write_bytes_per_second: Option<f64>,
-    #[serde(default)]
     pub engine: EngineCapabilities,
 }
 
@@ -61,7 +59,6 @@ pub struct WorkerCounters {
     /// With the split overhead: over `busy_time`, this is the prefill speed.
     pub prefill_charged_tokens: u64,
     /// The sum, over the charged tokens, of the number of tokens before each. It wraps around.
-    #[serde(default)]
     pub prefill_context_token_products: u64,
     /// Time spent in prefill chunks or decode steps.
     pub busy_time: Duration,
@@ -147,7 +144,6 @@ pub struct WorkerLoad {
 pub enum AttemptUpdate {
     Reserved {
         attempt: AttemptId,
-        #[serde(default)]
         tenant: TenantId,
         prompt_tokens: u32,
         limits: OutputLimits,

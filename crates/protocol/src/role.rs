@@ -72,7 +72,6 @@ pub struct RoleProposal {
     pub migrate_after: Duration,
     /// The pool of `role` has no worker, so the minimum time in a role does not apply, and the worker
     /// returns all its requests to their gateways at once.
-    #[serde(default)]
     pub is_pool_empty: bool,
     /// For operators.
     pub reason: String,

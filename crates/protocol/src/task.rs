@@ -14,18 +14,15 @@ pub const GATEWAY_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reservation {
     pub attempt: AttemptId,
-    #[serde(default)]
     pub tenant: TenantId,
     pub prompt: Arc<Prompt>,
     pub plan: Arc<Plan>,
     pub limits: OutputLimits,
     /// A stop string or stop token can end the answer.
-    #[serde(default)]
     pub has_stop_condition: bool,
     /// Everything that the attempt holds on the worker expires after this time.
     pub deadline_after: Duration,
     /// The request was admitted earlier, so the worker takes it if it fits at all.
-    #[serde(rename = "is_resumed")]
     pub is_admitted: bool,
 }
 

@@ -102,7 +102,6 @@ pub enum FetchReply<P> {
     Padding {
         byte_count: u32,
         /// As in `Blocks`.
-        #[serde(default)]
         elapsed: Duration,
     },
 }
@@ -160,7 +159,6 @@ pub enum ReplyFrame {
         /// The kernel sends from the holder's own memory, so the reader answers with a `()` frame
         /// once it has read the run.
         needs_confirmation: bool,
-        #[serde(default)]
         elapsed: Duration,
     },
     Missing(BlockRange),

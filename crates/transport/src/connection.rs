@@ -47,8 +47,6 @@ thread_local! {
 pub struct Connection {
     /// On a pool client's side, the tenant that the node named in the handshake.
     pub tenant: Option<String>,
-    /// On a pool client's side, the node's `HandshakeResponse::has_pool_scopes`.
-    pub has_pool_scopes: bool,
     pub(crate) stream: Stream,
     read_buffer: BytesMut,
     frame_validator: FrameValidator,
@@ -81,7 +79,6 @@ impl Connection {
             is_zero_copy: false,
             send_limit: None,
             tenant: None,
-            has_pool_scopes: false,
             pool_grant: None,
         }
     }
@@ -452,13 +449,9 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_released_peer_needs_no_checksum_but_cannot_start_to_send_one() {
+    async fn a_frame_without_a_checksum_is_an_error() {
         let connection = &mut open_connection().await;
-        for _ in 0..2 {
-            let tokens = receive_tokens(connection, &[3, 0, 0, 0, 0x92, 7, 8]).unwrap();
-            assert_eq!(tokens, Some(vec![7, 8]));
-        }
-        assert!(receive_tokens(connection, &encode_tokens(&[7])).is_err());
+        assert!(receive_tokens(connection, &[3, 0, 0, 0, 0x92, 7, 8]).is_err());
     }
 
     #[tokio::test]

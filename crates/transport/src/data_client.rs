@@ -121,9 +121,7 @@ impl DataClient {
                     .await?;
                 connection.flush().await?;
                 if is_new {
-                    let response = connection.read_handshake_response().await?;
-                    connection.tenant = response.tenant;
-                    connection.has_pool_scopes = response.has_pool_scopes;
+                    connection.tenant = connection.read_handshake_response().await?.tenant;
                 }
                 connection.read_frame(MAX_FRAME_BYTES).await
             };

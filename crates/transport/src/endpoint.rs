@@ -140,7 +140,7 @@ impl Endpoint {
             scheduler_claims: Default::default(),
             handshake: HandshakeRequest::Control {
                 node: info.clone(),
-                model: ModelIdentity::for_role(&config.model, role),
+                model: ModelIdentity::from(&config.model),
             },
             control,
         });

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use kvfleet_config::{Config, KeyAccess};
 use kvfleet_model::{EngineKind, ModelConfig};
-use kvfleet_protocol::{NodeId, NodeInfo, Role};
+use kvfleet_protocol::{NodeId, NodeInfo};
 use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
@@ -40,29 +40,7 @@ pub struct ModelIdentity {
     mean_output_tokens: u32,
     engine: EngineKind,
     fingerprint: String,
-    /// Empty if the model has no digest. `None` matches any digest, since release 0.3.0 sends none.
-    #[serde(default)]
     weights_digest: Option<String>,
-}
-
-impl ModelIdentity {
-    /// A scheduler computes neither keys nor blocks, so its `model` may lack the digest. That lets
-    /// it be upgraded before the engines that report one.
-    pub fn for_role(model: &ModelConfig, role: Role) -> Self {
-        let mut identity = Self::from(model);
-        if role == Role::Scheduler {
-            identity.weights_digest.clone_from(&model.weights_digest);
-        }
-        identity
-    }
-
-    fn is_compatible_with(&self, peer: &Self) -> bool {
-        let mut peer = peer.clone();
-        if self.weights_digest.is_none() || peer.weights_digest.is_none() {
-            peer.weights_digest.clone_from(&self.weights_digest);
-        }
-        *self == peer
-    }
 }
 
 impl From<&ModelConfig> for ModelIdentity {
@@ -75,7 +53,7 @@ impl From<&ModelConfig> for ModelIdentity {
             mean_output_tokens: model.mean_output_tokens,
             engine: model.engine,
             fingerprint: model.fingerprint.clone(),
-            weights_digest: Some(model.weights_digest.clone().unwrap_or_default()),
+            weights_digest: model.weights_digest.clone(),
         }
     }
 }
@@ -107,10 +85,6 @@ pub struct HandshakeResponse {
     pub node: NodeInfo,
     /// The tenant of a pool client.
     pub tenant: Option<String>,
-    /// False up to release 0.3.0, whose schedulers answer no `PoolQuery::Scope` and whose workers
-    /// record no salt.
-    #[serde(default)]
-    pub has_pool_scopes: bool,
 }
 
 /// Opens connections to nodes.
@@ -270,7 +244,7 @@ impl Acceptor {
     ) -> Self {
         Self {
             credentials,
-            model: ModelIdentity::for_role(&config.model, info.role),
+            model: (&config.model).into(),
             info,
             is_loopback,
             pool_permits: TenantQuota::new(
@@ -344,11 +318,7 @@ impl Acceptor {
                     _ => None,
                 };
                 let node = self.info.clone();
-                connection.queue_frame(&Ok::<_, String>(HandshakeResponse {
-                    node,
-                    tenant,
-                    has_pool_scopes: true,
-                }))?;
+                connection.queue_frame(&Ok::<_, String>(HandshakeResponse { node, tenant }))?;
                 Ok((connection, peer))
             }
             Err(reason) => {
@@ -386,7 +356,7 @@ impl Acceptor {
             HandshakeRequest::Fetch { model } => (Peer::Fetch, model),
             HandshakeRequest::SharedFetch { model, node } => (Peer::SharedFetch(node), model),
         };
-        if !self.model.is_compatible_with(&model) {
+        if self.model != model {
             return Err(format!(
                 "the [model] sections differ: {} has {:?}, but the connecting node has {model:?}",
                 self.info.name, self.model
@@ -398,6 +368,8 @@ impl Acceptor {
 
 #[cfg(test)]
 mod tests {
+    use kvfleet_protocol::Role;
+
     use super::*;
     use crate::bind_listener;
 
@@ -413,17 +385,6 @@ mod tests {
         }
         let error = check_address("192.0.2.1:7000").unwrap_err();
         assert!(is_mismatch(&error) && error.to_string().contains("certificate_directory"));
-    }
-
-    #[test]
-    fn the_identity_of_release_0_3_0_matches_any_weights_digest() {
-        let mut model = ModelConfig::default();
-        let frame = rmp_serde::to_vec_named(&model).unwrap();
-        let released: ModelIdentity = rmp_serde::from_slice(&frame).unwrap();
-        model.weights_digest = Some("a".to_owned());
-        assert!(ModelIdentity::from(&model).is_compatible_with(&released));
-        model.fingerprint = "b".to_owned();
-        assert!(!ModelIdentity::from(&model).is_compatible_with(&released));
     }
 
     fn create_acceptor(

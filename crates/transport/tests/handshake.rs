@@ -71,7 +71,7 @@ async fn a_different_context_limit_is_accepted() {
 }
 
 #[tokio::test]
-async fn weights_digests_must_be_equal_unless_a_scheduler_has_none() {
+async fn weights_digests_must_be_equal() {
     use Role::{Decode, Gateway, Prefill, Scheduler};
 
     let create_config = |digest: Option<&str>| {
@@ -89,8 +89,8 @@ async fn weights_digests_must_be_equal_unless_a_scheduler_has_none() {
         ((Gateway, None), (Decode, Some("a")), false),
         ((Scheduler, Some("a")), (Decode, Some("b")), false),
         ((Scheduler, Some("a")), (Decode, None), false),
-        ((Scheduler, None), (Decode, Some("a")), true),
-        ((Scheduler, None), (Scheduler, Some("a")), true),
+        ((Scheduler, None), (Decode, Some("a")), false),
+        ((Scheduler, None), (Scheduler, Some("a")), false),
     ] {
         for ((role, digest), peer) in [(first, second), (second, first)] {
             let config = create_config(digest);
@@ -98,7 +98,7 @@ async fn weights_digests_must_be_equal_unless_a_scheduler_has_none() {
             let listener = bind_endpoint(&create_config(peer.1), peer.0, &[]).await;
             let handshake = HandshakeRequest::Control {
                 node: dialer.info().clone(),
-                model: ModelIdentity::for_role(&config.model, role),
+                model: ModelIdentity::from(&config.model),
             };
             let result = perform_handshake(dialer.get_connector(), &listener, handshake).await;
             assert_eq!(

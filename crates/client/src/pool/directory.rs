@@ -149,7 +149,7 @@ impl Directory {
             chain: &keys.wire[..],
             salt: keys.salt,
         };
-        let (steps, has_pool_scopes) = match self.exchange_query::<Vec<_>>(client, query).await {
+        let steps = match self.send_query::<Vec<_>>(client, query).await {
             Ok(answer) => answer,
             Err(error @ PoolError::Unavailable(_)) => {
                 tracing::warn!(%error, "a lookup counts as a miss");
@@ -165,8 +165,7 @@ impl Directory {
         workers.dedup();
         for (put, shared_count) in puts {
             // The scheduler names no worker that lacks a deletion, so only other holders need a check.
-            let needs_check =
-                has_pool_scopes && !includes_holders(&steps, &put.steps, shared_count);
+            let needs_check = !includes_holders(&steps, &put.steps, shared_count);
             if !(needs_check
                 && self
                     .may_be_deleted(client, &put, &workers, &mut states)
@@ -289,25 +288,14 @@ impl Directory {
         client: &DataClient,
         query: PoolQuery<&[PoolKey]>,
     ) -> Result<T, PoolError> {
-        Ok(self.exchange_query(client, query).await?.0)
-    }
-
-    /// Returns the answer, and whether its scheduler answers [`PoolQuery::Scope`].
-    async fn exchange_query<T: DeserializeOwned>(
-        &self,
-        client: &DataClient,
-        query: PoolQuery<&[PoolKey]>,
-    ) -> Result<(T, bool), PoolError> {
         self.call_scheduler(async |address| {
             let (connection, answer): (_, Option<T>) =
                 client.exchange(address.into(), &query).await?;
             if let Some(tenant) = &connection.tenant {
                 self.tenant.lock().clone_from(tenant);
             }
-            let has_pool_scopes = connection.has_pool_scopes;
             client.release(address.into(), connection);
-            let answer = answer.ok_or_else(|| io::Error::other("it is not ready"))?;
-            Ok((answer, has_pool_scopes))
+            answer.ok_or_else(|| io::Error::other("it is not ready"))
         })
         .await
     }

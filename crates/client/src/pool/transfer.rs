@@ -1,12 +1,11 @@
 //! Splits a call into batches, and moves each between the caller's memory and one worker.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use kvfleet_protocol::{
-    BlockRange, CacheScope, FetchStep, MAX_POOL_VALUE_BYTES, NodeId, PoolRequest, PutOwner,
-    PutReply, ReplyFrame,
+    BlockRange, FetchStep, MAX_POOL_VALUE_BYTES, NodeId, PoolRequest, PoolScope, PutReply,
+    ReplyFrame,
 };
 use kvfleet_transport::{DataClient, FetchStream, MAX_INTERACTIVE_BYTES, count_leading};
 use parking_lot::Mutex;
@@ -87,18 +86,13 @@ impl PoolClient {
             sources: [batch.worker].into_iter().collect(),
         });
         let steps = steps.collect();
-        let owner = (self.scope.clone()).map_or(PutOwner::Unsalted, PutOwner::Scoped);
-        let is_salt_recorded = AtomicBool::new(true);
         threads.run_for_each(batches, async |client, batch| {
-            let attempt = async || put_batch(client, keys, &owner, &batch).await;
+            let attempt = async || put_batch(client, keys, self.scope.clone(), &batch).await;
             let result =
                 (self.congestion).run_batch(batch.worker, batch.timeout, batch.is_bulk, attempt);
             let reason = match result.await {
-                Ok((Ok(()), has_pool_scopes)) => {
-                    is_salt_recorded.fetch_and(has_pool_scopes, Ordering::Relaxed);
-                    return Ok(());
-                }
-                Ok((Err(reason), _)) => reason,
+                Ok(Ok(())) => return Ok(()),
+                Ok(Err(reason)) => reason,
                 Err(error) => error.to_string(),
             };
             Err(PoolError::NotStored {
@@ -112,10 +106,7 @@ impl PoolClient {
             end_time: Instant::now(),
             chain: keys.chain.clone(),
             steps,
-            salt: match is_salt_recorded.into_inner() {
-                true => keys.salt,
-                false => CacheScope::UNKNOWN_SALT,
-            },
+            salt: keys.salt,
             epoch: self.scope.as_ref().map(|scope| scope.epoch),
         });
         Ok(())
@@ -222,13 +213,12 @@ impl PoolClient {
     }
 }
 
-/// Returns the reply, and whether the worker records salts.
 async fn put_batch(
     client: &DataClient,
     keys: &HashedKeys,
-    owner: &PutOwner,
+    scope: Option<PoolScope>,
     batch: &Batch<'_, &[&[u8]]>,
-) -> io::Result<(PutReply, bool)> {
+) -> io::Result<PutReply> {
     let storage_keys = &keys.chain[batch.blocks.start as usize..];
     let keys = keys.wire[..batch.blocks.end as usize].to_vec();
     let lengths = batch
@@ -236,24 +226,16 @@ async fn put_batch(
         .iter()
         .map(|value| count_bytes(value) as u32)
         .collect();
-    let request = match owner.clone() {
-        owner @ PutOwner::Scoped(_) => PoolRequest::ScopedPut {
-            keys,
-            lengths,
-            owner,
-        },
-        owner => PoolRequest::Put {
-            keys,
-            lengths,
-            owner,
-        },
+    let request = PoolRequest::Put {
+        keys,
+        lengths,
+        scope,
     };
     let (connection, reply) = client
         .exchange_with(batch.worker, &request, storage_keys, batch.items)
         .await?;
-    let has_pool_scopes = connection.has_pool_scopes;
     client.release(batch.worker, connection);
-    Ok((reply, has_pool_scopes))
+    Ok(reply)
 }
 
 /// The outer error is the worker's and means a miss. The inner one is the caller's.

@@ -34,7 +34,6 @@ impl PendingRun {
             block_count: self.block_count,
             byte_count: self.byte_count,
             owner: self.owner,
-            is_salt_recorded: true,
         }
     }
 
@@ -108,21 +107,6 @@ impl<P: Payload> Store<P> {
             self.update_spans(&self.table.get_whole_range(id), Span::remove_unless_pinned);
         }
         (self.emptying_round).is_some_and(|round| self.purge.is_round_finished(round))
-    }
-
-    /// Lets the deletions of salts cover a run that a worker of release 0.3.0 offers.
-    pub fn convert_released_run(&self, run: &mut HomeRun) {
-        if !std::mem::replace(&mut run.is_salt_recorded, true) {
-            let has_values =
-                run.byte_count != u64::from(run.block_count) * self.options.block_bytes;
-            let log = &self.coverage.log;
-            run.owner = run.owner.map(|owner| {
-                // The sender has not erased the values of such a record. They stay ambiguous, which
-                // `is_run_obsolete` refuses.
-                let has_record = log.has_released_salt_record(owner.scope.tenant);
-                log.convert_released_owner(owner, has_values && !has_record, false)
-            });
-        }
     }
 
     /// Returns whether a deletion covers the run, or separates it from the blocks that the store

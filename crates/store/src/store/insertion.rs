@@ -103,7 +103,7 @@ impl<P: Payload> Store<P> {
         for start in blocks.clone().step_by(MAX_EXTENDABLE_SPANS) {
             let end = blocks.end.min(start + MAX_EXTENDABLE_SPANS as u32);
             for extent_range in self.cover_range(chain, start..end, owner) {
-                // A client of release 0.3.0 shares its keys with unsalted values, and names no salt.
+                // Values that a client of release 0.3.0 stored have the keys of unsalted ones.
                 let salts = [self.table.get(extent_range.id).owner, owner]
                     .map(|owner| Some(owner?.scope.salt));
                 if matches!(

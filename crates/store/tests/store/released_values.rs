@@ -198,29 +198,6 @@ fn a_released_schedulers_deletion_covers_the_handover_of_a_worker_that_lacks_it(
     );
 }
 
-#[test]
-fn a_released_schedulers_deletion_covers_the_handover_of_a_released_worker() {
-    let ([source, target], mut log) =
-        ([(); 2].map(|()| tempdir().unwrap()), DeletionLog::default());
-    let [.., other_blocks] = create_released_directory(source.path(), &log);
-    let runs = open_tiers(source.path()).store.list_home_runs(5);
-    let mut runs = Vec::from_iter(runs.iter().map(|run| run.build_run()));
-    assert_eq!(runs.len(), 3);
-    let mut receiver = open_tiers(target.path());
-    log.append(1, CacheScope::new("a", Some("x")));
-    send_log(&mut receiver, &log, 1);
-    runs.retain_mut(|run| {
-        run.owner = run.owner.map(|owner| owner.with_salt(0));
-        run.is_salt_recorded = false;
-        receiver.store.convert_released_run(run);
-        !receiver.store.is_run_obsolete(run)
-    });
-    assert_eq!(
-        Vec::from_iter(runs.into_iter().map(|run| run.keys)),
-        [other_blocks]
-    );
-}
-
 /// Known issue: nothing on the disk shows whether a value was stored before or after a saved record.
 #[test]
 #[should_panic(expected = "the deleted value is on the disk")]

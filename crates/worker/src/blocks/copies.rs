@@ -91,9 +91,8 @@ impl Copies {
         storage: &mut Storage<P>,
         acquirer: &mut Acquirer<P>,
         relay: NodeId,
-        mut offer: HandoverOffer,
+        offer: HandoverOffer,
     ) {
-        storage.store.convert_released_run(&mut offer.run);
         let requires_room = offer.requires_room;
         let adoption = Adoption::new(now, relay, offer);
         let refusal = match self.can_start_copy(storage) {

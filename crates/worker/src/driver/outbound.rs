@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kvfleet_protocol::{
     Block, CacheScope, Chain, FetchReply, FetchRequest, MAX_FRAME_BYTES, MAX_POOL_FRAME_BYTES,
-    MAX_POOL_VALUE_BYTES, NO_POOL_SALT, PoolRequest, PutOwner, PutReply,
+    MAX_POOL_VALUE_BYTES, NO_POOL_SALT, PoolRequest, PoolScope, PutReply,
 };
 use kvfleet_transport::{
     Connection, DataConnection, MAX_INTERACTIVE_BYTES, MIN_SLOT_BYTES, derive_requested_chain,
@@ -143,18 +143,13 @@ async fn serve_requests(
                 PoolRequest::Put {
                     keys,
                     lengths,
-                    owner,
-                }
-                | PoolRequest::ScopedPut {
-                    keys,
-                    lengths,
-                    owner,
+                    scope,
                 } => {
                     let chain = derive_requested_chain(tenant, &keys, lengths.len())?;
                     let byte_count = lengths.iter().map(|&length| length as usize).sum();
                     migration.migrate_if_large(connection, byte_count).await?;
                     let reply =
-                        receive_put(node, connection, tenant, owner, chain, lengths, byte_count)
+                        receive_put(node, connection, tenant, scope, chain, lengths, byte_count)
                             .await?;
                     connection.queue_frame(&reply)?;
                     continue;
@@ -271,7 +266,7 @@ async fn receive_put(
     node: &Arc<Node<impl ProcessEngine>>,
     connection: &mut Connection,
     tenant: &str,
-    owner: PutOwner,
+    request_scope: Option<PoolScope>,
     chain: Chain,
     lengths: Vec<u32>,
     byte_count: usize,
@@ -283,11 +278,7 @@ async fn receive_put(
     }
     let timeout =
         PUT_TIMEOUT + Duration::from_secs_f64(byte_count as f64 / MIN_PUT_BYTES_PER_SECOND);
-    let (salt, request_scope) = match owner {
-        PutOwner::UnknownSalt => (CacheScope::UNKNOWN_SALT, None),
-        PutOwner::Unsalted => (NO_POOL_SALT, None),
-        PutOwner::Scoped(scope) => (scope.salt, Some(scope)),
-    };
+    let salt = (request_scope.as_ref()).map_or(NO_POOL_SALT, |scope| scope.salt);
     let scope = CacheScope {
         salt,
         ..CacheScope::new(tenant, None)

@@ -168,9 +168,13 @@ fn a_worker_pulls_from_a_gateway_the_record_that_its_scheduler_lacks() {
     assert_eq!(count_stored_extents(&mut cluster), 0);
 }
 
-/// Offers worker 2 the first run of worker 0.
+/// Offers worker 2 the first run of worker 0. Without `is_salt_recorded`, release 0.3.0 has stored it.
 fn offer_first_run(cluster: &mut Cluster, is_salt_recorded: bool) {
-    offer_modified_run(cluster, |run| run.is_salt_recorded = is_salt_recorded);
+    offer_modified_run(cluster, |run| {
+        if !is_salt_recorded {
+            run.owner = (run.owner).map(|owner| owner.with_salt(CacheScope::AMBIGUOUS_SALT));
+        }
+    });
 }
 
 fn offer_modified_run(cluster: &mut Cluster, modify_run: impl FnOnce(&mut HomeRun)) {
@@ -208,7 +212,7 @@ fn a_worker_adopts_no_blocks_before_its_log_is_verified() {
 }
 
 #[test]
-fn a_salts_deletion_covers_the_unsalted_blocks_that_release_0_3_0_hands_over() {
+fn a_salts_deletion_covers_the_unsalted_blocks_of_release_0_3_0_after_a_handover() {
     let mut log = DeletionLog::default();
     let scope = CacheScope {
         salt: 1,
