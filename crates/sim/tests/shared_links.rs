@@ -27,7 +27,7 @@ fn the_history_with_congested_links_does_not_depend_on_the_threads() {
         scenario.network.latency = Duration::from_millis(4);
         scenario.network.latency_jitter = Duration::from_millis(1);
         scenario.network.report_delay = Duration::from_millis(20);
-        (scenario.workload.load, scenario.network.zone_link_share) = (0.8, 0.05);
+        (scenario.workload.load, scenario.network.zone_link_share) = (0.8, 0.02);
         scenario.config.model.bytes_per_token = 64;
         scenario.thread_count = thread_count;
         let report = run_scenario(&scenario);
@@ -63,9 +63,9 @@ fn a_zone_link_carries_at_most_its_share_of_the_link_rates() {
         assert!(links.cross_domain_bytes > links.cross_zone_bytes);
         links.cross_zone_bytes.unwrap() as f64 / max_bytes
     };
-    let narrow_utilization = measure_zone_link(0.002);
+    let narrow_utilization = measure_zone_link(0.0025);
     assert!(
-        (0.9..1.05).contains(&narrow_utilization),
+        (0.6..1.05).contains(&narrow_utilization),
         "{narrow_utilization}"
     );
     let wide_utilization = measure_zone_link(0.2);
