@@ -504,9 +504,7 @@ fn cluster_json_is_written_when_space_returns_although_a_node_has_exited() {
     kill_gateway_before_space_returns();
 }
 
-/// An open bug: journal/bugs/volume-up-full-volume-remaining-cases.md.
 #[test]
-#[should_panic(expected = "the new roster is unconfirmed")]
 fn a_new_roster_is_confirmed_when_space_returns_although_a_node_has_exited() {
     let cluster = kill_gateway_before_space_returns();
     let is_confirmed = (0..50).any(|_| {

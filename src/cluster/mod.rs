@@ -8,6 +8,7 @@ mod engines;
 mod large_fleet;
 mod layout;
 mod manifest;
+mod roster;
 mod security_edits;
 mod state_directory;
 
@@ -19,7 +20,6 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt};
-use http::Method;
 use kvfleet_admin::AdminClient;
 use kvfleet_config::Config;
 use kvfleet_protocol::{GatewayState, Role, SchedulerState};
@@ -156,42 +156,11 @@ impl LocalCluster {
         Ok(None)
     }
 
-    /// Fails unless the cluster is ready, a new roster is confirmed, and `cluster.json` is written.
+    /// Fails unless the cluster is ready, its roster is confirmed if that is safe, and `cluster.json` is written.
     pub async fn finish_launch(&self) -> anyhow::Result<()> {
         self.check_readiness(true).await?;
-        self.confirm_new_roster().await?;
+        self.update_roster().await?;
         self.layout.manifest.write(&self.state_directory.path)
-    }
-
-    /// Confirms the roster of a new deletion log if it has every worker of the state directory.
-    /// Fails if it has sent a confirmation, because workers may have waited for that.
-    async fn confirm_new_roster(&self) -> anyhow::Result<()> {
-        let (client, names) = (
-            &self.admin_client,
-            self.state_directory.list_worker_names()?,
-        );
-        for ProcessEntry {
-            name, admin_url, ..
-        } in self.get_manifest().get_processes(Role::Scheduler)
-        {
-            let status: DeletionStatus = client.get_json(admin_url, "/deletions").await?;
-            // A directory of release 0.2.0 may have the only copy of a deletion.
-            let is_adopted = |name: &String| {
-                status.roster.binary_search(name).is_ok()
-                    && (!status.unconverted_workers.contains(name)
-                        || (self.get_manifest().get_workers()).any(|worker| worker.name == *name))
-            };
-            if names.iter().all(is_adopted) {
-                let is_saved: bool = client
-                    .request_json(Method::POST, admin_url, "/new-roster")
-                    .await?;
-                ensure!(
-                    is_saved && !status.is_roster_new,
-                    "{name} has not saved the confirmed roster"
-                );
-            }
-        }
-        Ok(())
     }
 
     pub fn get_manifest(&self) -> &ClusterManifest {
@@ -229,10 +198,10 @@ impl LocalCluster {
                     "{name}: {}",
                     status.obstacle.unwrap_or_default()
                 );
-                let count = status.totals.unverified_worker_count;
                 ensure!(
-                    count == 0 || status.is_awaiting_conversion,
-                    "{name} has {count} unverified workers"
+                    !status.is_verifying_workers(),
+                    "{name} has {} unverified workers",
+                    status.totals.unverified_worker_count
                 );
             }
             let count = match role {
@@ -378,6 +347,7 @@ impl LocalCluster {
         self.kill_after(&workers, self.worker_drain_timeout + STOP_TIMEOUT)
             .await;
         self.kill_after(&gateways, GATEWAY_EXIT_TIMEOUT).await;
+        self.poll_roster().await;
         let schedulers = self.terminate_nodes(|role| role == Role::Scheduler);
         self.kill_after(&schedulers, STOP_TIMEOUT).await;
     }

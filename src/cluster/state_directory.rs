@@ -1,5 +1,6 @@
 //! The directory of a local cluster's configuration, logs and SSD tiers.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
@@ -76,18 +77,12 @@ impl StateDirectory {
         let paths = Vec::from_iter(names.iter().map(|name| self.path.join(name)));
         let (kept, removed) = paths.split_at(scheduler_count as usize);
         let kept_names = names[..kept.len()].iter().map(|name| name.as_str().into());
-        let worker_names = self.list_worker_names()?;
-        Ok(merge_log_directories(
-            kept,
-            removed,
-            kept_names.collect(),
-            &worker_names,
-        )?)
+        Ok(merge_log_directories(kept, removed, kept_names.collect())?)
     }
 
     /// Returns the workers of this and earlier runs whose directories have SSD files.
-    pub fn list_worker_names(&self) -> std::io::Result<Vec<String>> {
-        let mut names = Vec::new();
+    pub fn list_worker_names(&self) -> std::io::Result<BTreeSet<String>> {
+        let mut names = BTreeSet::new();
         for entry in std::fs::read_dir(&self.path)? {
             let entry = entry?;
             // Files are skipped, and so are directories that no worker could read, such as lost+found.
@@ -100,7 +95,7 @@ impl StateDirectory {
                     .extension()
                     .is_some_and(|extension| extension == "blocks")
             }) {
-                names.push(entry.file_name().to_string_lossy().into_owned());
+                names.insert(entry.file_name().to_string_lossy().into_owned());
             }
         }
         Ok(names)

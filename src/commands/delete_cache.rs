@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use kvfleet_client::{ClientOptions, CompletionClient};
+use kvfleet_protocol::CONFIRM_ROSTER_ACTION;
 
 use crate::cluster::{ClusterManifest, DEFAULT_STATE_DIRECTORY};
 
@@ -65,7 +66,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     );
     ensure!(
         !deletion.is_roster_unconfirmed,
-        "the deletion log is new or was lost, so other workers may hold the blocks; see `kvfleet confirm-roster`"
+        "the roster is unconfirmed, so other workers may hold the blocks. {CONFIRM_ROSTER_ACTION}"
     );
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! `kvfleet up`: a local cluster that runs until SIGINT or SIGTERM.
 
 use std::io::Write;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kvfleet_config::ConfigArgs;
 use kvfleet_model::EngineKind;
@@ -14,6 +14,7 @@ use crate::process::{ignore_hangup_signal, watch_shutdown_signals};
 
 /// Also the least time between two restarts of a node that keeps exiting.
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const ROSTER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -99,6 +100,7 @@ async fn supervise_cluster(
     if let Err(error) = print_summary(cluster) {
         tracing::warn!(%error, "cannot write to standard output");
     }
+    let mut roster_polled_at = Instant::now();
     loop {
         tokio::time::sleep(EXIT_POLL_INTERVAL).await;
         if volume_error.is_some() && cluster.finish_launch().await.is_ok() {
@@ -115,6 +117,10 @@ async fn supervise_cluster(
                     cluster.get_manifest().processes[index].name
                 ));
             }
+        }
+        if roster_polled_at.elapsed() >= ROSTER_POLL_INTERVAL {
+            cluster.poll_roster().await;
+            roster_polled_at = Instant::now();
         }
         for (index, message) in engines.collect_exits(cluster) {
             write_log_line(message);

@@ -107,6 +107,16 @@ fn require_success(cluster: &TestCluster, arguments: &[&str]) {
     assert!(status.unwrap().success());
 }
 
+/// Waits until the gateway asks for `confirm-roster`, and runs that.
+fn confirm_roster(cluster: &TestCluster, client: &Client) {
+    wait_for_answer(client, "GET", |answer| {
+        answer["required_action"]
+            .to_string()
+            .contains("kvfleet confirm-roster")
+    });
+    require_success(cluster, &["confirm-roster"]);
+}
+
 fn require_failure(cluster: &TestCluster, arguments: &[&str], expected_text: &str) {
     let output = run_command(cluster, arguments);
     let message = String::from_utf8(output.stderr).unwrap();
@@ -182,6 +192,8 @@ fn the_roster_and_deletions_survive_other_workers_and_scheduler_counts_under_up(
     });
 
     let client = restart_cluster(&mut cluster, "--prefill 1 --decode 1 --schedulers 2");
+    // This run does not start the directories of the elastic workers.
+    confirm_roster(&cluster, &client);
     assert_eq!(client.get("/v1/cache").read_json(200)["pending"], false);
     assert_eq!(count_fleet_disk_blocks(&cluster), DOCUMENT_BLOCKS);
     assert_eq!(list_hits(&client), [0, DOCUMENT_BLOCKS]);
@@ -212,6 +224,7 @@ fn old_disks_that_start_first_serve_no_deleted_block() {
     wait_for_hit(&client, 2);
 
     let _scheduler = restart_node(&cluster, "scheduler-2");
+    confirm_roster(&cluster, &client);
     wait_for_answer(&client, "GET", |answer| answer["pending"] == false);
     assert_eq!(list_hits(&client), [0, DOCUMENT_BLOCKS]);
 }

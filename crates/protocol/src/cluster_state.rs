@@ -84,6 +84,9 @@ pub struct ClusterState {
     /// For each sign of a lost log, whether an operator has confirmed the roster since. The
     /// creation of a log is such a sign, because it looks the same after the loss of every disk.
     pub losses: BTreeMap<u64, bool>,
+    /// The same for each scheduler process that started together with a majority. Any disk may be
+    /// an old one, so such a majority may have lost a join without any sign.
+    pub restarts: BTreeMap<u64, bool>,
     pub roster: BTreeMap<WorkerId, RosterEntry>,
     /// Counts the workers that each scheduler process has added to `roster`. Followers remember
     /// it, which reveals a roster that has gone back in time.
@@ -98,7 +101,7 @@ impl ClusterState {
     }
 
     pub fn is_roster_unconfirmed(&self) -> bool {
-        self.losses.values().any(|is_confirmed| !is_confirmed)
+        (self.losses.values().chain(self.restarts.values())).any(|is_confirmed| !is_confirmed)
     }
 
     /// Returns the key in `losses` for the creation of the log `origin`. It differs from that log's
@@ -134,8 +137,13 @@ impl ClusterState {
         let first = self.memberships.first().max(other.memberships.first());
         let memberships = self.memberships.union(&other.memberships);
         self.memberships = (memberships.filter(|&entry| Some(entry) >= first).cloned()).collect();
-        for (&loss, &is_confirmed) in &other.losses {
-            *self.losses.entry(loss).or_default() |= is_confirmed;
+        for (own, others) in [
+            (&mut self.losses, &other.losses),
+            (&mut self.restarts, &other.restarts),
+        ] {
+            for (&key, &is_confirmed) in others {
+                *own.entry(key).or_default() |= is_confirmed;
+            }
         }
         self.roster_version.merge(&other.roster_version);
         let mut changed_ids = Vec::new();
@@ -153,6 +161,7 @@ impl ClusterState {
             origins: self.origins.clone(),
             memberships: self.memberships.clone(),
             losses: self.losses.clone(),
+            restarts: self.restarts.clone(),
             roster: BTreeMap::new(),
             roster_version: self.roster_version.clone(),
         }
@@ -186,8 +195,6 @@ pub struct ReplicaProgress {
     /// The [`ClusterState::roster_version`] that a majority has saved. `None` from release 0.3.0,
     /// which does not save that field.
     pub accepted_roster_version: Option<LogVersion>,
-    /// The sender's disk was empty, restored or copied, and it has not merged all logs since.
-    pub has_lost_disk: bool,
     /// The last process of the receiver's name that the sender had met before the receiver.
     pub previous_incarnation: Option<u64>,
     /// The schedulers in the sender's configuration, if it reaches them all.

@@ -14,6 +14,9 @@ use crate::{
 /// The longest time for which a scheduler waits for the confirmations of one deletion. A worker
 /// confirms once its running requests have unpinned the covered blocks and it has erased them.
 pub const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// What an operator must do while [`Confirmations::is_roster_unconfirmed`].
+pub const CONFIRM_ROSTER_ACTION: &str =
+    "Start every worker that still has its data directory, then run `kvfleet confirm-roster`.";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum DeletionMessage {
@@ -190,7 +193,7 @@ pub struct Confirmations {
     /// These may still hold covered blocks, and remove them before they rejoin.
     pub unconfirmed_workers: Vec<String>,
     pub unconfirmed_schedulers: Vec<String>,
-    /// The log is new or has lost entries, so workers that are not listed may hold covered blocks.
+    /// The log is new or may have lost entries, so workers that are not listed may hold covered blocks.
     pub is_roster_unconfirmed: bool,
     /// A block counts once for each worker that held it.
     pub erased_block_count: u64,
@@ -201,6 +204,14 @@ impl Confirmations {
         self.unconfirmed_workers.is_empty()
             && self.unconfirmed_schedulers.is_empty()
             && !self.is_roster_unconfirmed
+    }
+
+    /// Returns the next step of an operator toward completing the deletion, if it is pending.
+    pub fn get_required_action(&self) -> Option<&'static str> {
+        if self.is_roster_unconfirmed {
+            return Some(CONFIRM_ROSTER_ACTION);
+        }
+        (!self.is_complete()).then_some("If the unconfirmed nodes stay listed, run `kvfleet status`, which says what each needs.")
     }
 }
 

@@ -28,8 +28,12 @@ fn workers_remember_a_join_that_the_restored_schedulers_lack() {
     );
     assert_eq!(list_hits(&client), [0, DOCUMENT_BLOCKS]);
     assert!(run_command(&cluster, &["confirm-roster"]).status.success());
-    let client = restart_cluster(&mut cluster, "--prefill 1 --decode 1");
     delete_cache(&client, QUERY, 200);
+    // The workers do not report the same loss again.
+    restart_cluster(&mut cluster, "--prefill 1 --decode 1");
+    wait_for_status(&cluster, "scheduler-0", |status| {
+        status["deletions"]["has_majority_restarted"] == true
+    });
 }
 
 /// Takes a backup, lets two more workers join, restores the schedulers, and deletes without those
@@ -66,43 +70,24 @@ fn a_restore_is_noticed_although_only_stopped_workers_knew_the_later_roster() {
     }
 }
 
-fn save_snapshot(cluster: &TestCluster, name: &str) {
-    save_disk(cluster, name);
-    let directory = get_directory(cluster, name);
-    for entry in std::fs::read_dir(&directory).unwrap().map(Result::unwrap) {
-        if entry.metadata().unwrap().len() == 0 {
-            let path = directory.with_extension("old").join(entry.file_name());
-            std::fs::remove_file(&path).unwrap();
-            std::fs::hard_link(entry.path(), path).unwrap();
-        }
-    }
-}
-
+/// Overwrites the log in place, so that the files keep their inodes as in a volume's rollback.
 fn restore_snapshot(cluster: &TestCluster, name: &str) {
     let directory = get_directory(cluster, name);
-    let list_files = |path: &Path| std::fs::read_dir(path).unwrap().map(Result::unwrap);
-    list_files(&directory).for_each(|entry| std::fs::remove_file(entry.path()).unwrap());
-    for entry in list_files(&directory.with_extension("old")) {
-        // A rollback also restores the marker's length, which a hard link does not.
-        if entry.file_name().to_string_lossy().contains("marker") {
-            std::fs::write(entry.path(), []).unwrap();
-        }
-        std::fs::rename(entry.path(), directory.join(entry.file_name())).unwrap();
-    }
+    let [source, target] =
+        [directory.with_extension("old"), directory].map(|path| path.join("kvfleet-v3.log"));
+    std::fs::copy(source, target).unwrap();
 }
 
-/// Known issue: a volume's snapshot keeps the inodes, so its rollback looks like a restart.
 #[test]
-#[should_panic(expected = "the restored roster passes for a complete one")]
 fn a_snapshot_is_noticed_although_only_stopped_workers_knew_the_later_roster() {
-    check_deletion_after_restore(1, save_snapshot, restore_snapshot);
+    check_deletion_after_restore(1, save_disk, restore_snapshot);
 }
 
 #[test]
 fn workers_that_a_snapshot_lacks_erase_and_report_the_loss_when_they_return() {
     let (mut cluster, _) = start_with_documents("--schedulers 1");
     cluster.stop();
-    save_snapshot(&cluster, "scheduler-0");
+    save_disk(&cluster, "scheduler-0");
     list_hits(&restart_cluster(&mut cluster, "--workers 2 --schedulers 1"));
     wait_for_disk_blocks(&cluster, 2 * DOCUMENT_BLOCKS);
     cluster.stop();

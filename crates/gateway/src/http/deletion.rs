@@ -97,6 +97,9 @@ pub(super) async fn answer_cache_request(
         "unconfirmed_schedulers": confirmations.unconfirmed_schedulers,
         "is_roster_unconfirmed": confirmations.is_roster_unconfirmed,
     });
+    if let Some(action) = confirmations.get_required_action() {
+        body["required_action"] = json!(action);
+    }
     if is_deletion {
         tracing::info!(tenant, ?confirmations, "deleted cached blocks");
         body["cache_salt"] = json!(salt);

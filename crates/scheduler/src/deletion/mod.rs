@@ -4,11 +4,9 @@
 
 mod directory;
 mod fence;
-mod file_times;
 mod follower;
 mod followers;
 mod history;
-mod marker;
 mod operator;
 mod released;
 mod replica;

@@ -42,19 +42,30 @@ pub struct DeletionStatus {
     pub unresponsive_members: Vec<String>,
     /// The workers that may hold blocks.
     pub roster: Vec<String>,
-    /// Those of them that have not confirmed every accepted deletion.
+    /// Those of `roster` that are not connected to this scheduler.
+    pub absent_workers: Vec<String>,
+    /// Those of `roster` that have not confirmed every accepted deletion.
     pub unconfirmed_workers: Vec<String>,
     /// Those of `unconfirmed_workers` that run release 0.3.0, and confirm only after an upgrade.
     pub outdated_workers: Vec<String>,
     pub is_roster_unconfirmed: bool,
     /// The roster is unconfirmed only because the log is new.
     pub is_roster_new: bool,
+    /// The roster is unconfirmed only because most schedulers have restarted at once.
+    pub has_majority_restarted: bool,
     /// Converted directories stay unverified, because others of release 0.2.0 have not joined.
     pub is_awaiting_conversion: bool,
     /// The workers whose directories of that release may have deletions that the log lacks.
     pub unconverted_workers: Vec<String>,
     #[serde(flatten)]
     pub totals: DeletionTotals,
+}
+
+impl DeletionStatus {
+    /// Returns whether a connected worker's verification is unfinished, and needs no operator.
+    pub fn is_verifying_workers(&self) -> bool {
+        self.totals.unverified_worker_count > 0 && !self.is_awaiting_conversion
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -83,8 +94,9 @@ impl DeletionService {
         let confirmations = check_roster(older_version, has_confirmed, storage, &self.followers);
         let followers = || self.followers.iter().map(|(_, follower)| follower);
         let workers = || followers().filter_map(Follower::get_worker_state);
-        let absent_counts = (self.followers.list_absent_members(state).into_iter())
-            .map(|id| storage.get_confirmed_count(&state.roster[&id]));
+        let absent_ids = self.followers.list_absent_members(state);
+        let absent_entries = || absent_ids.iter().map(|id| &state.roster[id]);
+        let absent_counts = absent_entries().map(|entry| storage.get_confirmed_count(entry));
         let confirmed_counts = (self.followers.iter_members(state))
             .filter_map(|(_, follower)| {
                 let reported = Cow::Borrowed(&follower.get_worker_state()?.confirmed_version);
@@ -105,6 +117,8 @@ impl DeletionService {
         let entries = state.roster.values().filter(|entry| entry.is_member());
         let mut roster = Vec::from_iter(entries.map(|entry| entry.name.to_string()));
         roster.sort_unstable();
+        let is_start_unconfirmed = state.is_roster_unconfirmed() && !state.has_unconfirmed_loss();
+        let is_log_new = !state.list_unconfirmed_creations().is_empty();
         DeletionStatus {
             obstacle: self.describe_obstacle().or_else(|| {
                 let is_overdue = !self.replica.is_complete(self.recent_rounds[0]);
@@ -115,10 +129,14 @@ impl DeletionService {
             missing_members,
             unresponsive_members,
             roster,
+            absent_workers: absent_entries()
+                .map(|entry| entry.name.to_string())
+                .collect(),
             unconfirmed_workers: confirmations.unconfirmed_workers,
             outdated_workers,
             is_roster_unconfirmed: confirmations.is_roster_unconfirmed,
-            is_roster_new: state.is_roster_unconfirmed() && !state.has_unconfirmed_loss(),
+            is_roster_new: is_start_unconfirmed && is_log_new,
+            has_majority_restarted: is_start_unconfirmed && !is_log_new,
             is_awaiting_conversion: self.followers.is_awaiting_conversion(),
             unconverted_workers: iter_unconverted_names(state).map(str::to_owned).collect(),
             totals: DeletionTotals {
@@ -241,7 +259,7 @@ impl DeletionService {
         self.confirm_losses(losses.keys().copied().collect())
     }
 
-    /// Like [`Self::confirm_roster`], but covers only the log's creation, and no sign of a loss.
+    /// Like [`Self::confirm_roster`], but covers only the log's creation and restarts, and no sign of a loss.
     pub fn confirm_new_roster(&mut self) -> bool {
         self.confirm_losses(
             self.replica
@@ -258,6 +276,8 @@ impl DeletionService {
         for loss in losses {
             self.replica.storage.record_loss(loss, true);
         }
+        let restarts = self.replica.storage.get_state().restarts.clone();
+        (self.replica.storage).record_restarts(restarts.into_keys(), true);
         self.replica.poll_state_saved()
     }
 

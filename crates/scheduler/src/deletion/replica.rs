@@ -54,6 +54,8 @@ pub(super) struct Replica {
     /// Exceeds `listed_count` while several listed addresses lead to one scheduler.
     address_count: usize,
     is_vouched: bool,
+    /// This process has the log of a vouched namesake, so its own disk does not matter.
+    has_inherited_log: bool,
     incarnations: PeerIncarnations,
     /// The peers' processes that have sent a message since this scheduler's last namesake left.
     witnessed_processes: BTreeSet<(Arc<str>, u64)>,
@@ -91,6 +93,7 @@ impl Replica {
             listed_count: 0,
             address_count: 0,
             is_vouched: false,
+            has_inherited_log: false,
             incarnations: PeerIncarnations::default(),
             witnessed_processes: BTreeSet::new(),
             is_writing: false,
@@ -188,9 +191,7 @@ impl Replica {
         if let Some(progress) = &sync.progress {
             (peer.progress, peer.rounds.requested) = (progress.clone(), progress.round);
             self.storage.accept_records(&progress.accepted_version);
-            if progress.is_vouched && peer.name == self.name {
-                self.storage.clear_lost_disk();
-            }
+            self.has_inherited_log |= progress.is_vouched && peer.name == self.name;
             self.replicated_version.merge(&progress.replicated_version);
             if let Some(version) = &progress.accepted_roster_version {
                 self.accepted_roster_version.merge(version);
@@ -392,17 +393,11 @@ impl Replica {
         if self.is_complete(round) {
             return false;
         }
+        self.is_vouched = self.is_vouched || self.is_clean_stop_witnessed(round);
         if !self.is_vouched && self.can_vouch(round) {
-            self.record_majority_loss(round);
-            if self.storage.has_lost_disk() {
-                // Saved first, so that a restart does not count this loss together with a later one.
-                self.storage.clear_lost_disk();
-                self.start_round();
-                return false;
-            }
+            self.record_majority_restart(round);
             self.is_vouched = true;
         }
-        self.is_vouched = self.is_vouched || self.is_clean_stop_witnessed(round);
         if self.has_disk && !(self.is_vouched && self.has_majorities(round)) {
             return false;
         }
@@ -417,27 +412,27 @@ impl Replica {
         true
     }
 
-    /// Records a loss if a majority of the members has lost its disks, because a write may have
-    /// reached only those.
-    fn record_majority_loss(&mut self, round: u64) {
-        let Some(LogMembership { names, .. }) = self.storage.get_state().memberships.first() else {
-            return;
-        };
-        // A peer's other connection may still have its progress from before it received the log.
-        let answering_peers =
-            (self.peers.values()).filter(|peer| peer.progress.answered_round >= round);
-        let lost_names: SchedulerNames = answering_peers
-            .filter_map(|peer| peer.progress.has_lost_disk.then_some(&peer.name))
-            .chain(self.storage.has_lost_disk().then_some(&self.name))
-            .filter_map(|name| names.get(name).cloned())
+    /// Records the members that are not vouched in `round`, if they are a majority. Each may have an
+    /// old disk, and a write may have reached only those.
+    fn record_majority_restart(&mut self, round: u64) {
+        // A peer's other connection may still have its progress from before it was vouched.
+        let peers = (self.peers.values())
+            .filter(|peer| peer.name != self.name && peer.progress.answered_round >= round)
+            .filter(|peer| self.find_answer(&peer.name, round) == Some(false));
+        let incarnations: BTreeMap<_, _> = peers
+            .map(|peer| (&peer.name, peer.incarnation))
+            .chain((!self.has_inherited_log).then_some((&self.name, self.incarnation)))
             .collect();
-        if 2 * lost_names.len() > names.len() {
-            tracing::warn!(
-                ?lost_names,
-                "most schedulers have empty, restored or copied deletion logs"
-            );
-            let loss = compute_loss_key(self.storage.get_issuer());
-            self.storage.record_loss(loss, false);
+        let mut memberships = self.storage.get_state().memberships.iter();
+        if memberships.any(|LogMembership { names, .. }| {
+            2 * names
+                .iter()
+                .filter(|name| incarnations.contains_key(name))
+                .count()
+                > names.len()
+        }) {
+            tracing::info!(names = ?incarnations.keys(), "most schedulers have started at once");
+            (self.storage).record_restarts(incarnations.into_iter().map(compute_loss_key), false);
         }
     }
 
@@ -490,8 +485,7 @@ impl Replica {
         let names = &stop.membership.names;
         let vouched_peers =
             (names.iter()).filter(|name| self.find_answer(name, round) == Some(true));
-        !self.storage.has_lost_disk()
-            && self.get_only_membership() == Some(&stop.membership)
+        self.get_only_membership() == Some(&stop.membership)
             && 2 * (vouched_peers.count() + 1) > names.len()
             && self.peers.values().any(|peer| {
                 (&peer.name, peer.incarnation) == (&stop.witness_name, stop.witness_incarnation)
@@ -540,6 +534,8 @@ impl Replica {
         if let Some(names) = self
             .find_agreed_names()
             .filter(|names| *names != last.names && self.is_listed_by_majorities(names))
+            // New members that are not vouched yet would count as restarted ones.
+            .filter(|names| self.has_majority(names, 1))
         {
             tracing::info!(?names, "changing the members of the deletion log");
             let mut memberships = state.memberships.clone();
@@ -576,13 +572,6 @@ impl Replica {
         let previous = self.storage.get_state().memberships.clone();
         self.storage.merge_state(change);
         if previous != self.storage.get_state().memberships {
-            // The first members of a log, and those that are added later, start with empty disks.
-            let state = self.storage.get_state();
-            if !state.list_unconfirmed_creations().is_empty()
-                || (state.memberships.first()).is_none_or(|first| !first.names.contains(&self.name))
-            {
-                self.storage.clear_lost_disk();
-            }
             self.stable_round_count = 0;
             self.start_round();
         }
@@ -609,7 +598,6 @@ impl Replica {
                     accepted_version: storage.get_accepted_version().clone(),
                     replicated_version: self.replicated_version.clone(),
                     accepted_roster_version: Some(self.accepted_roster_version.clone()),
-                    has_lost_disk: storage.has_lost_disk(),
                     // A namesake may have answered other processes in this one's place.
                     previous_incarnation: (self.incarnations)
                         .find_predecessor(&peer.name, peer.incarnation)

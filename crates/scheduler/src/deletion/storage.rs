@@ -25,13 +25,6 @@ pub struct SchedulerMetadata {
     accepted_version: LogVersion,
     /// `None` in a write that leaves them as they are.
     checkpoints: Option<VecDeque<LogVersion>>,
-    /// [`kvfleet_protocol::ReplicaProgress::has_lost_disk`]. `None` from release 0.3.0, whose
-    /// directories have no [`super::marker::Marker`].
-    #[serde(default)]
-    pub(super) has_lost_disk: Option<bool>,
-    /// Drawn at the first write after each restore. `None` in a write that leaves it as it is.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) restore_id: Option<u64>,
     /// The latest one, which later processes may have outdated.
     #[serde(default)]
     clean_stop: Option<CleanStop>,
@@ -47,7 +40,8 @@ impl SchedulerMetadata {
     }
 }
 
-/// Returns a key for [`ClusterState::losses`]. Equal evidence needs only one confirmation.
+/// Returns a key for the `losses` or `restarts` of a [`ClusterState`].
+/// Equal evidence needs only one confirmation.
 pub(super) fn compute_loss_key(evidence: impl Hash) -> u64 {
     FxBuildHasher.hash_one(evidence)
 }
@@ -59,8 +53,6 @@ impl LogMetadata for SchedulerMetadata {
         if change.checkpoints.is_some() {
             self.checkpoints.clone_from(&change.checkpoints);
         }
-        self.has_lost_disk = change.has_lost_disk.or(self.has_lost_disk);
-        self.restore_id = change.restore_id.or(self.restore_id);
         if change.clean_stop.is_some() {
             self.clean_stop.clone_from(&change.clean_stop);
         }
@@ -90,7 +82,6 @@ pub(super) struct LogStorage {
     written_bounds: LogBounds,
     written_revision: u64,
     has_new_checkpoint: bool,
-    has_lost_disk: bool,
     /// The one on the disk at the start.
     clean_stop: Option<CleanStop>,
     is_dirty: bool,
@@ -111,8 +102,6 @@ impl LogStorage {
             log,
             accepted_version: metadata.accepted_version,
             revision: 1,
-            has_lost_disk: metadata.has_lost_disk == Some(true)
-                || metadata.state.origins.is_empty(),
             clean_stop: metadata.clean_stop,
             entry_revisions: metadata.state.roster.keys().map(|&id| (id, 1)).collect(),
             changed_entries: metadata.state.roster.keys().map(|&id| (1, id)).collect(),
@@ -150,15 +139,6 @@ impl LogStorage {
     /// Returns whether there are changes that no write has taken.
     pub fn is_dirty(&self) -> bool {
         self.is_dirty
-    }
-
-    /// [`kvfleet_protocol::ReplicaProgress::has_lost_disk`].
-    pub fn has_lost_disk(&self) -> bool {
-        self.has_lost_disk
-    }
-
-    pub fn clear_lost_disk(&mut self) {
-        self.is_dirty |= std::mem::take(&mut self.has_lost_disk);
     }
 
     pub fn get_clean_stop(&self) -> Option<&CleanStop> {
@@ -241,6 +221,13 @@ impl LogStorage {
         });
     }
 
+    pub fn record_restarts(&mut self, keys: impl IntoIterator<Item = u64>, is_confirmed: bool) {
+        self.merge_state(&ClusterState {
+            restarts: keys.into_iter().map(|key| (key, is_confirmed)).collect(),
+            ..ClusterState::default()
+        });
+    }
+
     /// Returns a part of the state that has all changes after `revision`.
     pub fn get_state_change(&self, revision: u64) -> ClusterState {
         if revision == self.revision {
@@ -290,8 +277,6 @@ impl LogStorage {
             state: self.get_state_change(self.written_revision),
             accepted_version: self.accepted_version.clone(),
             checkpoints: has_new_checkpoint.then(|| self.checkpoints.clone()),
-            has_lost_disk: Some(self.has_lost_disk),
-            restore_id: None,
             clean_stop,
         };
         let write = LogWrite::new(&self.log, &self.written_bounds, metadata);

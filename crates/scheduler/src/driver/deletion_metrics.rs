@@ -37,7 +37,7 @@ const GAUGES: [(&str, &str, GetValue); 6] = [
     ),
     (
         "roster_unconfirmed",
-        "1 if a deletion log was created or lost and no operator has confirmed the roster since",
+        "1 while deletions stay pending until an operator runs `kvfleet confirm-roster`",
         |status| status.is_roster_unconfirmed.into(),
     ),
     (

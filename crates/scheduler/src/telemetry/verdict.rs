@@ -1,6 +1,6 @@
 //! Compares a scheduler's status with the targets, for the live page and `kvfleet status`.
 
-use kvfleet_protocol::Role;
+use kvfleet_protocol::{CONFIRM_ROSTER_ACTION, Role};
 
 use crate::deletion::DeletionStatus;
 use crate::status::{
@@ -102,12 +102,13 @@ fn find_deletion_problems(status: &DeletionStatus) -> Vec<String> {
             format!("These schedulers do not save the deletion log, so check their disks and links: {names}.")
         }),
         status.is_roster_unconfirmed.then(|| {
-            let cause = match status.is_roster_new {
-                true => "The deletion log is new",
-                false => "A deletion log was lost",
-            };
-            format!("{cause}, so deletions stay pending until `kvfleet confirm-roster`.")
-        }),
+            let cause = match (status.is_roster_new, status.has_majority_restarted) {
+(true, _) => "The deletion log is new",
+(_, true) => "Most schedulers have restarted at once",
+_ => "A deletion log was lost",
+};
+format!("{cause}, so deletions are enforced but stay pending. {CONFIRM_ROSTER_ACTION}")
+}),
         status.is_awaiting_conversion.then(|| {
             "Until then, or until every worker of release 0.2.0 is upgraded, its stored blocks are misses."
                 .to_owned()

@@ -9,10 +9,11 @@ use std::time::Duration;
 use anyhow::ensure;
 use kvfleet_gateway::requests::DeletionOutcome;
 use kvfleet_protocol::{BlockKey, CacheScope, LogVersion, PlaceholderBlock, Role, Timestamp};
-use kvfleet_store::{MemoryDisk, SavedLog};
+use kvfleet_store::MemoryDisk;
 
 use super::Cluster;
 use super::requests::Requests;
+use super::restarts::SchedulerRestarts;
 use super::restores::RevertedDeletions;
 use crate::NodeIndex;
 use crate::worker::SimulatedWorker;
@@ -40,8 +41,8 @@ pub(super) struct OpenDeletion {
     scope: CacheScope,
     /// The issuer and index of each record of `scope` that was first saved while this was open.
     pub records: Vec<(u64, u64)>,
-    /// [`Checker::is_creation_confirmed`] at `sent_at`.
-    is_creation_confirmed: bool,
+    /// [`Checker::has_majority_restarted`] at some time since `sent_at`.
+    has_majority_restarted: bool,
     /// The schedulers that have saved no record since `sent_at`, with the versions on their disks.
     unchanged_logs: BTreeMap<NodeIndex, LogVersion>,
 }
@@ -68,8 +69,9 @@ pub(super) struct Checker {
     /// A log or an answer has reported a loss, although a majority kept its disks.
     pub has_lost_record: bool,
     pub reverted_deletions: RevertedDeletions,
-    /// A majority of the listed schedulers has saved the confirmation of the new log's roster.
-    is_creation_confirmed: bool,
+    restarts: SchedulerRestarts,
+    /// The last result of [`SchedulerRestarts::check_majority`].
+    has_majority_restarted: bool,
     /// The records that any scheduler has saved.
     saved_version: LogVersion,
     /// The deletions that got a 200 or a 202, with its time.
@@ -163,7 +165,7 @@ impl Checker {
             sent_at: cluster.now,
             scope: deleted,
             records: Vec::new(),
-            is_creation_confirmed: self.is_creation_confirmed,
+            has_majority_restarted: self.has_majority_restarted,
             keys,
             request_indices: self.requests.list_covered_requests(cluster, deleted),
             unchanged_logs: schedulers
@@ -220,7 +222,9 @@ impl Checker {
         self.has_lost_record |=
             !self.is_log_lost && schedulers.any(|node| has_recorded_loss(cluster, node));
         (self.permanent_schedulers).retain(|node| !cluster.unlisted_schedulers.contains(node));
+        self.has_majority_restarted = self.restarts.check_majority(cluster);
         for deletion in self.open_deletions.values_mut() {
+            deletion.has_majority_restarted |= self.has_majority_restarted;
             (deletion.unchanged_logs).retain(|&node, version| {
                 self.permanent_schedulers.contains(&node)
                     && version.includes(get_saved_version(cluster, node))
@@ -233,7 +237,7 @@ impl Checker {
                 continue;
             };
             self.has_lost_record |= confirmations.is_roster_unconfirmed
-                && deletion.is_creation_confirmed
+                && !deletion.has_majority_restarted
                 && !self.is_log_lost;
             self.accepted_deletions
                 .push((cluster.now, deletion.clone()));
@@ -268,16 +272,8 @@ impl Checker {
     }
 
     fn read_scheduler_disks(&mut self, cluster: &Cluster) {
-        let schedulers = cluster.setup.scenario.topology.get_nodes(Role::Scheduler);
-        let listed_count = schedulers.len() - cluster.unlisted_schedulers.len();
-        let mut confirmed_count = 0;
-        for node in schedulers {
-            let SavedLog { log, metadata } = &cluster.get_node(node).saved_log;
-            confirmed_count += usize::from(
-                !cluster.unlisted_schedulers.contains(&node)
-                    && metadata.has_cluster()
-                    && metadata.get_state().list_unconfirmed_creations().is_empty(),
-            );
+        for node in cluster.setup.scenario.topology.get_nodes(Role::Scheduler) {
+            let log = &cluster.get_node(node).saved_log.log;
             for (issuer, index, scope) in log.iter_records() {
                 if index >= self.saved_version.get_index(issuer) {
                     (self.open_deletions.values_mut())
@@ -287,7 +283,6 @@ impl Checker {
             }
             self.saved_version.merge(log.get_version());
         }
-        self.is_creation_confirmed |= 2 * confirmed_count > listed_count;
     }
 
     /// After a 200 or a 202, a worker that has restarted or rejoined serves no covered block.

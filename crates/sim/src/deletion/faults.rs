@@ -271,11 +271,11 @@ impl Faults {
         });
     }
 
-    /// An operator confirms the roster of a new cluster as soon as it runs.
+    /// An operator who knows that the disks are intact confirms the roster after each start.
     pub fn confirm_new_roster(&self, cluster: &mut Cluster) {
         for node in self.topology.get_nodes(Role::Scheduler) {
             if let Some(service) = get_service(cluster, node)
-                && service.get_status().is_roster_new
+                && service.get_status().is_roster_unconfirmed
             {
                 service.confirm_new_roster();
             }

@@ -8,6 +8,7 @@ mod caching;
 mod checker;
 mod faults;
 mod requests;
+mod restarts;
 mod restores;
 #[cfg(test)]
 mod tests;

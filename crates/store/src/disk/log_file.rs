@@ -58,16 +58,8 @@ impl<M> LogWrite<M> {
         }
     }
 
-    pub fn get_segments(&self) -> &[LogSegment] {
-        &self.segments
-    }
-
     pub fn get_metadata(&self) -> &M {
         &self.metadata
-    }
-
-    pub fn get_metadata_mut(&mut self) -> &mut M {
-        &mut self.metadata
     }
 }
 

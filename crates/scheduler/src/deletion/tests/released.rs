@@ -160,38 +160,6 @@ fn a_converted_directory_waits_for_the_deletions_of_the_others() {
 }
 
 #[test]
-fn a_rolling_upgrade_confirms_the_roster_once_every_directory_has_joined() {
-    let mut schedulers = Schedulers::start(1);
-    assert!(schedulers.join_released_worker(101, &ReleasedState::default()));
-    for worker in [101, 102] {
-        assert!(schedulers.services[0].get_status().is_roster_unconfirmed);
-        schedulers.join_converted_worker(worker, &DeletionLog::default());
-    }
-    assert!(!schedulers.services[0].get_status().is_roster_unconfirmed);
-}
-
-#[test]
-fn a_cluster_record_reveals_a_log_that_was_lost_during_a_rolling_upgrade() {
-    for (is_lost, is_confirmed_early) in [(false, false), (true, false), (true, true)] {
-        let mut schedulers = Schedulers::start(1);
-        schedulers.connect_released_worker(101, &ReleasedState::default());
-        let records = schedulers.take_released_records(101);
-        let disk = (!is_lost).then(|| schedulers.disks[0].clone());
-        schedulers.restart_scheduler(0, disk.unwrap_or_default());
-        assert!(schedulers.join_released_worker(102, &ReleasedState::default()));
-        schedulers.join_converted_worker(102, &DeletionLog::default());
-        if is_confirmed_early {
-            schedulers.services[0].confirm_roster();
-        }
-        schedulers.join_worker_with_records(101, &DeletionLog::default(), &records);
-        let status = schedulers.services[0].get_status();
-        assert_eq!(status.is_roster_unconfirmed, is_lost && !is_confirmed_early);
-        assert_eq!(status.roster, ["101", "102"]);
-        assert_eq!(schedulers.count_verified_workers(), 2);
-    }
-}
-
-#[test]
 fn a_released_worker_gets_one_cluster_record_once_the_log_is_saved() {
     let mut schedulers = Schedulers::start(2);
     (0..2).for_each(|node| schedulers.restart_scheduler(node, SavedLog::default()));
@@ -220,22 +188,6 @@ fn a_released_worker_that_lacks_only_the_cluster_record_stays_admitted() {
     };
     assert!(schedulers.join_released_worker(102, &state));
     assert_eq!(schedulers.reset_ids, []);
-}
-
-/// Known issue: a worker of release 0.2.0 that the lost log never admitted has no cluster record.
-#[test]
-#[should_panic(expected = "the replacement of a lost log is confirmed")]
-fn a_rolling_upgrade_does_not_confirm_the_replacement_of_a_lost_log() {
-    // The lost log alone listed a third worker, which is stopped.
-    let mut schedulers = Schedulers::start(1);
-    assert!(schedulers.join_released_worker(101, &ReleasedState::default()));
-    for worker in [101, 102] {
-        schedulers.join_converted_worker(worker, &DeletionLog::default());
-    }
-    assert!(
-        schedulers.services[0].get_status().is_roster_unconfirmed,
-        "the replacement of a lost log is confirmed"
-    );
 }
 
 /// Known issue: the version of release 0.2.0 counts roster changes and deletions alike.

@@ -180,7 +180,6 @@ fn empty_disks_on_a_majority_are_a_loss_although_no_follower_knew_the_log() {
             (node + 1..count).for_each(|peer| schedulers.connect_pair(node, peer));
         }
         schedulers.run_ticks();
-        schedulers.services[0].confirm_new_roster();
         assert_eq!(
             schedulers.request_deletion().is_roster_unconfirmed,
             is_loss,
@@ -196,7 +195,7 @@ fn a_delayed_second_connection_does_not_count_as_an_empty_disk() {
     let info = create_namesake(1, Role::Scheduler);
     schedulers.services[0].replica.add_peer(&info, false);
     let mut sync = ReplicaSync::default();
-    sync.progress.get_or_insert_default().has_lost_disk = true;
+    sync.progress.get_or_insert_default().is_vouched = false;
     schedulers.send_message(NAMESAKE, 0, DeletionMessage::Sync(sync));
     (1..3).for_each(|peer| schedulers.connect_pair(0, peer));
     schedulers.run_ticks();
@@ -309,7 +308,7 @@ fn the_status_names_connected_members_that_do_not_save_the_log() {
 }
 
 #[test]
-fn the_log_of_release_0_3_0_keeps_its_pending_deletion_and_needs_no_confirmation() {
+fn the_log_of_release_0_3_0_keeps_its_pending_deletion_and_its_roster() {
     let directory = tempfile::TempDir::new().unwrap();
     let path = directory.path().join("kvfleet-v3.log");
     std::fs::write(path, include_bytes!("kvfleet-v3.log.fixture")).unwrap();
@@ -318,10 +317,7 @@ fn the_log_of_release_0_3_0_keeps_its_pending_deletion_and_needs_no_confirmation
     let status = schedulers.services[0].get_status();
     assert_eq!(status.roster, ["decode-0", "prefill-0"]);
     assert_eq!(status.unconfirmed_workers, ["decode-0"]);
-    assert_eq!(
-        (status.totals.retained_count, status.is_roster_unconfirmed),
-        (1, false)
-    );
+    assert_eq!(status.totals.retained_count, 1);
 }
 
 #[test]
@@ -387,34 +383,6 @@ fn a_count_from_a_scheduler_of_release_0_3_0_confirms_no_deletion_of_a_salt() {
         let status = schedulers.services[0].get_status();
         assert_eq!(status.unconfirmed_workers.is_empty(), is_expected);
         assert_eq!(status.totals.pending_count, u64::from(!is_expected));
-    }
-}
-
-#[test]
-fn a_returning_worker_reveals_a_restore_that_lacks_its_join_under_release_0_3_0() {
-    for is_restored in [false, true] {
-        let mut schedulers = Schedulers::start_confirmed(3);
-        let backups = schedulers.disks.clone();
-        let mut state = schedulers.join_worker(&[1, 2], DIRECTORY);
-        state.roster_version = LogVersion::default();
-        state.worker.as_mut().unwrap().verified_generation = None;
-        let disks = if is_restored {
-            backups
-        } else {
-            schedulers.disks.clone()
-        };
-        schedulers.messages.clear();
-        for (node, disk) in disks.into_iter().enumerate() {
-            schedulers.restart_scheduler(node, disk);
-            schedulers.connect_peer(node, WORKER, Role::Decode);
-            schedulers.send_message(WORKER, node, DeletionMessage::State(state.clone()));
-            (0..node).for_each(|peer| schedulers.connect_pair(node, peer));
-        }
-        schedulers.run_ticks();
-        assert_eq!(
-            schedulers.services[0].get_status().is_roster_unconfirmed,
-            is_restored
-        );
     }
 }
 
