@@ -351,6 +351,20 @@ fn a_worker_is_known_by_its_directory_and_not_by_its_name() {
     );
 }
 
+/// Like [`start_with_documents`], and stores document 2 under another salt.
+fn start_with_salted_documents() -> (TestCluster, Client) {
+    let (cluster, client) = start_with_documents("--schedulers 1");
+    complete_document(&client, 2, Some("other"));
+    wait_for_disk_blocks(&cluster, 3 * DOCUMENT_BLOCKS);
+    (cluster, client)
+}
+
+/// The unsalted blocks of release 0.2.0 may be pool values of the deleted salt.
+fn check_hits_after_conversion(client: &Client) {
+    assert_eq!(list_hits(client), [0, 0]);
+    assert_eq!(complete_document(client, 2, Some("other")), DOCUMENT_BLOCKS);
+}
+
 fn encode_released_deletion(index: u32, salt: Option<&str>) -> Vec<u8> {
     let scope = kvfleet_protocol::CacheScope::new("a", salt);
     let (tenant, salt) = (scope.tenant.0.to_le_bytes(), scope.salt.to_le_bytes());
@@ -379,8 +393,8 @@ fn write_released_log(directory: &Path, entries: &[Vec<u8>]) {
 }
 
 #[test]
-fn released_directories_are_adopted_with_and_without_a_scheduler_directory() {
-    let (mut cluster, client) = start_with_documents("--schedulers 1");
+fn released_directories_are_hidden_until_the_roster_is_confirmed() {
+    let (mut cluster, client) = start_with_salted_documents();
     cluster.stop();
     std::fs::remove_dir_all(get_directory(&cluster, "scheduler-0")).unwrap();
     let encode_join = |name: &[u8]| [&[2; 8][..], &[0; 4], &[1], &[0; 4], name].concat();
@@ -398,21 +412,19 @@ fn released_directories_are_adopted_with_and_without_a_scheduler_directory() {
         remove_flag(argv, "--data-dir")
     });
     let _nodes = ["decode-0", "prefill-0", "gateway-0"].map(|name| restart_node(&cluster, name));
-    wait_for_disk_blocks(&cluster, DOCUMENT_BLOCKS);
     wait_for_health(&client);
     assert!(
         delete_cache(&client, QUERY, 503)
             .to_string()
             .contains("--data-dir")
     );
-    assert_eq!(list_hits(&client), [0, DOCUMENT_BLOCKS]);
-    wait_for_disk_blocks(&cluster, 2 * DOCUMENT_BLOCKS);
+    assert_eq!(list_hits(&client), [0, 0]);
 
     drop(scheduler);
     let _scheduler = restart_node(&cluster, "scheduler-0");
     // The directory of decode-7 may have a deletion that no other has.
     wait_for_status(&cluster, "scheduler-0", |status| {
-        status["deletions"]["is_awaiting_conversion"] == true
+        status["deletions"]["unconverted_workers"][1].is_string()
     });
     require_success(&cluster, &["confirm-roster"]);
     wait_for_verification(&cluster, "scheduler-0");
@@ -420,12 +432,12 @@ fn released_directories_are_adopted_with_and_without_a_scheduler_directory() {
         answer["confirmed_worker_count"] == 2
             && answer["unconfirmed_workers"] == json!(["decode-7"])
     });
-    assert_eq!(list_hits(&client), [DOCUMENT_BLOCKS; 2]);
+    check_hits_after_conversion(&client);
 }
 
 #[test]
 fn up_with_fewer_workers_waits_for_the_deletions_in_a_released_directory() {
-    let (mut cluster, _) = start_with_documents("--schedulers 1");
+    let (mut cluster, _) = start_with_salted_documents();
     cluster.stop();
     std::fs::remove_dir_all(get_directory(&cluster, "scheduler-0")).unwrap();
     let directories = WORKERS.map(|name| get_directory(&cluster, name));
@@ -444,7 +456,7 @@ fn up_with_fewer_workers_waits_for_the_deletions_in_a_released_directory() {
 
     let client = restart_cluster(&mut cluster, "--prefill 1 --decode 2 --schedulers 1");
     wait_for_answer(&client, "GET", |answer| answer["pending"] == false);
-    assert_eq!(list_hits(&client), [0, DOCUMENT_BLOCKS]);
+    check_hits_after_conversion(&client);
 }
 
 #[test]

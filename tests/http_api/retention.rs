@@ -102,6 +102,7 @@ fn absent_worker_stays_unconfirmed_across_a_scheduler_restart_and_catches_up() {
     let restarted_worker = restart_node(&cluster, "decode-1");
     wait_for_disk_blocks(&cluster, 0);
     assert_eq!(complete_document(&client, 0, None), 0);
+    assert!(run_command(&cluster, &["confirm-roster"]).status.success());
     delete_cache(&client, "", 200);
 
     drop(restarted_worker);
@@ -114,6 +115,7 @@ fn absent_worker_stays_unconfirmed_across_a_scheduler_restart_and_catches_up() {
     let _nodes = ["scheduler-0", "gateway-0"].map(|name| restart_node(&cluster, name));
     let client = create_client(&cluster, "a");
     wait_for_health(&client);
+    assert!(run_command(&cluster, &["confirm-roster"]).status.success());
     assert_eq!(delete_cache(&client, "", 200)["confirmed_worker_count"], 2);
 }
 

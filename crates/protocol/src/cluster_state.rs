@@ -24,7 +24,7 @@ impl WorkerId {
         Self(XxHash3_64::oneshot(name.as_bytes()))
     }
 
-    /// Returns the id of a worker of release 0.2.0, and of its directory until that is converted.
+    /// Returns the id of a directory of release 0.2.0, until that is converted.
     pub fn from_released_name(name: &str) -> Self {
         Self(XxHash3_64::oneshot_with_seed(1, name.as_bytes()))
     }
@@ -38,8 +38,8 @@ pub struct RosterEntry {
     /// The worker has confirmed at least this many deletions. Only the status reads it.
     pub confirmed_count: u64,
     pub name: Arc<str>,
-    /// `confirmed_count` omits what a worker of release 0.3.0 cannot confirm. A scheduler of that
-    /// release counts those deletions, and drops this field.
+    /// False in the logs of release 0.3.0, whose `confirmed_count` includes the deletions of salts
+    /// although the worker has kept their pool values.
     #[serde(default)]
     pub is_count_limited: bool,
     /// The worker has confirmed at least these deletions. It is larger than `confirmed_count`, so
@@ -56,6 +56,15 @@ impl RosterEntry {
             name,
             is_count_limited: false,
             confirmed_version: LogVersion::default(),
+        }
+    }
+
+    /// Returns how many deletions the worker is known to have executed.
+    pub fn get_confirmed_count(&self) -> u64 {
+        if self.is_count_limited {
+            self.confirmed_count
+        } else {
+            0
         }
     }
 
@@ -192,9 +201,8 @@ pub struct ReplicaProgress {
     pub accepted_version: LogVersion,
     /// The records that every member has saved.
     pub replicated_version: LogVersion,
-    /// The [`ClusterState::roster_version`] that a majority has saved. `None` from release 0.3.0,
-    /// which does not save that field.
-    pub accepted_roster_version: Option<LogVersion>,
+    /// The [`ClusterState::roster_version`] that a majority has saved.
+    pub accepted_roster_version: LogVersion,
     /// The last process of the receiver's name that the sender had met before the receiver.
     pub previous_incarnation: Option<u64>,
     /// The schedulers in the sender's configuration, if it reaches them all.

@@ -30,23 +30,17 @@ pub enum DeletionMessage {
     Pull(LogBounds),
     /// From a gateway, with an id that the reply repeats.
     Request(u64, DeletionRequest),
-    /// From a gateway: its next [`DeletionRequest::GetStatus`] is about this tenant's deletions.
-    /// Release 0.3.0 skips this, and answers for all tenants.
-    StatusTenant(TenantId),
     Reply(u64, DeletionReply),
     /// Between schedulers.
     Sync(ReplicaSync),
 }
 
-/// The tag has another type than release 0.2.0's field of that name, so a scheduler of that release
-/// closes the connection. Otherwise it would accept deletions whose records no follower can read.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default, tag = "confirmed_version")]
+#[serde(default)]
 pub struct FollowerState {
     /// `None` until the follower has met a durable log.
     pub cluster: Option<ClusterId>,
-    /// `None` from release 0.2.0, which cannot follow this log.
-    pub bounds: Option<LogBounds>,
+    pub bounds: LogBounds,
     /// Lets the scheduler send one batch. The first state and the one after each batch do.
     pub requests_batch: bool,
     pub worker: Option<WorkerLogState>,
@@ -54,14 +48,6 @@ pub struct FollowerState {
     pub roster_version: LogVersion,
     /// The length of the follower's list of schedulers, or 0 if it is unknown.
     pub scheduler_count: usize,
-    /// Set by a gateway since release 0.4.0. Every worker answers a [`DeletionMessage::Pull`].
-    pub answers_pulls: bool,
-    /// From release 0.2.0: the records in its log.
-    #[serde(rename = "version", skip_serializing)]
-    pub released_version: LogVersion,
-    /// From release 0.2.0: [`WorkerLogState::is_decommissioned`].
-    #[serde(rename = "is_decommissioned", skip_serializing)]
-    pub is_released_worker_decommissioned: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -72,15 +58,13 @@ pub struct WorkerLogState {
     pub verified_generation: Option<u32>,
     /// The records whose covered blocks have left this worker and its disk.
     pub confirmed_version: LogVersion,
-    /// False from release 0.3.0, which confirms a salt's record without erasing its pool values.
-    pub records_value_salts: bool,
     /// The blocks that the deletions of each scope have covered since the last state.
     pub erased_block_counts: Vec<(CacheScope, u64)>,
     /// The worker holds no block and takes no more.
     pub is_decommissioned: bool,
     /// In the first state: the names and generations in a directory of release 0.2.0.
     pub released_roster: Vec<(Arc<str>, u32)>,
-    /// In the first state: the directory is from release 0.2.0, and no cluster has adopted it.
+    /// The directory is from release 0.2.0, and no cluster has adopted it.
     pub is_converted: bool,
 }
 
@@ -97,8 +81,6 @@ pub enum DataDirectory {
 #[serde(default)]
 pub struct LogBatch {
     pub cluster: Option<ClusterId>,
-    /// Release 0.2.0 has another type under the field's own name.
-    #[serde(rename = "log_segments")]
     pub segments: Vec<LogSegment>,
     /// The records that the sender has for the receiver.
     pub version: LogVersion,
@@ -109,30 +91,6 @@ pub struct LogBatch {
     pub verified_generation: Option<u32>,
     /// The [`crate::ClusterState::roster_version`] that a majority has saved.
     pub roster_version: LogVersion,
-    /// Only for a worker of release 0.2.0.
-    #[serde(
-        rename = "segments",
-        skip_deserializing,
-        skip_serializing_if = "Vec::is_empty"
-    )]
-    pub released_segments: Vec<ReleasedSegment>,
-}
-
-/// Consecutive records of one issuer, in the format of release 0.2.0.
-#[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct ReleasedSegment {
-    pub issuer: u64,
-    pub first_index: u32,
-    pub records: Vec<ReleasedRecord>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize)]
-pub enum ReleasedRecord {
-    /// The worker's upgrade turns it into an element of [`WorkerLogState::released_roster`].
-    Roster {
-        worker_name: Arc<str>,
-        generation: u32,
-    },
 }
 
 /// What a follower does with a batch.
@@ -172,8 +130,8 @@ pub enum DeletionRequest {
     /// Asks whether the scheduler reaches a majority.
     Probe,
     Delete(CacheScope),
-    /// Asks which nodes have not confirmed the earlier deletions.
-    GetStatus,
+    /// Asks which nodes have not confirmed the tenant's earlier deletions.
+    GetStatus(TenantId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::{TenantId, is_issuer_tagged};
+use crate::TenantId;
 
 /// See [`DeletionLog::has_record_after`].
 pub const MAX_SEARCHED_RECORDS: usize = 4096;
@@ -53,14 +53,11 @@ impl CacheScope {
             && (self.salt == 0 || [self.salt, Self::UNKNOWN_SALT].contains(&scope.salt))
     }
 
-    /// Returns the scopes whose digests a deletion of this scope by `issuer` is part of.
-    fn iter_digest_scopes(self, issuer: u64) -> impl Iterator<Item = Self> {
-        let salts = [
-            Some(self.salt),
-            (self.salt != 0).then_some(Self::UNKNOWN_SALT),
-            (self.salt != 0 && is_issuer_tagged(issuer)).then_some(Self::AMBIGUOUS_SALT),
-        ];
-        (salts.into_iter().flatten()).map(move |salt| Self { salt, ..self })
+    /// Returns the scopes whose digests a deletion of this scope is part of.
+    fn iter_digest_scopes(self) -> impl Iterator<Item = Self> {
+        let salts = [self.salt, Self::UNKNOWN_SALT, Self::AMBIGUOUS_SALT].into_iter();
+        (salts.filter(move |&salt| self.salt != 0 || salt == 0))
+            .map(move |salt| Self { salt, ..self })
     }
 }
 
@@ -72,7 +69,7 @@ pub struct BlockOwner {
     /// request that a deletion covers.
     pub epoch: u64,
     /// Distinguishes a pool client's values from the blocks of requests with their salt. It affects
-    /// only the memory that they are charged, so release 0.3.0 may drop it.
+    /// only the memory that they are charged.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_salted_value: bool,
 }
@@ -203,22 +200,6 @@ impl DeletionLog {
         version
     }
 
-    /// Returns the part of `version` that a worker of release 0.3.0 can confirm. It ends before the
-    /// first record of each issuer that may cover [`CacheScope::AMBIGUOUS_SALT`].
-    pub fn limit_released_version(&self, version: &LogVersion) -> LogVersion {
-        let mut limited = LogVersion::default();
-        for (issuer, mut index) in version.iter_indices() {
-            if is_issuer_tagged(issuer) {
-                let records = (self.records_by_issuer.get(&issuer))
-                    .filter(|_| self.bounds.start.get_index(issuer) == 0);
-                let scopes = records.into_iter().flat_map(|records| &records.scopes);
-                index = index.min(scopes.take_while(|scope| scope.salt == 0).count() as u64);
-            }
-            limited.raise_index(issuer, index);
-        }
-        limited
-    }
-
     /// Yields the issuer, the index and the scope of each retained record.
     pub fn iter_records(&self) -> impl Iterator<Item = (u64, u64, CacheScope)> {
         self.records_by_issuer
@@ -266,7 +247,7 @@ impl DeletionLog {
             .map(|&(tenant, salt)| CacheScope { tenant, salt })
             .collect();
         for (&scope, index) in new_scopes.iter().zip(end..u64::MAX) {
-            for scope in scope.iter_digest_scopes(issuer) {
+            for scope in scope.iter_digest_scopes() {
                 add_to_digest(&mut self.digests, scope, hash_record(issuer, index));
             }
             let records = self.records_by_issuer.entry(issuer).or_default();
@@ -383,7 +364,7 @@ impl DeletionLog {
             let hash = hash_record(issuer, index);
             match scope.salt {
                 0 => add_to_digest(&mut records.truncated_digests, scope.tenant, hash),
-                _ => (scope.iter_digest_scopes(issuer))
+                _ => (scope.iter_digest_scopes())
                     .for_each(|scope| add_to_digest(&mut self.digests, scope, hash.wrapping_neg())),
             }
         }

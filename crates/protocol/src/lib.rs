@@ -39,7 +39,6 @@ pub use cluster_state::*;
 pub use deletion::*;
 pub use deletion_fence::*;
 pub use deletion_log::*;
-pub use deletion_upgrade::*;
 pub use extent::*;
 pub use framing::*;
 pub use handover::*;

@@ -18,7 +18,7 @@ const SCOPE: CacheScope = CacheScope {
 
 fn send_state(harness: &mut Harness, port: u16, log: &DeletionLog) {
     let state = DeletionMessage::State(FollowerState {
-        bounds: Some(log.get_bounds().clone()),
+        bounds: log.get_bounds().clone(),
         requests_batch: true,
         worker: Some(WorkerLogState::default()),
         ..FollowerState::default()

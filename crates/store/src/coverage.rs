@@ -14,9 +14,6 @@ type IndexedScope = Option<CacheScope>;
 pub(crate) struct Coverage {
     pub log: DeletionLog,
     pub identity: LogIdentity,
-    /// The directory is from release 0.2.0, and has yet to receive the records of that release's
-    /// other directories. Like its own, those do not cover [`CacheScope::AMBIGUOUS_SALT`].
-    pub is_converting: bool,
     /// Lets a deletion visit only the extents of its scope.
     ids_by_scope: BTreeSet<(IndexedScope, ExtentId)>,
     covered_ids: BTreeSet<ExtentId>,
@@ -30,7 +27,6 @@ impl Coverage {
     pub fn new(saved: SavedLog<LogIdentity>) -> Self {
         Self {
             log: saved.log,
-            is_converting: saved.metadata.is_converted,
             identity: saved.metadata,
             ..Self::default()
         }

@@ -54,7 +54,6 @@ impl DeletionSync {
         });
         let worker = WorkerLogState {
             released_roster: store.get_identity().released_roster.clone(),
-            is_converted: store.get_identity().is_converted,
             ..self.get_worker_state(store)
         };
         self.send_state(scheduler, store, worker, true);
@@ -168,7 +167,7 @@ impl DeletionSync {
             directory: store.get_data_directory(),
             verified_generation: self.verified_generation,
             confirmed_version: self.announced_version.clone(),
-            records_value_salts: true,
+            is_converted: store.get_identity().is_converted,
             is_decommissioned: self.is_decommissioned,
             ..WorkerLogState::default()
         }
@@ -183,12 +182,11 @@ impl DeletionSync {
     ) {
         let state = FollowerState {
             cluster: store.get_identity().cluster,
-            bounds: Some(store.get_deletion_log().get_bounds().clone()),
+            bounds: store.get_deletion_log().get_bounds().clone(),
             requests_batch,
             worker: Some(worker),
             roster_version: store.get_identity().roster_version.clone(),
             scheduler_count: self.scheduler_count,
-            ..FollowerState::default()
         };
         (self.commands).push_back(DeletionMessage::State(state).into_command(scheduler));
     }

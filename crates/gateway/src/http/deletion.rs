@@ -75,7 +75,7 @@ pub(super) async fn answer_cache_request(
     let is_deletion = head.method == Method::DELETE;
     let request = match is_deletion {
         true => DeletionRequest::Delete(scope),
-        false => DeletionRequest::GetStatus,
+        false => DeletionRequest::GetStatus(scope.tenant),
     };
     let confirmations = match submitter.request_deletion(scope.tenant, request).await {
         DeletionOutcome::Accepted(confirmations) => confirmations,

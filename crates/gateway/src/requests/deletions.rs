@@ -47,7 +47,6 @@ pub struct DeletedScopes {
 struct OpenRequest {
     /// The caller's id.
     id: u64,
-    tenant: TenantId,
     request: DeletionRequest,
     probes_end_at: Timestamp,
     /// The scheduler that has been sent the request.
@@ -165,7 +164,6 @@ impl Deletions {
         *busy_until = now.max(*busy_until) + DELETION_INTERVAL;
         let open = OpenRequest {
             id,
-            tenant,
             request,
             probes_end_at: now + PROBE_TIMEOUT,
             scheduler: None,
@@ -273,10 +271,6 @@ impl Deletions {
             DeletionReply::Ready if open.scheduler.is_none() => {
                 open.scheduler = Some(sender);
                 open.timeout_at = now + CONFIRMATION_TIMEOUT + REPLY_MARGIN;
-                if open.request == DeletionRequest::GetStatus {
-                    let message = DeletionMessage::StatusTenant(open.tenant);
-                    self.commands.push_back(message.into_command(sender));
-                }
                 let message = DeletionMessage::Request(message_id, open.request);
                 self.commands.push_back(message.into_command(sender));
             }
@@ -297,12 +291,11 @@ impl Deletions {
     fn send_state(&mut self, scheduler: NodeId, requests_batch: bool) {
         let state = FollowerState {
             cluster: self.cluster,
-            bounds: Some(self.log.get_bounds().clone()),
+            bounds: self.log.get_bounds().clone(),
             requests_batch,
             roster_version: self.roster_version.clone(),
             scheduler_count: self.scheduler_count,
-            answers_pulls: true,
-            ..FollowerState::default()
+            worker: None,
         };
         (self.commands).push_back(DeletionMessage::State(state).into_command(scheduler));
     }

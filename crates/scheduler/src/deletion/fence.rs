@@ -36,10 +36,9 @@ impl DeletionService {
         let mut version = storage.get_accepted_version().clone();
         for (_, follower) in self.followers.iter() {
             if let Some(state) = &follower.state
-                && let Some(bounds) = &state.bounds
                 && state.cluster == cluster
             {
-                version.merge(&bounds.end);
+                version.merge(&state.bounds.end);
             }
         }
         let (log, accepted_log) = (storage.get_log(), self.accepted_log.get_or_insert_default());
@@ -81,17 +80,9 @@ impl DeletionService {
     /// epoch, so such a worker would serve deleted values.
     pub(crate) fn lacks_deletion(&self, worker: NodeId, scope: CacheScope) -> bool {
         let (view, empty_version) = (self.get_log_view(), LogVersion::default());
-        let state = self.followers.get_state(worker);
-        if (state.and_then(|state| state.worker.as_ref()))
-            .is_some_and(|worker| !worker.records_value_salts)
-            && view.log.covers_released_values(scope.tenant)
-        {
-            return true;
-        }
-        let bounds = state
+        let version = (self.followers.get_state(worker))
             .filter(|state| state.cluster.is_none() || state.cluster == view.cluster)
-            .and_then(|state| state.bounds.as_ref());
-        let version = bounds.map_or(&empty_version, |bounds| &bounds.end);
+            .map_or(&empty_version, |state| &state.bounds.end);
         view.log.has_record_after(version, scope)
     }
 }

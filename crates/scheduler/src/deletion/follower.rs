@@ -1,6 +1,5 @@
 //! One connected worker or gateway: what it has of the log, and the stages of its verification.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use kvfleet_protocol::{
@@ -28,7 +27,7 @@ pub(super) enum Verification {
         round: u64,
         generation: u32,
     },
-    /// Waits for matching lists of schedulers, or for the directories of release 0.2.0.
+    /// Waits for matching lists of schedulers, or for [`Follower::is_awaiting_conversion`] to end.
     Deferred,
     Finished {
         generation: u32,
@@ -58,12 +57,6 @@ pub(super) struct Follower {
     /// Its cluster, version and roster version when the verification began. Later it may be ahead
     /// of the read.
     pub position_before_read: (Option<ClusterId>, LogVersion, LogVersion),
-    /// [`WorkerLogState::is_converted`] of its first state.
-    pub is_converted: bool,
-    /// That state had a [`WorkerLogState::released_roster`].
-    pub has_released_roster: bool,
-    /// The first log that admitted the worker while it ran release 0.2.0.
-    pub released_cluster: Option<ClusterId>,
     /// It has been sent the last batch of its verification.
     pub is_verified: bool,
     /// Its last batch was not complete.
@@ -95,7 +88,6 @@ impl Follower {
         self.state.as_ref().filter(|_| self.is_worker)?;
         Some(match self.get_worker_state().map(|state| state.directory) {
             Some(DataDirectory::Open(id)) => id,
-            _ if self.is_previous_release() => WorkerId::from_released_name(&self.name),
             _ => self
                 .address_id
                 .unwrap_or_else(|| WorkerId::from_name(&self.name)),
@@ -117,12 +109,14 @@ impl Follower {
     }
 
     pub fn is_decommissioned(&self) -> bool {
-        self.state
-            .as_ref()
-            .is_some_and(|state| match &state.worker {
-                Some(worker) => worker.is_decommissioned,
-                None => state.is_released_worker_decommissioned,
-            })
+        (self.get_worker_state()).is_some_and(|state| state.is_decommissioned)
+    }
+
+    /// Returns whether the worker's blocks stay hidden until an operator confirms the roster. Release
+    /// 0.2.0 kept deletions only on workers, so any of its directories may have the only copy of one.
+    pub fn is_awaiting_conversion(&self, replica: &Replica) -> bool {
+        (self.get_worker_state()).is_some_and(|state| state.is_converted)
+            && (!replica.has_disk() || replica.storage.get_state().is_roster_unconfirmed())
     }
 
     /// Returns whether the worker has left the roster since it joined. Its connection may be a
@@ -153,21 +147,20 @@ impl Follower {
         let is_missing = |version: &LogVersion| !storage.get_log().get_version().includes(version);
         let version = (self.state.as_ref())
             .filter(|state| self.is_worker && self.is_verified && state.cluster.is_some())
-            .and_then(|state| Some(&state.bounds.as_ref()?.end))
+            .map(|state| &state.bounds.end)
             .filter(|version| is_missing(version));
         std::mem::replace(&mut self.unmatched_version, version.cloned())
             .is_some_and(|previous| self.is_verified && is_missing(&previous))
     }
 
     /// Returns whether the follower has records of `cluster`, or of any if that is `None`, beyond
-    /// `version`. After a restore, a gateway of release 0.3.0 keeps such records for ever, so it does not count.
+    /// `version`.
     pub fn is_ahead_of(&self, cluster: Option<ClusterId>, version: &LogVersion) -> bool {
         self.state.as_ref().is_some_and(|state| {
-            (self.is_worker || state.answers_pulls)
-                && cluster
-                    .zip(state.cluster)
-                    .is_none_or(|(own, other)| own == other)
-                && (state.bounds.as_ref()).is_some_and(|bounds| !version.includes(&bounds.end))
+            cluster
+                .zip(state.cluster)
+                .is_none_or(|(own, other)| own == other)
+                && !version.includes(&state.bounds.end)
         })
     }
 
@@ -180,28 +173,13 @@ impl Follower {
         (self.get_worker_state()).is_some_and(|state| state.directory == DataDirectory::Unusable)
     }
 
-    pub fn is_previous_release(&self) -> bool {
-        (self.state.as_ref()).is_some_and(|state| state.bounds.is_none())
-    }
-
     /// Returns the records of `cluster` that a worker has confirmed or a gateway has received.
     pub fn get_confirmed_version(&self, cluster: Option<ClusterId>) -> Option<&LogVersion> {
         let state = (self.state.as_ref()).filter(|state| state.cluster == cluster)?;
         match &state.worker {
             Some(worker) => Some(&worker.confirmed_version),
-            None => Some(&state.bounds.as_ref()?.end),
+            None => Some(&state.bounds.end),
         }
-    }
-
-    /// Returns the part of [`Self::get_confirmed_version`] whose covered blocks are all erased.
-    pub fn get_erased_version(&self, storage: &LogStorage) -> Option<Cow<'_, LogVersion>> {
-        let version = self.get_confirmed_version(storage.get_state().get_cluster_id())?;
-        Some(match self.get_worker_state() {
-            Some(state) if !state.records_value_salts => {
-                Cow::Owned(storage.get_log().limit_released_version(version))
-            }
-            _ => Cow::Borrowed(version),
-        })
     }
 
     /// Returns the next batch, if the follower may be sent one and lacks anything.
@@ -216,16 +194,16 @@ impl Follower {
         let version = storage.get_accepted_version();
         let empty_bounds = LogBounds::default();
         let known = match (state.cluster, verified_generation) {
-            _ if state.cluster == cluster => state.bounds.as_ref()?,
+            _ if state.cluster == cluster => &state.bounds,
             // Before the first record, the cluster's id may not be saved.
             (None, None) if version.count_records() == 0 => return None,
             // A worker joins the cluster only after the log has adopted what it brings. Until then
             // it needs the records for what it caches in DRAM.
             (None, None) if self.is_worker => {
                 cluster = None;
-                state.bounds.as_ref()?
+                &state.bounds
             }
-            (None, _) => state.bounds.as_ref()?,
+            (None, _) => &state.bounds,
             (Some(_), Some(_)) => &empty_bounds,
             (Some(_), None) => return None,
         };
@@ -250,14 +228,13 @@ impl Follower {
             is_complete,
             verified_generation,
             roster_version: replica.get_accepted_roster_version().clone(),
-            released_segments: Vec::new(),
         })
     }
 
     pub fn save_confirmed_count(&self, storage: &mut LogStorage, saves_version: bool) {
         if let Some(id) = self.get_worker_id()
             && let Some(entry) = storage.get_state().roster.get(&id)
-            && let Some(version) = self.get_erased_version(storage)
+            && let Some(version) = self.get_confirmed_version(storage.get_state().get_cluster_id())
         {
             let mut entry = RosterEntry {
                 confirmed_count: version.count_records(),
@@ -266,7 +243,7 @@ impl Follower {
                 ..entry.clone()
             };
             if saves_version {
-                entry.confirmed_version = version.into_owned();
+                entry.confirmed_version = version.clone();
             } else if entry.confirmed_version != *version {
                 // An empty version is the least, so the next disconnection replaces it.
                 entry.confirmed_version = LogVersion::default();
@@ -288,7 +265,6 @@ impl Follower {
             Some(state) if state.is_decommissioned => state.verified_generation.map(|verified| {
                 current_generation.clamp(verified, verified | (GENERATIONS_PER_JOIN - 1)) | 1
             }),
-            None if self.is_decommissioned() => Some(current_generation | 1),
             _ if entry.is_some_and(RosterEntry::is_member) => None,
             Some(state) if state.verified_generation.is_some() => {
                 Some((current_generation | 1).saturating_add(1))
@@ -298,18 +274,6 @@ impl Follower {
         if let Some(generation) = generation {
             storage.merge_roster_entry(id, RosterEntry::new(self.name.clone(), generation));
         }
-    }
-
-    /// Returns the worker's id if it has joined this log under release 0.3.0, which kept no roster
-    /// version, and the completed read lacks that join. A connection alone gives generation 0.
-    fn find_lost_released_join(&self, state: &ClusterState) -> Option<WorkerId> {
-        let (own_cluster, _, own_roster_version) = &self.position_before_read;
-        let (id, worker) = (self.get_worker_id()?, self.get_worker_state()?);
-        let is_lost = (*own_cluster)? == state.get_cluster_id()?
-            && own_roster_version.count_records() == 0
-            && worker.directory == DataDirectory::Open(id)
-            && state.roster.get(&id)?.generation == 0;
-        is_lost.then_some(id)
     }
 
     /// Returns the stage that follows a completed read.
@@ -330,17 +294,6 @@ impl Follower {
                 ..ClusterState::default()
             });
         }
-        if let Some(id) = self.find_lost_released_join(storage.get_state()) {
-            tracing::warn!(node = ?self.name, "the deletion log has lost this worker's roster entry");
-            storage.record_loss(compute_loss_key(id.0), false);
-        }
-        // The worker reports this id only at its upgrade, which can follow `confirm-roster`.
-        if let Some(ClusterId(loss)) = self.released_cluster.filter(|&id| Some(id) != cluster)
-            && storage.get_state().is_roster_unconfirmed()
-        {
-            tracing::warn!(node = ?self.name, "a worker has run beside another deletion log");
-            storage.record_loss(loss, false);
-        }
         if let Some(ClusterId(loss)) = own_cluster.filter(|&id| Some(id) != cluster) {
             tracing::warn!(node = ?self.name, "a node has followed another deletion log");
             storage.record_loss(loss, false);
@@ -349,9 +302,7 @@ impl Follower {
                 tracing::warn!(node = ?self.name, "the deletion log has lost accepted records");
                 storage.record_loss(own_version.count_records(), false);
             }
-            if self.is_worker || self.state.as_ref().is_some_and(|state| state.answers_pulls) {
-                return Verification::Pulling;
-            }
+            return Verification::Pulling;
         }
         let mut generation = 0;
         if let (Some(id), Some(state)) = (self.get_worker_id(), self.get_worker_state()) {

@@ -2,17 +2,15 @@
 //! workers on the roster.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    ClusterId, ClusterState, DeletionMessage, FollowerState, LogBatch, LogBounds, LogView,
-    NetworkCommand, NodeId, NodeInfo, RosterEntry, Timestamp, WorkerId,
+    ClusterId, ClusterState, DataDirectory, DeletionMessage, FollowerState, LogBatch, LogBounds,
+    LogView, NetworkCommand, NodeId, NodeInfo, RosterEntry, Timestamp, WorkerId, WorkerLogState,
 };
 
 use super::follower::{Follower, Verification};
-use super::released::{
-    ReleasedWorkers, adopt_released_roster, replace_released_entry, take_cluster_record,
-};
 use super::replica::Replica;
 use super::storage::LogStorage;
 
@@ -21,10 +19,12 @@ use super::storage::LogStorage;
 const PUSH_INTERVAL_PER_FOLLOWER: Duration = Duration::from_micros(250);
 const MIN_PUSH_INTERVAL: Duration = Duration::from_millis(100);
 /// How long one worker may take to send records. Asking one at a time keeps a fleet with equal
-/// logs of release 0.2.0 from sending them all.
+/// logs from sending them all.
 const PULL_TIMEOUT: Duration = Duration::from_millis(500);
 /// The records that all followers together get in one tick, give or take a batch.
 const MAX_RECORDS_PER_TICK: usize = 1 << 17;
+/// Removes a roster entry of release 0.2.0. No directory that joins later has a higher generation.
+const CONVERTED_GENERATION: u32 = u32::MAX / 2;
 
 #[derive(Default)]
 pub(super) struct Followers {
@@ -36,7 +36,6 @@ pub(super) struct Followers {
     deferred_ids: BTreeSet<NodeId>,
     /// Includes each follower with records that this scheduler does not know as accepted.
     ahead_ids: BTreeSet<NodeId>,
-    released: ReleasedWorkers,
     /// The followers whose next batch does not wait for the next push to all.
     due_ids: VecDeque<NodeId>,
     sent_record_count: usize,
@@ -88,18 +87,12 @@ impl Followers {
         ids
     }
 
-    /// Returns whether converted directories wait for the deletions on other directories.
-    pub fn is_awaiting_conversion(&self) -> bool {
-        self.released.is_awaiting_conversion
-    }
-
     pub fn add_follower(&mut self, info: &NodeInfo) {
         self.followers.insert(info.id, Follower::new(info));
     }
 
     pub fn remove_follower(&mut self, id: NodeId, storage: &mut LogStorage) {
         self.set_verification(id, None);
-        self.released.remove_worker(id);
         if let Some(follower) = self.followers.remove(&id) {
             follower.save_confirmed_count(storage, true);
         }
@@ -111,18 +104,10 @@ impl Followers {
         };
         let mut state = state.clone();
         if let Some(worker) = &mut state.worker {
-            follower.released_cluster = take_cluster_record(worker).or(follower.released_cluster);
-            if !worker.released_roster.is_empty() {
-                follower.has_released_roster = true;
-                self.released.record_roster_source(&follower.name);
-            }
             adopt_released_roster(&follower.name, worker, &mut replica.storage);
-            follower.is_converted |= worker.is_converted;
         }
-        if let Some(bounds) = &state.bounds
-            && state.cluster == replica.storage.get_state().get_cluster_id()
-        {
-            replica.storage.request_truncation(&bounds.start);
+        if state.cluster == replica.storage.get_state().get_cluster_id() {
+            replica.storage.request_truncation(&state.bounds.start);
         }
         let previous = follower.state.take();
         state.requests_batch |= previous.as_ref().is_some_and(|state| state.requests_batch);
@@ -139,12 +124,7 @@ impl Followers {
         let joined_name =
             (previous.is_none() && follower.has_no_directory()).then(|| follower.name.clone());
         follower.update_roster(&mut replica.storage);
-        if follower.is_previous_release() {
-            if let (Some(_), Some(state)) = (follower.get_worker_id(), &follower.state) {
-                self.released
-                    .set_version(sender, &follower.name, &state.released_version);
-            }
-        } else if !can_verify {
+        if !can_verify {
             self.set_verification(sender, None);
         } else if previous.is_none() || has_left_cluster {
             self.start_verification(sender, replica);
@@ -165,17 +145,12 @@ impl Followers {
 
     /// Asks the worker for its state. An order in a paused worker's socket would take effect after
     /// the command has failed, so only an answer on this connection releases it.
-    ///
-    /// Returns false for release 0.2.0, which cannot be asked.
-    pub fn request_decommission(&mut self, id: NodeId) -> bool {
-        let follower = self.followers.get_mut(&id);
-        let Some(follower) = follower.filter(|entry| !entry.is_previous_release()) else {
-            return false;
-        };
-        follower.is_decommission_requested = true;
-        follower.request_state();
-        self.due_ids.push_back(id);
-        true
+    pub fn request_decommission(&mut self, id: NodeId) {
+        if let Some(follower) = self.followers.get_mut(&id) {
+            follower.is_decommission_requested = true;
+            follower.request_state();
+            self.due_ids.push_back(id);
+        }
     }
 
     pub fn take_decommission_request(&mut self, id: NodeId) -> bool {
@@ -196,7 +171,7 @@ impl Followers {
         }
     }
 
-    pub fn handle_tick(&mut self, replica: &mut Replica, outputs: &mut VecDeque<NetworkCommand>) {
+    pub fn handle_tick(&mut self, replica: &mut Replica) {
         self.sent_record_count = 0;
         let cluster = replica.storage.get_state().get_cluster_id();
         self.ahead_ids.retain(|id| {
@@ -207,10 +182,6 @@ impl Followers {
         if self.checked_revision != replica.storage.get_revision() {
             self.update_roster(&mut replica.storage);
             self.checked_revision = replica.storage.get_revision();
-        }
-        self.released.admit_current_workers(replica, outputs);
-        if self.released.is_awaiting_conversion {
-            self.released.check_conversion(replica);
         }
         let deferred_ids = self.deferred_ids.iter().copied();
         for id in Vec::from_iter(deferred_ids.filter(|id| !self.is_deferred(id, replica))) {
@@ -238,8 +209,11 @@ impl Followers {
             let follower = &self.followers[&id];
             let verification = match follower.verification {
                 _ if follower.has_conflicting_list(replica) => Verification::Deferred,
+                Some(Verification::Writing { .. }) if follower.is_awaiting_conversion(replica) => {
+                    Verification::Deferred
+                }
                 Some(Verification::Writing { generation, .. }) => {
-                    self.finish_verification(id, generation, replica)
+                    Verification::Finished { generation }
                 }
                 _ => follower.continue_verification(replica),
             };
@@ -325,43 +299,14 @@ impl Followers {
     /// Returns whether the follower's verification cannot finish yet.
     fn is_deferred(&self, id: &NodeId, replica: &Replica) -> bool {
         let follower = &self.followers[id];
-        follower.has_conflicting_list(replica)
-            || (follower.is_converted && self.released.is_awaiting_conversion)
-    }
-
-    /// Returns the stage that follows a completed write.
-    fn finish_verification(
-        &mut self,
-        id: NodeId,
-        generation: u32,
-        replica: &mut Replica,
-    ) -> Verification {
-        let follower = &self.followers[&id];
-        if follower.is_converted {
-            // Only now does a majority have the deletions that the directory has brought.
-            if replace_released_entry(&follower.name, &mut replica.storage) {
-                let round = replica.request_round();
-                return Verification::Writing { round, generation };
-            }
-            self.released.check_conversion(replica);
-            // A log that has adopted a current roster and all of its directories continues that cluster.
-            if follower.has_released_roster && self.released.is_conversion_complete() {
-                for creation in replica.storage.get_state().list_unconfirmed_creations() {
-                    replica.storage.record_loss(creation, true);
-                }
-            }
-        }
-        match self.is_deferred(&id, replica) {
-            true => Verification::Deferred,
-            false => Verification::Finished { generation },
-        }
+        follower.has_conflicting_list(replica) || follower.is_awaiting_conversion(replica)
     }
 
     fn start_verification(&mut self, id: NodeId, replica: &mut Replica) {
         if let Some(follower) = self.followers.get_mut(&id)
             && let Some(FollowerState {
                 cluster,
-                bounds: Some(bounds),
+                bounds,
                 roster_version,
                 ..
             }) = &follower.state
@@ -419,5 +364,19 @@ impl Followers {
         replaced_ids
             .into_iter()
             .for_each(|id| storage.remove_from_roster(id));
+    }
+}
+
+/// Adds the roster of release 0.2.0 that the worker `name` brings, which has only names. A worker
+/// with a converted directory or with none replaces the entry of its name. An empty directory
+/// replaces none, because the old one may still hold blocks.
+fn adopt_released_roster(name: &Arc<str>, worker: &mut WorkerLogState, storage: &mut LogStorage) {
+    let mut generations = std::mem::take(&mut worker.released_roster);
+    if worker.is_converted || worker.directory == DataDirectory::Absent {
+        generations.push((name.clone(), CONVERTED_GENERATION));
+    }
+    for (name, generation) in generations {
+        let id = WorkerId::from_released_name(&name);
+        storage.merge_roster_entry(id, RosterEntry::new(name, generation));
     }
 }

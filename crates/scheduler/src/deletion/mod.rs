@@ -8,7 +8,6 @@ mod follower;
 mod followers;
 mod history;
 mod operator;
-mod released;
 mod replica;
 mod requests;
 mod storage;
@@ -22,7 +21,7 @@ use std::time::Duration;
 use kvfleet_config::Config;
 use kvfleet_protocol::{
     DeletionLog, DeletionMessage, DeletionReply, DeletionRequest, LogVersion, Message,
-    NetworkCommand, NetworkEvent, NodeId, Role, Timestamp, create_issuer,
+    NetworkCommand, NetworkEvent, NodeId, Role, Timestamp,
 };
 use kvfleet_store::{LogWrite, SavedLog};
 
@@ -64,11 +63,10 @@ pub struct DeletionService {
 }
 
 impl DeletionService {
-    /// The low 48 bits of `issuer` must differ from those of every other process, past or present.
-    /// Without `durable`, the service accepts no deletion, and only relays those that workers bring.
+    /// `issuer` must differ from those of every other process, past or present.
+    /// Without `durable`, the service accepts no deletion.
     pub fn new(config: &Config, issuer: u64, now: Timestamp, durable: Option<DurableLog>) -> Self {
-        let create_storage =
-            |saved| LogStorage::new(create_issuer(issuer), now, config.pool.max_idle_age, saved);
+        let create_storage = |saved| LogStorage::new(issuer, now, config.pool.max_idle_age, saved);
         let replica = match durable {
             Some(log) => Replica::new(
                 create_storage(log.saved),
@@ -171,8 +169,7 @@ impl DeletionService {
         }
         self.replica.storage.truncate_log(now);
         self.replica.handle_tick();
-        self.followers
-            .handle_tick(&mut self.replica, &mut self.outputs);
+        self.followers.handle_tick(&mut self.replica);
         self.advance(now);
         self.update_accepted_log();
         (self.requests).answer_deletions(now, &self.replica, &self.followers, &mut self.outputs);
@@ -204,9 +201,6 @@ impl DeletionService {
             }
             DeletionMessage::Sync(sync) => replica.handle_sync(sender, sync),
             &DeletionMessage::Request(id, request) => self.handle_request(now, sender, id, request),
-            &DeletionMessage::StatusTenant(tenant) => {
-                self.requests.set_status_tenant(sender, tenant)
-            }
             DeletionMessage::Pull(_) | DeletionMessage::Reply(..) => {}
         }
     }
@@ -234,16 +228,12 @@ impl DeletionService {
     }
 
     fn describe_follower_obstacle(&self) -> Option<String> {
-        self.followers.iter().find_map(|(_, follower)| {
-            let cause = if follower.is_previous_release() {
-                "still runs release 0.2.0"
-            } else if follower.has_conflicting_list(&self.replica) {
-                "lists more schedulers than a scheduler does; all nodes need the same list of schedulers"
-            } else {
-                return None;
-            };
-            Some(format!("{} {cause}", follower.name))
-        })
+        let (_, follower) = (self.followers.iter())
+            .find(|(_, follower)| follower.has_conflicting_list(&self.replica))?;
+        Some(format!(
+            "{} lists more schedulers than a scheduler does; all nodes need the same list of schedulers",
+            follower.name
+        ))
     }
 
     fn advance(&mut self, now: Timestamp) {
@@ -252,9 +242,7 @@ impl DeletionService {
         // A scheduler that is started alone, to be added to a cluster, must not bring a log.
         if replica.storage.get_state().origins.is_empty()
             && self.followers.iter().any(|(_, follower)| {
-                follower.state.is_some()
-                    && !follower.is_previous_release()
-                    && !follower.has_conflicting_list(replica)
+                follower.state.is_some() && !follower.has_conflicting_list(replica)
             })
         {
             replica.create_cluster();

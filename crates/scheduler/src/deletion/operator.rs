@@ -1,14 +1,12 @@
 //! What an operator sees of the log, and declares about the nodes.
 
-use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use kvfleet_protocol::{HandoverMessage, Message, NetworkCommand, NodeId, RosterEntry};
 use serde::{Deserialize, Serialize};
 
 use super::DeletionService;
-use super::follower::Follower;
-use super::released::iter_unconverted_names;
+use super::follower::{Follower, Verification};
 use super::requests::check_roster;
 
 /// Whether a worker must confirm deletions, as one scheduler sees it.
@@ -46,16 +44,12 @@ pub struct DeletionStatus {
     pub absent_workers: Vec<String>,
     /// Those of `roster` that have not confirmed every accepted deletion.
     pub unconfirmed_workers: Vec<String>,
-    /// Those of `unconfirmed_workers` that run release 0.3.0, and confirm only after an upgrade.
-    pub outdated_workers: Vec<String>,
     pub is_roster_unconfirmed: bool,
     /// The roster is unconfirmed only because the log is new.
     pub is_roster_new: bool,
     /// The roster is unconfirmed only because most schedulers have restarted at once.
     pub has_majority_restarted: bool,
-    /// Converted directories stay unverified, because others of release 0.2.0 have not joined.
-    pub is_awaiting_conversion: bool,
-    /// The workers whose directories of that release may have deletions that the log lacks.
+    /// The workers with directories of release 0.2.0, whose blocks are misses until the roster is confirmed.
     pub unconverted_workers: Vec<String>,
     #[serde(flatten)]
     pub totals: DeletionTotals,
@@ -64,7 +58,7 @@ pub struct DeletionStatus {
 impl DeletionStatus {
     /// Returns whether a connected worker's verification is unfinished, and needs no operator.
     pub fn is_verifying_workers(&self) -> bool {
-        self.totals.unverified_worker_count > 0 && !self.is_awaiting_conversion
+        self.totals.unverified_worker_count > self.unconverted_workers.len() as u64
     }
 }
 
@@ -89,30 +83,22 @@ impl DeletionService {
         let missing_members = self.replica.list_missing_members(0);
         let mut unresponsive_members = self.replica.list_missing_members(self.recent_rounds[0]);
         unresponsive_members.retain(|name| !missing_members.contains(name));
-        let has_confirmed =
-            |entry: &RosterEntry| storage.get_confirmed_count(entry) >= accepted_count;
+        let has_confirmed = |entry: &RosterEntry| entry.get_confirmed_count() >= accepted_count;
         let confirmations = check_roster(older_version, has_confirmed, storage, &self.followers);
         let followers = || self.followers.iter().map(|(_, follower)| follower);
         let workers = || followers().filter_map(Follower::get_worker_state);
         let absent_ids = self.followers.list_absent_members(state);
         let absent_entries = || absent_ids.iter().map(|id| &state.roster[id]);
-        let absent_counts = absent_entries().map(|entry| storage.get_confirmed_count(entry));
+        let absent_counts = absent_entries().map(RosterEntry::get_confirmed_count);
         let confirmed_counts = (self.followers.iter_members(state))
-            .filter_map(|(_, follower)| {
-                let reported = Cow::Borrowed(&follower.get_worker_state()?.confirmed_version);
-                Some(follower.get_erased_version(storage).unwrap_or(reported))
-            })
+            .filter_map(|(_, follower)| Some(&follower.get_worker_state()?.confirmed_version))
             .filter(|version| !version.includes(older_version))
             .map(|version| version.count_records())
             .chain(absent_counts);
-        let outdated_workers = (self.followers.iter_members(state))
-            .filter_map(|(_, follower)| {
-                let confirmed = follower.get_confirmed_version(state.get_cluster_id())?;
-                let is_outdated = !follower.get_erased_version(storage)?.includes(confirmed);
-                is_outdated.then(|| follower.name.to_string())
-            })
-            .filter(|name| confirmations.unconfirmed_workers.contains(name))
-            .collect();
+        let unconverted_workers = followers().filter(|follower| {
+            follower.is_awaiting_conversion(&self.replica)
+                && follower.verification == Some(Verification::Deferred)
+        });
         let member_names = state.memberships.iter().flat_map(|entry| &entry.names);
         let entries = state.roster.values().filter(|entry| entry.is_member());
         let mut roster = Vec::from_iter(entries.map(|entry| entry.name.to_string()));
@@ -133,12 +119,12 @@ impl DeletionService {
                 .map(|entry| entry.name.to_string())
                 .collect(),
             unconfirmed_workers: confirmations.unconfirmed_workers,
-            outdated_workers,
             is_roster_unconfirmed: confirmations.is_roster_unconfirmed,
             is_roster_new: is_start_unconfirmed && is_log_new,
             has_majority_restarted: is_start_unconfirmed && !is_log_new,
-            is_awaiting_conversion: self.followers.is_awaiting_conversion(),
-            unconverted_workers: iter_unconverted_names(state).map(str::to_owned).collect(),
+            unconverted_workers: unconverted_workers
+                .map(|follower| follower.name.to_string())
+                .collect(),
             totals: DeletionTotals {
                 accepted_count,
                 pending_count: accepted_count
@@ -218,10 +204,8 @@ impl DeletionService {
 
     /// Has a connected worker hand over its blocks and leave, once it has shown that it runs.
     pub(crate) fn decommission_worker(&mut self, worker_name: &str) {
-        if let Some(worker) = self.find_connected_worker(worker_name)
-            && !self.followers.request_decommission(worker)
-        {
-            self.send_decommission_order(worker);
+        if let Some(worker) = self.find_connected_worker(worker_name) {
+            self.followers.request_decommission(worker);
         }
     }
 
@@ -270,7 +254,12 @@ impl DeletionService {
     }
 
     fn confirm_losses(&mut self, losses: Vec<u64>) -> bool {
-        if self.describe_obstacle().is_some() {
+        // The confirmation reveals the blocks that such a worker's deletions may cover.
+        let is_converting = self.followers.iter().any(|(_, follower)| {
+            follower.is_awaiting_conversion(&self.replica)
+                && follower.verification != Some(Verification::Deferred)
+        });
+        if is_converting || self.describe_obstacle().is_some() {
             return false;
         }
         for loss in losses {

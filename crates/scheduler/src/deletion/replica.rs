@@ -193,9 +193,7 @@ impl Replica {
             self.storage.accept_records(&progress.accepted_version);
             self.has_inherited_log |= progress.is_vouched && peer.name == self.name;
             self.replicated_version.merge(&progress.replicated_version);
-            if let Some(version) = &progress.accepted_roster_version {
-                self.accepted_roster_version.merge(version);
-            }
+            (self.accepted_roster_version).merge(&progress.accepted_roster_version);
         }
         self.merge_state(&sync.state);
     }
@@ -328,12 +326,6 @@ impl Replica {
     pub fn handle_tick(&mut self) {
         (self.peers.values_mut()).for_each(|peer| peer.is_throttled = false);
         self.change_membership();
-        // Release 0.3.0 saved no version of its roster, and neither did its backups.
-        let state = self.storage.get_state();
-        if state.roster_version.count_records() == 0 && !state.roster.is_empty() {
-            self.storage.raise_roster_version();
-            self.request_round();
-        }
         // The issuer of a record may have failed before it could accept it.
         if self.storage.get_accepted_version() != self.storage.get_log().get_version() {
             self.request_round();
@@ -404,11 +396,7 @@ impl Replica {
         self.completed_round = round;
         self.stable_round_count = self.stable_round_count.saturating_add(1);
         self.storage.accept_records(&self.round_version);
-        if self.peers.values().all(|Peer { progress, .. }| {
-            progress.answered_round < round || progress.accepted_roster_version.is_some()
-        }) {
-            (self.accepted_roster_version).merge(&self.round_roster_version);
-        }
+        (self.accepted_roster_version).merge(&self.round_roster_version);
         true
     }
 
@@ -597,7 +585,7 @@ impl Replica {
                     is_vouched: self.is_vouched,
                     accepted_version: storage.get_accepted_version().clone(),
                     replicated_version: self.replicated_version.clone(),
-                    accepted_roster_version: Some(self.accepted_roster_version.clone()),
+                    accepted_roster_version: self.accepted_roster_version.clone(),
                     // A namesake may have answered other processes in this one's place.
                     previous_incarnation: (self.incarnations)
                         .find_predecessor(&peer.name, peer.incarnation)

@@ -1,11 +1,11 @@
 //! The gateways' deletions, from their arrival to their confirmations.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use kvfleet_protocol::{
     CONFIRMATION_TIMEOUT, CacheScope, Confirmations, DeletionMessage, DeletionReply,
-    DeletionRequest, LogVersion, NetworkCommand, NodeId, RosterEntry, TenantId, Timestamp,
+    DeletionRequest, LogVersion, NetworkCommand, NodeId, RosterEntry, Timestamp,
 };
 
 use super::follower::Verification;
@@ -35,15 +35,9 @@ struct OpenRequest {
 pub(super) struct Requests {
     probes: VecDeque<OpenRequest>,
     deletions: VecDeque<OpenRequest>,
-    /// Each gateway's [`DeletionMessage::StatusTenant`], until its request arrives.
-    status_tenants: BTreeMap<NodeId, TenantId>,
 }
 
 impl Requests {
-    pub fn set_status_tenant(&mut self, gateway: NodeId, tenant: TenantId) {
-        self.status_tenants.insert(gateway, tenant);
-    }
-
     pub fn open_request(
         &mut self,
         now: Timestamp,
@@ -56,8 +50,8 @@ impl Requests {
             _ => &mut self.deletions,
         };
         let log = replica.storage.get_log();
-        let version = match (request, self.status_tenants.remove(&gateway)) {
-            (DeletionRequest::GetStatus, Some(tenant)) => log.get_tenant_version(tenant),
+        let version = match request {
+            DeletionRequest::GetStatus(tenant) => log.get_tenant_version(tenant),
             _ => log.get_version().clone(),
         };
         queue.push_back(OpenRequest {
@@ -74,7 +68,6 @@ impl Requests {
 
     /// The gateway's next process would take a reply for one to a request of its own.
     pub fn remove_gateway(&mut self, gateway: NodeId) {
-        self.status_tenants.remove(&gateway);
         for queue in [&mut self.probes, &mut self.deletions] {
             queue.retain(|open| open.gateway != gateway);
         }
@@ -111,8 +104,8 @@ impl Requests {
             (self.deletions).pop_front_if(|open| open.is_decided(now, replica, followers))
         {
             let has_confirmed = |entry: &RosterEntry| {
-                open.request == DeletionRequest::GetStatus
-                    && (replica.storage.get_confirmed_count(entry) >= open.record_count
+                matches!(open.request, DeletionRequest::GetStatus(_))
+                    && (entry.get_confirmed_count() >= open.record_count
                         || entry.confirmed_version.includes(&open.version))
             };
             outputs.push_back(open.create_reply(replica, || {
@@ -130,7 +123,7 @@ impl OpenRequest {
     fn list_unconfirmed_schedulers(&self, replica: &Replica) -> Vec<String> {
         let is_replicated = replica.get_replicated_version().includes(&self.version);
         match self.request {
-            DeletionRequest::GetStatus if is_replicated => Vec::new(),
+            DeletionRequest::GetStatus(_) if is_replicated => Vec::new(),
             _ => replica.list_missing_members(self.round),
         }
     }
@@ -193,7 +186,7 @@ pub(super) fn check_roster(
         false => confirmations.unconfirmed_workers.push(name.to_owned()),
     };
     for (_, follower) in followers.iter_members(state) {
-        let confirmed = follower.get_erased_version(storage);
+        let confirmed = follower.get_confirmed_version(state.get_cluster_id());
         let is_confirmed = confirmed.map_or(record_count == 0, |own| own.includes(version));
         add_worker(&follower.name, is_confirmed);
     }

@@ -191,16 +191,7 @@ impl LogStorage {
         }
     }
 
-    /// Returns how many deletions the worker of `entry` is known to have executed.
-    pub fn get_confirmed_count(&self, entry: &RosterEntry) -> u64 {
-        if entry.is_count_limited || entry.confirmed_count == 0 {
-            return entry.confirmed_count;
-        }
-        let version = self.log.limit_released_version(self.log.get_version());
-        entry.confirmed_count.min(version.count_records())
-    }
-
-    pub fn raise_roster_version(&mut self) {
+    fn raise_roster_version(&mut self) {
         let mut change = ClusterState::default();
         let index = self.state.roster_version.get_index(self.issuer) + 1;
         change.roster_version.raise_index(self.issuer, index);

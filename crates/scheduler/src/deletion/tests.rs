@@ -1,8 +1,8 @@
 //! Orders of messages that are too rare for the simulator's seeds.
 
 mod connections;
+mod conversion;
 mod epochs;
-mod released;
 mod restarts;
 mod roster;
 
@@ -27,8 +27,6 @@ struct Schedulers {
     disks: Vec<SavedLog<SchedulerMetadata>>,
     /// By sender and receiver.
     messages: BTreeMap<(usize, usize), Vec<Message>>,
-    /// The peers whose connections a scheduler has closed.
-    reset_ids: Vec<NodeId>,
     incarnations: BTreeMap<usize, u64>,
     next_issuer: u64,
 }
@@ -40,7 +38,6 @@ impl Schedulers {
             services: (0..count).map(create_service).collect(),
             disks: vec![SavedLog::default(); count],
             messages: BTreeMap::new(),
-            reset_ids: Vec::new(),
             incarnations: BTreeMap::new(),
             next_issuer: 0,
         };
@@ -71,10 +68,7 @@ impl Schedulers {
         self.services[node] = service;
         self.connect_peer(node, node, Role::Scheduler);
         self.connect_peer(node, GATEWAY, Role::Gateway);
-        let state = FollowerState {
-            bounds: Some(Default::default()),
-            ..Default::default()
-        };
+        let state = FollowerState::default();
         self.send_message(GATEWAY, node, DeletionMessage::State(state));
     }
 
@@ -124,7 +118,6 @@ impl Schedulers {
                     let link = (node, receiver.to_address().port().into());
                     self.messages.entry(link).or_default().push(message);
                 }
-                NetworkCommand::Reset(peer) => self.reset_ids.push(peer),
                 command => panic!("{command:?}"),
             }
         }
@@ -159,7 +152,6 @@ impl Schedulers {
 
     fn send_log_state(&mut self, worker: usize, node: usize, state: WorkerLogState) {
         let state = FollowerState {
-            bounds: Some(Default::default()),
             worker: Some(state),
             ..Default::default()
         };

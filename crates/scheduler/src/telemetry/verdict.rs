@@ -81,11 +81,7 @@ fn find_missed_target(status: &SchedulerStatus) -> Option<String> {
 }
 
 fn find_deletion_problems(status: &DeletionStatus) -> Vec<String> {
-    let workers = status
-        .unconfirmed_workers
-        .iter()
-        .filter(|name| !status.outdated_workers.contains(name));
-    let outdated_workers = status.outdated_workers.iter();
+    let workers = status.unconfirmed_workers.iter();
     let kind = format!(
         "Pending deletions ({}) wait for",
         status.totals.pending_count
@@ -95,8 +91,6 @@ fn find_deletion_problems(status: &DeletionStatus) -> Vec<String> {
         describe_nodes(&kind, workers.map(|name| (name.as_str(), "unconfirmed"))).map(|text| {
             text + " Start each on its disk or, if that is destroyed, run `kvfleet decommission NAME --absent`."
         }),
-        describe_nodes(&kind, outdated_workers.map(|name| (name.as_str(), "release 0.3.0")))
-            .map(|text| text + " Upgrade each, because that release does not erase a salt's pool values."),
         (!status.unresponsive_members.is_empty()).then(|| {
             let names = status.unresponsive_members.join(", ");
             format!("These schedulers do not save the deletion log, so check their disks and links: {names}.")
@@ -109,10 +103,10 @@ _ => "A deletion log was lost",
 };
 format!("{cause}, so deletions are enforced but stay pending. {CONFIRM_ROSTER_ACTION}")
 }),
-        status.is_awaiting_conversion.then(|| {
-            "Until then, or until every worker of release 0.2.0 is upgraded, its stored blocks are misses."
-                .to_owned()
-        }),
+        describe_nodes(
+            "Until `kvfleet confirm-roster`, stored blocks are misses on",
+            (status.unconverted_workers.iter()).map(|name| (name.as_str(), "directory of 0.2.0")),
+        ),
     ];
     problems.into_iter().flatten().collect()
 }
@@ -214,18 +208,6 @@ mod tests {
     use super::*;
     use crate::Scheduler;
     use crate::status::PeerSchedulerStatus;
-
-    #[test]
-    fn an_outdated_worker_needs_an_upgrade_and_no_decommissioning() {
-        let problems = find_deletion_problems(&DeletionStatus {
-            unconfirmed_workers: vec!["decode-0".to_owned(), "decode-1".to_owned()],
-            outdated_workers: vec!["decode-1".to_owned()],
-            ..DeletionStatus::default()
-        });
-        assert_eq!(problems.len(), 2, "{problems:?}");
-        assert!(problems[0].contains("for: decode-0 (unconfirmed). Start each"));
-        assert!(problems[1].contains("for: decode-1 (release 0.3.0). Upgrade each"));
-    }
 
     #[test]
     fn a_disconnected_member_is_one_problem_whether_or_not_gateways_reach_it() {

@@ -108,9 +108,8 @@ impl RecoveredExtent {
             (self.runs.iter()).any(|(run, _)| u64::from(run.slot_bytes) != block_bytes);
         self.is_released = first_sequence_number.is_none_or(|first| self.sequence_number < first);
         if has_values || self.is_released {
-            let is_log_applied = first_sequence_number.is_some();
             self.owner = (self.owner)
-                .map(|owner| log.convert_released_owner(owner, has_values, is_log_applied));
+                .map(|owner| log.convert_released_owner(owner, has_values, self.is_released));
         }
     }
 }

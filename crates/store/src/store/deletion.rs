@@ -84,11 +84,7 @@ impl<P: Payload> Store<P> {
             let ids = ids.filter(|&id| !log.is_covered(self.table.get(id).owner));
             self.invalidate_blocks(ids.collect());
         }
-        let is_complete = self.coverage.log.get_version().includes(&batch.version);
-        if is_complete && batch.cluster.is_some() && batch.verified_generation.is_some() {
-            self.coverage.is_converting = false;
-        }
-        is_complete
+        self.coverage.log.get_version().includes(&batch.version)
     }
 
     /// Covers what a store has cached before it joined a cluster, and so has not written to its
@@ -112,7 +108,6 @@ impl<P: Payload> Store<P> {
     pub fn apply_deletions(&mut self) {
         for (id, scope) in self.coverage.take_unchecked_ids() {
             let was_covered = self.table.get(id).is_covered;
-            self.cover_ambiguous_extent(id);
             self.update_coverage(id);
             let extent = self.table.get(id);
             if extent.is_covered && !was_covered {
@@ -259,17 +254,6 @@ impl<P: Payload> Store<P> {
                 span.is_unverified = true;
                 span.remove_unless_pinned();
             });
-        }
-    }
-
-    /// Lets a new record of its tenant cover an extent with [`CacheScope::AMBIGUOUS_SALT`], although
-    /// one from release 0.3.0 does not change that salt's epoch.
-    fn cover_ambiguous_extent(&mut self, id: ExtentId) {
-        if let Some(owner) = &mut self.table.get_mut(id).owner
-            && owner.scope.salt == CacheScope::AMBIGUOUS_SALT
-            && !self.coverage.is_converting
-        {
-            owner.epoch = !self.coverage.log.get_epoch(owner.scope);
         }
     }
 

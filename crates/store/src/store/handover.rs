@@ -120,13 +120,7 @@ impl<P: Payload> Store<P> {
             (self.table.get(extent_range.id).owner.zip(run.owner))
                 .is_some_and(|(held, offered)| normalize_owner(held) != normalize_owner(offered))
         };
-        // Its epoch does not show whether the sender has applied such a record.
-        let has_released_record = |owner: BlockOwner| {
-            owner.scope.salt == CacheScope::AMBIGUOUS_SALT
-                && (self.coverage.log).has_released_salt_record(owner.scope.tenant)
-        };
         self.coverage.log.is_covered(run.owner)
-            || run.owner.is_some_and(has_released_record)
             || (self
                 .find_extent_ranges_in(&self.complete_chain(run), &run.get_blocks())
                 .iter())

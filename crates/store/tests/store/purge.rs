@@ -58,7 +58,7 @@ fn values_without_a_recorded_salt_are_covered_by_any_salt() {
     let (directory, options) = (tempdir().unwrap(), create_options(1000, 1000));
     let mut tiers = Tiers::open(directory.path(), options);
     let mut log = DeletionLog::default();
-    delete_scope(&mut tiers, &mut log, CacheScope::new("a", Some("earlier")));
+    delete_scope(&mut tiers, &mut log, CacheScope::new("a", None));
     let request_chain = write_scope(&mut tiers, &log, CacheScope::new("a", None), 1);
     let [unrecorded_chain, unsalted_chain] = [0, NO_POOL_SALT].map(|salt| {
         let chain = extend_chain(&[], 2 + salt, 1);

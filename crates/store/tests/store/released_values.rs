@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use kvfleet_protocol::{BlockKey, CacheScope, ClusterId, DeletionLog, LogBounds, create_issuer};
+use kvfleet_protocol::{BlockKey, CacheScope, ClusterId, DeletionLog, LogBounds};
 use kvfleet_store::{LogFile, LogIdentity, LogWrite};
 use tempfile::tempdir;
 
@@ -77,7 +77,7 @@ fn a_salts_deletion_covers_model_sized_blocks_until_a_request_uses_them() {
         }
         drop(tiers);
 
-        log.append(create_issuer(1), CacheScope::new("a", Some("x")));
+        log.append(1, CacheScope::new("a", Some("x")));
         send_log(&mut open_tiers(directory), &log, 1);
         assert_eq!(
             [blocks, value, other_blocks, new_blocks].map(|chain| is_on_disk(directory, &chain)),
@@ -87,15 +87,10 @@ fn a_salts_deletion_covers_model_sized_blocks_until_a_request_uses_them() {
 }
 
 #[test]
-fn an_upgrade_applies_the_new_schedulers_records_that_the_old_worker_has_saved() {
-    for (issuer, is_truncated, expected) in [
-        (1, false, [true; 3]),
-        (1, true, [true; 3]),
-        (create_issuer(1), false, [false, false, true]),
-        (create_issuer(1), true, [false; 3]),
-    ] {
+fn an_upgrade_applies_the_records_that_the_old_worker_has_saved() {
+    for (is_truncated, expected) in [(false, [false, false, true]), (true, [false; 3])] {
         let (directory, mut log) = (tempdir().unwrap(), DeletionLog::default());
-        log.append(issuer, CacheScope::new("a", Some("x")));
+        log.append(1, CacheScope::new("a", Some("x")));
         log.truncate(&log.get_version().clone(), is_truncated.into());
         let chains = create_released_directory(directory.path(), &log);
         let tiers = open_tiers(directory.path());
@@ -110,7 +105,7 @@ fn an_upgrade_applies_the_new_schedulers_records_that_the_old_worker_has_saved()
 #[test]
 fn an_upgrade_applies_a_saved_record_that_the_first_batch_truncates() {
     let (directory, mut log) = (tempdir().unwrap(), DeletionLog::default());
-    log.append(create_issuer(1), CacheScope::new("a", Some("x")));
+    log.append(1, CacheScope::new("a", Some("x")));
     let chains = create_released_directory(directory.path(), &log);
     let mut tiers = Tiers::open(directory.path(), create_options(1000, 1000));
     tiers.store.mark_unverified();
@@ -198,9 +193,7 @@ fn a_released_schedulers_deletion_covers_the_handover_of_a_worker_that_lacks_it(
     );
 }
 
-/// Known issue: nothing on the disk shows whether a value was stored before or after a saved record.
 #[test]
-#[should_panic(expected = "the deleted value is on the disk")]
 fn an_upgrade_erases_the_values_of_a_deletion_that_release_0_3_0_has_confirmed() {
     let (directory, mut log) = (tempdir().unwrap(), DeletionLog::default());
     let [_, value, _] = create_released_directory(directory.path(), &log);
@@ -219,8 +212,13 @@ fn an_upgrade_erases_the_values_of_a_deletion_that_release_0_3_0_has_confirmed()
 fn truncating_a_salts_record_keeps_the_values_that_were_stored_after_it() {
     let (directory, mut log) = (tempdir().unwrap(), DeletionLog::default());
     log.append(1, CacheScope::new("a", Some("x")));
-    let [_, value, _] = create_released_directory(directory.path(), &log);
     let mut tiers = open_tiers(directory.path());
+    send_log(&mut tiers, &log, 1);
+    let scope = CacheScope {
+        salt: CacheScope::UNKNOWN_SALT,
+        ..CacheScope::new("a", None)
+    };
+    let value = write_scope(&mut tiers, &log, scope, 1);
     assert!(is_on_disk(directory.path(), &value));
     log.truncate(&log.get_version().clone(), 1);
     send_log(&mut tiers, &log, 1);

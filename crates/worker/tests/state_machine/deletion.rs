@@ -218,7 +218,7 @@ fn a_salts_deletion_covers_the_unsalted_blocks_of_release_0_3_0_after_a_handover
         salt: 1,
         ..CacheScope::default()
     };
-    log.append(create_issuer(1), scope);
+    log.append(1, scope);
     for (is_salt_recorded, is_deleted_first, is_requested, is_expected) in [
         (false, false, false, false),
         (false, true, false, false),
@@ -277,7 +277,7 @@ fn only_the_fetch_of_a_request_exempts_a_holders_blocks_of_release_0_3_0() {
         holder.handle_outbound_closed(cluster.now, stream);
         while holder.poll_output().is_some() {}
         log.append(
-            create_issuer(1),
+            1,
             CacheScope {
                 salt: 1,
                 ..CacheScope::default()
@@ -303,7 +303,7 @@ fn a_fetch_gives_a_holders_ownerless_blocks_to_the_requests_owner() {
             cluster.complete_request(Request::new(create_tokens(1, 2000), 1, &[(0..3, &[2])], 3));
         }
         let tenant = CacheScope::default().tenant;
-        log.append(create_issuer(1), CacheScope { tenant, salt });
+        log.append(1, CacheScope { tenant, salt });
         send_log(&mut cluster, SCHEDULER, &log);
         cluster.run_for(milliseconds(1000));
         assert_eq!(has_extents(&cluster, 2), is_kept, "{is_requested}, {salt}");

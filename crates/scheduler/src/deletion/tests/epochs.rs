@@ -29,7 +29,7 @@ impl Schedulers {
         };
         let state = FollowerState {
             cluster: storage.get_state().get_cluster_id(),
-            bounds: Some(LogBounds { start, end }),
+            bounds: LogBounds { start, end },
             ..Default::default()
         };
         self.send_message(GATEWAY, 0, DeletionMessage::State(state));

@@ -37,7 +37,6 @@ impl Schedulers {
     /// Connects a new process of `WORKER` to `nodes`, and returns its state after the verifications.
     fn join_worker(&mut self, nodes: &[usize], directory: DataDirectory) -> FollowerState {
         let mut state = FollowerState {
-            bounds: Some(Default::default()),
             requests_batch: true,
             ..Default::default()
         };
@@ -78,7 +77,7 @@ impl Schedulers {
         let storage = &self.services[0].replica.storage;
         let state = FollowerState {
             cluster: storage.get_state().get_cluster_id(),
-            bounds: Some(storage.get_log().get_bounds().clone()),
+            bounds: storage.get_log().get_bounds().clone(),
             ..Default::default()
         };
         self.send_message(GATEWAY, 0, DeletionMessage::State(state));
@@ -203,37 +202,6 @@ fn a_delayed_second_connection_does_not_count_as_an_empty_disk() {
 }
 
 #[test]
-fn followers_get_no_roster_version_that_a_majority_with_release_0_3_0_has_answered() {
-    let mut schedulers = Schedulers::start_confirmed(2);
-    schedulers.connect_peer(0, WORKER, Role::Decode);
-    schedulers.services[0]
-        .replica
-        .storage
-        .raise_roster_version();
-    let round = schedulers.services[0].replica.request_round();
-    schedulers.run_tick(0);
-    for message in schedulers.take_messages(0, 1) {
-        schedulers.send_message(0, 1, message);
-    }
-    for mut message in schedulers.take_messages(1, 0) {
-        if let DeletionMessage::Sync(sync) = &mut message {
-            sync.progress.as_mut().unwrap().accepted_roster_version = None;
-        }
-        schedulers.send_message(1, 0, message);
-    }
-    let replica = &schedulers.services[0].replica;
-    assert!(replica.is_complete(round));
-    assert_eq!(replica.get_accepted_roster_version().count_records(), 0);
-    assert!(
-        schedulers
-            .join_worker(&[0, 1], DIRECTORY)
-            .roster_version
-            .count_records()
-            > 0
-    );
-}
-
-#[test]
 fn the_status_lists_a_stopped_scheduler_only_if_it_lacks_a_deletion() {
     let mut schedulers = Schedulers::start_confirmed(3);
     let request = DeletionRequest::Delete(CacheScope::default());
@@ -242,11 +210,11 @@ fn the_status_lists_a_stopped_scheduler_only_if_it_lacks_a_deletion() {
     schedulers.disconnect_scheduler(2);
     assert!(
         schedulers
-            .request_confirmations(DeletionRequest::GetStatus)
+            .request_confirmations(DeletionRequest::GetStatus(Default::default()))
             .is_complete()
     );
 
-    for request in [request, DeletionRequest::GetStatus] {
+    for request in [request, DeletionRequest::GetStatus(Default::default())] {
         assert_eq!(
             schedulers
                 .request_confirmations(request)
@@ -316,69 +284,29 @@ fn the_log_of_release_0_3_0_keeps_its_pending_deletion_and_its_roster() {
     schedulers.restart_scheduler(0, LogDirectory::open(directory.path()).unwrap().1);
     let status = schedulers.services[0].get_status();
     assert_eq!(status.roster, ["decode-0", "prefill-0"]);
-    assert_eq!(status.unconfirmed_workers, ["decode-0"]);
+    // Neither worker has erased the pool values that the deletion covers.
+    assert_eq!(status.unconfirmed_workers, status.roster);
     assert_eq!(status.totals.retained_count, 1);
 }
 
 #[test]
-fn a_worker_of_release_0_3_0_confirms_no_deletion_of_a_salt() {
-    for (records_value_salts, salt, is_expected) in
-        [(false, 1, false), (false, 0, true), (true, 1, true)]
-    {
-        let mut schedulers = Schedulers::start_confirmed(1);
-        let mut state = schedulers.join_worker(&[0], DIRECTORY);
-        let scope = CacheScope {
-            salt,
-            ..CacheScope::default()
-        };
-        schedulers.services[0].replica.storage.append_record(scope);
-        schedulers.run_ticks();
-        let bounds = schedulers.services[0].get_log_view().get_position().bounds;
-        let worker = state.worker.as_mut().unwrap();
-        (worker.confirmed_version, worker.records_value_salts) =
-            (bounds.end.clone(), records_value_salts);
-        let bounds_end = bounds.end.clone();
-        state.bounds = Some(bounds);
-        schedulers.send_message(WORKER, 0, DeletionMessage::State(state));
-        assert_eq!(
-            schedulers.services[0].lacks_deletion(to_node_id(WORKER), scope),
-            !is_expected
-        );
-        schedulers.services[0].recent_versions[0] = bounds_end;
-        assert_eq!(
-            schedulers.services[0].get_status().totals.pending_count,
-            u64::from(!is_expected)
-        );
-        let outdated_workers = schedulers.services[0].get_status().outdated_workers;
-        assert_eq!(outdated_workers.len(), usize::from(!is_expected));
-        // First with the worker connected, and then from its roster entry.
-        for _ in 0..2 {
-            let confirmations = schedulers.request_confirmations(DeletionRequest::GetStatus);
-            assert_eq!(confirmations.is_complete(), is_expected);
-            schedulers.apply_event(0, NetworkEvent::Disconnected(to_node_id(WORKER)));
-        }
-    }
-}
-
-#[test]
 fn a_count_from_a_scheduler_of_release_0_3_0_confirms_no_deletion_of_a_salt() {
-    for (is_count_limited, salt, is_expected) in
-        [(false, 1, false), (false, 0, true), (true, 1, true)]
-    {
+    for is_expected in [false, true] {
         let mut schedulers = Schedulers::start_confirmed(1);
         let storage = &mut schedulers.services[0].replica.storage;
         storage.append_record(CacheScope {
-            salt,
+            salt: 1,
             ..CacheScope::default()
         });
         let entry = kvfleet_protocol::RosterEntry {
             confirmed_count: 1,
-            is_count_limited,
+            is_count_limited: is_expected,
             ..kvfleet_protocol::RosterEntry::new("absent".into(), 0)
         };
         storage.merge_roster_entry(WorkerId(1), entry);
         schedulers.run_ticks();
-        let confirmations = schedulers.request_confirmations(DeletionRequest::GetStatus);
+        let confirmations =
+            schedulers.request_confirmations(DeletionRequest::GetStatus(Default::default()));
         assert_eq!(confirmations.is_complete(), is_expected);
         let status = schedulers.services[0].get_status();
         assert_eq!(status.unconfirmed_workers.is_empty(), is_expected);
@@ -388,15 +316,10 @@ fn a_count_from_a_scheduler_of_release_0_3_0_confirms_no_deletion_of_a_salt() {
 
 #[test]
 fn a_lost_record_is_pulled_from_a_verified_worker_and_a_gateway_without_a_roster_version() {
-    for (follower, answers_pulls, is_expected) in [
-        (WORKER, false, true),
-        (GATEWAY, true, true),
-        (GATEWAY, false, false),
-    ] {
+    for follower in [WORKER, GATEWAY] {
         let mut schedulers = Schedulers::start_confirmed(1);
         let mut state = schedulers.join_worker(&[0], DIRECTORY);
-        state.bounds.as_mut().unwrap().end.raise_index(7, 1);
-        state.answers_pulls = answers_pulls;
+        state.bounds.end.raise_index(7, 1);
         if follower == GATEWAY {
             (state.worker, state.roster_version) = Default::default();
             schedulers.connect_peer(0, GATEWAY, Role::Gateway);
@@ -407,9 +330,8 @@ fn a_lost_record_is_pulled_from_a_verified_worker_and_a_gateway_without_a_roster
             schedulers.flush_outputs(0);
         }
         let mut messages = schedulers.take_messages(0, follower).into_iter();
-        assert_eq!(
+        assert!(
             messages.any(|message| matches!(message, DeletionMessage::Pull(_))),
-            is_expected,
             "{follower}"
         );
         assert!(schedulers.services[0].get_status().is_roster_unconfirmed);
