@@ -21,7 +21,7 @@ pub struct TestCluster {
     pub reserved_sockets: Vec<Socket>,
 }
 
-fn spawn_up(state_directory: &TempDir, flags: &[&str]) -> Child {
+pub fn spawn_up(state_directory: &TempDir, flags: &[&str]) -> Child {
     let mut command = Command::new(BINARY);
     command
         .args(["up", "--port", "0", "--state-dir"])

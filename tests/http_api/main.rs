@@ -21,6 +21,7 @@ mod security;
 mod slow_bodies;
 mod stop;
 mod tenant_shares;
+mod upgrade;
 
 use client::Client;
 use common::TestCluster;
