@@ -4,4 +4,6 @@ mod completion;
 mod pool;
 
 pub use completion::*;
-pub use pool::{PoolClient, PoolClientOptions, PoolError, PoolSalt, PoolScope};
+pub use pool::{
+    Location, LocationName, PoolClient, PoolClientOptions, PoolError, PoolSalt, PoolScope,
+};

@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{BlockKey, BlockRange, Chain, FetchStep, LogPosition, NodeId};
+use crate::{BlockKey, BlockRange, Chain, FetchStep, Location, LogPosition, NodeId};
 
 /// The most keys in a pool client's chain.
 pub const MAX_POOL_KEYS: usize = 1 << 16;
@@ -82,7 +82,12 @@ pub fn derive_pool_chain(tenant: &str, keys: &[PoolKey]) -> Chain {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PoolQuery<K = Chain> {
     /// The answer lists the holders of every indexed block, best first.
-    Locate { chain: K, salt: u64 },
+    Locate {
+        chain: K,
+        salt: u64,
+        /// That of the client.
+        location: Location,
+    },
     /// The answer names one worker for each of `blocks`, which have `byte_count` bytes in all. A
     /// block that already has a home goes to that home.
     Place {
@@ -92,6 +97,7 @@ pub enum PoolQuery<K = Chain> {
         /// If a deletion may have covered it, the answer is one step without blocks, which names
         /// the first block's worker.
         scope: Option<PoolScope>,
+        location: Location,
     },
     /// Answered by a [`ScopeAnswer`], if the scheduler is ready.
     Scope {

@@ -88,6 +88,7 @@ fn no_worker_gets_a_put_in_a_deleted_scope() {
         (&later_log, SCOPE.salt, 1000),
     ] {
         let query = PoolQuery::Place {
+            location: Default::default(),
             chain: extend_chain(&[], 1, 1000).into(),
             blocks: 0..1000,
             byte_count: 1,
@@ -136,6 +137,7 @@ fn a_worker_holds_no_values_of_a_scope_until_it_has_the_deletion() {
     );
     let is_located = |harness: &mut Harness, tenant, salt| {
         let query = PoolQuery::Locate {
+            location: Default::default(),
             chain: chain.clone().into(),
             salt,
         };

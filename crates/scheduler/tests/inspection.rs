@@ -150,6 +150,7 @@ fn summaries_and_counters_become_rates_and_ratios() {
 fn a_pool_client_gets_the_holders_of_every_range_with_dram_first() {
     let chain = extend_chain(&[], 1, 100);
     let query = PoolQuery::Locate {
+        location: Default::default(),
         salt: 0,
         chain: chain.clone().into(),
     };
@@ -202,6 +203,7 @@ fn a_put_goes_to_existing_homes_and_spreads_over_available_workers() {
     harness.get_worker_mut(6).is_draining = true;
     harness.advance_time(Duration::from_millis(100));
     let query = PoolQuery::Place {
+        location: Default::default(),
         chain: chain.into(),
         blocks: 10..5000,
         byte_count: 1,
@@ -233,10 +235,12 @@ fn pool_clients_are_served_without_a_role_unless_another_scheduler_reaches_it() 
     let chain = extend_chain(&[], 1, 10);
     let queries = [
         PoolQuery::Locate {
+            location: Default::default(),
             salt: 0,
             chain: chain.clone().into(),
         },
         PoolQuery::Place {
+            location: Default::default(),
             chain: extend_chain(&[], 2, 10).into(),
             blocks: 0..10,
             byte_count: 1,

@@ -61,7 +61,12 @@ async fn forward_queries(
     loop {
         let query: PoolQuery<Vec<PoolKey>> = connection.read_request(MAX_POOL_FRAME_BYTES).await?;
         let query = match query {
-            PoolQuery::Locate { chain, salt } => PoolQuery::Locate {
+            PoolQuery::Locate {
+                chain,
+                salt,
+                location,
+            } => PoolQuery::Locate {
+                location,
                 salt,
                 chain: derive_requested_chain(&tenant, &chain, chain.len())?,
             },
@@ -70,6 +75,7 @@ async fn forward_queries(
                 blocks,
                 byte_count,
                 scope,
+                location,
             } => {
                 let keys = chain.get(..blocks.end as usize).unwrap_or_default();
                 PoolQuery::Place {
@@ -77,6 +83,7 @@ async fn forward_queries(
                     blocks,
                     byte_count,
                     scope,
+                    location,
                 }
             }
             PoolQuery::Scope { salt, workers } => {

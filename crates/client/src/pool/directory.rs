@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use kvfleet_protocol::{
-    BlockRange, Chain, FetchStep, NodeId, PoolKey, PoolQuery, PoolScope, ScopeAnswer,
+    BlockRange, Chain, FetchStep, Location, NodeId, PoolKey, PoolQuery, PoolScope, ScopeAnswer,
 };
 use kvfleet_transport::{Connector, DataClient, HandshakeRequest};
 use parking_lot::Mutex;
@@ -78,6 +78,7 @@ impl ScopeState {
 
 pub(super) struct Directory {
     schedulers: Vec<Resolver>,
+    location: Location,
     timeout: Duration,
     /// The rank and address of the scheduler that answered last.
     current: Mutex<Option<(usize, SocketAddr)>>,
@@ -87,9 +88,10 @@ pub(super) struct Directory {
 }
 
 impl Directory {
-    pub fn new(schedulers: Vec<String>, timeout: Duration) -> Self {
+    pub fn new(schedulers: Vec<String>, location: Location, timeout: Duration) -> Self {
         Self {
             schedulers: schedulers.into_iter().map(Resolver::new).collect(),
+            location,
             timeout,
             current: Mutex::default(),
             tenant: Mutex::default(),
@@ -148,6 +150,7 @@ impl Directory {
         let query = PoolQuery::Locate {
             chain: &keys.wire[..],
             salt: keys.salt,
+            location: self.location.clone(),
         };
         let steps = match self.send_query::<Vec<_>>(client, query).await {
             Ok(answer) => answer,
@@ -218,6 +221,7 @@ impl Directory {
             blocks: blocks.clone(),
             byte_count,
             scope,
+            location: self.location.clone(),
         };
         let steps: Vec<FetchStep> = self.send_query(client, query).await?;
         if let [step] = &steps[..]
@@ -462,7 +466,7 @@ mod tests {
             }
         });
         let address = scheduler.info().id.to_address().to_string();
-        let directory = Directory::new(vec![address], Duration::from_secs(60));
+        let directory = Directory::new(vec![address], Location::default(), Duration::from_secs(60));
         (scheduler, directory, scope_query_count)
     }
 

@@ -22,7 +22,7 @@ use kvfleet_transport::{
 
 use congestion::CongestionControl;
 use directory::Directory;
-pub use kvfleet_protocol::PoolScope;
+pub use kvfleet_protocol::{Location, LocationName, PoolScope};
 pub use scope::PoolSalt;
 use threads::TransferThreads;
 
@@ -37,6 +37,8 @@ pub struct PoolClientOptions {
     pub api_key: Option<String>,
     /// A directory with the cluster's `ca.pem`. Required if the cluster uses TLS.
     pub certificate_directory: Option<PathBuf>,
+    /// The zone and domain of this machine, as its nodes would have them.
+    pub location: Location,
     /// The threads, and so the connections, that transfer values in parallel.
     pub thread_count: NonZeroUsize,
     /// The time for a node to answer, in addition to 100 ms for each MB that it transfers.
@@ -59,6 +61,7 @@ impl PoolClientOptions {
             schedulers: schedulers.into_iter().map(Into::into).collect(),
             api_key: None,
             certificate_directory: None,
+            location: Location::default(),
             thread_count: NonZeroUsize::new(core_count.min(MAX_DEFAULT_THREADS))
                 .unwrap_or(NonZeroUsize::MIN),
             timeout: Duration::from_secs(1),
@@ -147,7 +150,7 @@ impl PoolClient {
             true => deprioritize_current_thread,
             false => || {},
         })?;
-        let directory = Directory::new(options.schedulers, options.timeout);
+        let directory = Directory::new(options.schedulers, options.location, options.timeout);
         interactive_threads.run_call(options.is_interrupted, |threads| {
             threads.run_operation(async |_| directory.authenticate(&connector, &handshake).await)
         })?;
