@@ -141,3 +141,17 @@ fn bad_input_is_rejected_with_its_cause() {
         );
     }
 }
+
+#[test]
+fn retries_complete_a_burst_that_exceeds_the_gateways_limit() {
+    let directory = TempDir::new().unwrap();
+    let arguments = "--prefill 1 --gateways 1 --load 0 --duration 1s --burst 12 --burst-tokens 100 \
+                     --burst-output-tokens 50 --set gateway.max_connections=4 --http2 --retries 200 \
+                     --history history.jsonl";
+    let report = run_for_report(directory.path(), arguments);
+    assert_answers_verified(&report);
+    assert_eq!(report.total.counts.completed, 12, "{report}");
+    assert!(report.attempts.unwrap().retries.completed > 0, "{report}");
+    let checked = run_for_report(directory.path(), "--check history.jsonl");
+    assert_eq!(checked.attempts, report.attempts);
+}

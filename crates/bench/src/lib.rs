@@ -11,6 +11,7 @@ mod monitor;
 mod prompt;
 mod record;
 mod report;
+mod retry;
 mod workload;
 
 pub use check::{
@@ -21,6 +22,9 @@ pub use history::{HistoryWriter, check_histories, read_faults};
 pub use load::*;
 pub use monitor::{FleetMonitor, MonitoredNode, read_audit_log};
 pub use prompt::{PromptContent, Segment};
-pub use record::{AttemptRecord, MissedTarget, Outcome, RequestRecord, Verdict};
+pub use record::{
+    AttemptRecord, Call, MissedTarget, Outcome, RequestRecord, RetriedError, Verdict,
+};
 pub use report::*;
+pub use retry::RetryPolicy;
 pub use workload::*;

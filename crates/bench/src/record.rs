@@ -66,6 +66,55 @@ pub struct AttemptRecord {
     pub refused_after: Option<f64>,
     /// The attempt ended with no outcome from its gateway.
     pub is_interrupted: bool,
+    /// Present if the attempt ended its [`Call`], and a retry followed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retried_error: Option<RetriedError>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RetriedError {
+    pub outcome: Outcome,
+    pub ended_at: f64,
+    pub message: Option<String>,
+}
+
+/// A first attempt or a retry, and the attempts that resumed it. To the cluster each call is a
+/// request of its own, with its own deadline and outcome, so the promises apply to each.
+#[derive(Clone, Copy)]
+pub struct Call<'a> {
+    pub record: &'a RequestRecord,
+    pub attempts: &'a [AttemptRecord],
+    pub outcome: Option<Outcome>,
+    pub ended_at: f64,
+    pub message: Option<&'a str>,
+}
+
+impl Call<'_> {
+    pub fn get_start(self) -> f64 {
+        (self.attempts.first()).map_or(self.record.scheduled_at, |attempt| attempt.started_at)
+    }
+
+    /// Returns the deadline, which runs from the first last byte that was sent.
+    pub fn get_deadline(self) -> f64 {
+        let sent_at = self.attempts.iter().find_map(|attempt| attempt.sent_at);
+        sent_at.unwrap_or(self.get_start()) + self.record.timeout
+    }
+
+    /// Returns the time from the last byte to the refusal, if the last attempt was refused.
+    pub fn get_refusal_latency(self) -> Option<f64> {
+        let attempt = self.attempts.last().filter(|attempt| attempt.is_refused)?;
+        Some(
+            attempt
+                .sent_at
+                .map_or(0.0, |sent_at| (self.ended_at - sent_at).max(0.0)),
+        )
+    }
+
+    pub fn is_admitted(self) -> bool {
+        self.attempts
+            .iter()
+            .any(|attempt| attempt.admitted_after.is_some())
+    }
 }
 
 /// Times are seconds from the start of the run. The `record_*` methods take that time too.
@@ -179,6 +228,16 @@ impl RequestRecord {
         self.get_current_attempt().is_interrupted = true;
     }
 
+    /// Ends the current call with an error that the client will retry, and with `self.message`.
+    pub fn record_retried_error(&mut self, now: Duration, outcome: Outcome) {
+        self.predicted_first_token_at = None;
+        self.get_current_attempt().retried_error = Some(RetriedError {
+            outcome,
+            ended_at: now.as_secs_f64(),
+            message: self.message.take(),
+        });
+    }
+
     /// Records one chunk.
     #[inline]
     pub fn record_tokens(&mut self, now: Duration, token_count: usize) {
@@ -242,11 +301,40 @@ impl RequestRecord {
         };
     }
 
-    /// Returns the deadline, which runs from the first last byte that was sent.
-    pub fn get_deadline(&self) -> f64 {
-        let sent_at = self.attempts.iter().find_map(|attempt| attempt.sent_at);
-        let started_at = self.attempts.first().map(|attempt| attempt.started_at);
-        sent_at.or(started_at).unwrap_or(self.scheduled_at) + self.timeout
+    /// Returns the first call and the retries, in order.
+    pub fn list_calls(&self) -> impl Iterator<Item = Call<'_>> {
+        let groups = self
+            .attempts
+            .split_inclusive(|attempt| attempt.retried_error.is_some());
+        let retried_calls = groups.filter_map(|attempts| {
+            let error = attempts.last()?.retried_error.as_ref()?;
+            Some(Call {
+                attempts,
+                outcome: Some(error.outcome),
+                ended_at: error.ended_at,
+                message: error.message.as_deref(),
+                record: self,
+            })
+        });
+        retried_calls.chain([self.get_last_call()])
+    }
+
+    /// Returns the call that is open, or that gave the request its outcome.
+    pub fn get_last_call(&self) -> Call<'_> {
+        let mut groups = self
+            .attempts
+            .rsplit(|attempt| attempt.retried_error.is_some());
+        Call {
+            attempts: groups.next().unwrap_or_default(),
+            outcome: self.outcome,
+            ended_at: self.ended_at,
+            message: self.message.as_deref(),
+            record: self,
+        }
+    }
+
+    pub fn count_retries(&self) -> u32 {
+        self.list_calls().count() as u32 - 1
     }
 
     /// Returns the time to first token, which is infinite unless the request completed.
@@ -255,24 +343,12 @@ impl RequestRecord {
         first_token_at.map_or(f64::INFINITY, |time| time - self.scheduled_at)
     }
 
-    /// Returns the time from the last byte to the refusal, if the last attempt was refused.
-    pub fn get_refusal_latency(&self) -> Option<f64> {
-        let attempt = self.attempts.last().filter(|attempt| attempt.is_refused)?;
-        Some(
-            attempt
-                .sent_at
-                .map_or(0.0, |sent_at| (self.ended_at - sent_at).max(0.0)),
-        )
-    }
-
     pub fn is_completed(&self) -> bool {
         self.outcome == Some(Outcome::Completed)
     }
 
     pub fn is_admitted(&self) -> bool {
-        self.attempts
-            .iter()
-            .any(|attempt| attempt.admitted_after.is_some())
+        self.list_calls().any(Call::is_admitted)
     }
 
     /// Returns the TTFT target, plus the unavoidable time if that alone exceeds the target. It is
@@ -312,7 +388,7 @@ impl RequestRecord {
             MissedTarget::ChunkGap
         } else if stream_time > MAX_GOOD_TOKEN_INTERVAL_SECONDS * interval_count {
             MissedTarget::TokenInterval
-        } else if self.ended_at > self.get_deadline() {
+        } else if self.ended_at > self.get_last_call().get_deadline() {
             MissedTarget::Deadline
         } else {
             return None;

@@ -1,5 +1,5 @@
 //! Simulated clients. Each resumes on another gateway with the real client's [`CompletionState`]
-//! and [`ResumePacer`].
+//! and [`ResumePacer`], and retries with the load generator's [`kvfleet_bench::RetryPolicy`].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use kvfleet_bench::{Outcome, RequestRecord, RunPlan, ScheduledRequest, ViolationKind, Violations};
 use kvfleet_client::{CompletionError, CompletionState, ResumePacer};
-use kvfleet_gateway::requests::{RequestEvent, Submission};
-use kvfleet_model::extend_prompt;
+use kvfleet_gateway::requests::{Failure, RETRY_AFTER_MS, RequestEvent, Submission};
+use kvfleet_model::{extend_prompt, mix};
 use kvfleet_protocol::{
     BlockKey, CacheScope, FinishReason, NodeId, OutputLimits, Plan, Prompt, RequestId, Reservation,
     Role, Timestamp, TokenBatch,
@@ -98,6 +98,8 @@ pub(crate) struct Clients {
     plan: RunPlan,
     origin: Timestamp,
     random: Xoshiro256PlusPlus,
+    /// Apart from `random`, so that a refusal changes no other draw.
+    retry_random: Xoshiro256PlusPlus,
     arrivals: Arrivals,
     next_arrival: Option<(ScheduledRequest, Arc<Prompt>)>,
     serial_number: u64,
@@ -139,6 +141,7 @@ impl Clients {
             plan: plan.clone(),
             origin,
             random: Xoshiro256PlusPlus::seed_from_u64(!plan.seed),
+            retry_random: Xoshiro256PlusPlus::seed_from_u64(mix(!plan.seed)),
             arrivals,
             next_arrival: None,
             serial_number: 0,
@@ -188,7 +191,7 @@ impl Clients {
             ClientEvent::Retry(key) if is_live(key) => self.start_attempt(now, key.slot),
             ClientEvent::Leave(key) if is_live(key) => {
                 self.close_connection(key.slot);
-                self.fail_client(now, key.slot, CompletionError::TimedOut);
+                self.handle_error(now, key.slot, CompletionError::TimedOut, false);
             }
             ClientEvent::Retry(_) | ClientEvent::Leave(_) => {}
         }
@@ -226,13 +229,17 @@ impl Clients {
             return;
         }
         if let RequestEvent::Tokens(tokens) = event {
-            // Only a fault makes a client resume, which is all that it needs its tokens for.
-            if !self.scenario.faults.is_empty() {
+            // A client needs its tokens only to resume after a fault, and to decide on a retry.
+            if !self.scenario.faults.is_empty() || self.plan.retry_policy.max_retries > 0 {
                 self.clients[slot].state.handle_tokens(tokens);
             }
             return self.checker.add_chunk(slot, elapsed, tokens);
         }
         let client = &mut self.clients[slot];
+        let is_retry_forbidden = matches!(
+            event,
+            RequestEvent::Failed(Failure::EngineFailed | Failure::EngineRejected(_))
+        );
         let error = match event {
             RequestEvent::Admitted { after } => {
                 return client.record.record_response(Some(id), Some(after), false);
@@ -265,9 +272,10 @@ impl Clients {
             RequestEvent::Refused(refusal) => {
                 client.record.record_response(Some(id), None, true);
                 *self.error_counts.entry(refusal.as_str()).or_default() += 1;
+                let milliseconds = self.retry_random.random_range(RETRY_AFTER_MS);
                 CompletionError::Refused {
                     message: refusal.as_str().to_owned(),
-                    retry_after: None,
+                    retry_after: Some(Duration::from_millis(milliseconds.into())),
                 }
             }
             RequestEvent::Failed(failure) => {
@@ -278,7 +286,7 @@ impl Clients {
             }
         };
         let error = client.state.handle_error(error);
-        self.fail_client(now, slot, error);
+        self.handle_error(now, slot, error, is_retry_forbidden);
     }
 
     /// Overlaps the cache misses that the events of `batch` would take one after another.
@@ -299,9 +307,10 @@ impl Clients {
             } = &mut self.clients[get_slot(id)];
             (self.cache_policies).record_attempt(prompt.cache_policy, &reservation.prompt.chain);
             // A later plan is a migration, which admission did not promise.
-            if !record.is_admitted() || record.predicted_first_token_at.is_none() {
+            let call = record.get_last_call();
+            if !call.is_admitted() || record.predicted_first_token_at.is_none() {
                 let predicted_seconds = reservation.plan.predicted_first_token_after.as_secs_f64();
-                record.predicted_first_token_at = Some(record.scheduled_at + predicted_seconds);
+                record.predicted_first_token_at = Some(call.get_start() + predicted_seconds);
             }
             *plan = Some(reservation.plan.clone());
         }
@@ -484,7 +493,7 @@ impl Clients {
         let cause = "the gateway is down or silent";
         match self.resume_pacers[pacer_index].schedule_retry(now, &mut client.state, cause) {
             Ok(at) => self.actions.push_back(ClientAction::Schedule(at, retry)),
-            Err(error) => self.fail_client(now, slot, error),
+            Err(error) => self.handle_error(now, slot, error, false),
         }
     }
 
@@ -501,13 +510,49 @@ impl Clients {
         }
     }
 
-    fn fail_client(&mut self, now: Timestamp, slot: usize, error: CompletionError) {
+    /// Retries the request, or ends it with `error`.
+    fn handle_error(
+        &mut self,
+        now: Timestamp,
+        slot: usize,
+        error: CompletionError,
+        is_retry_forbidden: bool,
+    ) {
         let client = &mut self.clients[slot];
         if client.is_scored && !matches!(error, CompletionError::Refused { .. }) {
             tracing::debug!(time = ?now - self.origin, request_id = ?self.request_ids[slot], %error);
             client.record.message = Some(error.to_string());
         }
-        self.finish_client(now, slot, Outcome::from(&error), None);
+        let is_repeatable =
+            client.is_scored && client.state.get_tokens().is_empty() && !is_retry_forbidden;
+        let (retry_count, outcome) = (client.record.count_retries(), Outcome::from(&error));
+        let Some(delay) = self.plan.retry_policy.draw_delay(
+            retry_count,
+            &error,
+            is_repeatable,
+            &mut self.retry_random,
+        ) else {
+            return self.finish_client(now, slot, outcome, None);
+        };
+        client
+            .record
+            .record_retried_error(now - self.origin, outcome);
+        client.state = CompletionState::new(
+            now + delay,
+            client.limits,
+            Duration::from_secs_f64(client.record.timeout),
+            client.gateway_index + 1,
+            self.gateway_statuses.len(),
+        );
+        // A new serial number cancels the timer of the previous deadline.
+        self.serial_number += 1;
+        (client.serial_number, self.request_ids[slot]) = (self.serial_number, None);
+        let retry = ClientEvent::Retry(ClientKey {
+            slot,
+            serial_number: self.serial_number,
+        });
+        self.actions
+            .push_back(ClientAction::Schedule(now + delay, retry));
     }
 
     fn finish_client(

@@ -157,3 +157,41 @@ fn a_baseline_with_one_prefill_worker_recovers_from_faults_in_overload() {
 fn seed_15103569_recovers_from_its_faults() {
     check_seed(15_103_569);
 }
+
+#[test]
+fn clients_retry_through_an_outage_of_the_schedulers() {
+    let run_clients = |retries, interval_milliseconds: Option<u64>| {
+        let mut scenario = create_scenario(4, 30, &["5s:kill:schedulers:3s"]);
+        scenario.workload.load = 0.3;
+        scenario.workload.retries = retries;
+        scenario.workload.retry_interval =
+            interval_milliseconds.map(std::time::Duration::from_millis);
+        let report = run_scenario(&scenario);
+        report.require_no_violations().unwrap();
+        report
+    };
+    let limited = run_clients(2, None);
+    assert!(limited.total.counts.refused > 0, "{limited}");
+    assert_eq!(limited.attempts.unwrap().max_per_request, 3);
+    let [sdk_count, fixed_count] = [None, Some(100)].map(|interval| {
+        let report = run_clients(200, interval);
+        let (counts, attempts) = (report.total.counts, report.attempts.unwrap());
+        assert!(
+            counts.good < counts.offered && attempts.first.refused > 0,
+            "{report}"
+        );
+        assert_eq!(
+            attempts.first.completed + attempts.retries.completed,
+            counts.offered
+        );
+        let sent_count = report
+            .by_second
+            .iter()
+            .map(|second| second.sent_retries)
+            .sum();
+        assert_eq!([counts.retries, sent_count], [attempts.retries.sent; 2]);
+        assert!(report.recovery.unwrap().faults[0].backlog_seconds > 0.0);
+        counts.retries
+    });
+    assert!(fixed_count > 3 * sdk_count, "{fixed_count} and {sdk_count}");
+}

@@ -74,6 +74,9 @@ impl Fault {
         let Some(attempt) = earlier_attempts
             .next_back()
             .filter(|attempt| !attempt.is_refused)
+            .filter(|attempt| {
+                (attempt.retried_error.as_ref()).is_none_or(|error| error.ended_at > self.start)
+            })
         else {
             return false;
         };
@@ -103,6 +106,9 @@ pub struct FaultReport {
     /// For each affected request that completed: its longest gap between chunks, or the time
     /// from the fault to its first token if that is longer.
     pub stall: LatencySummary,
+    /// The time from `end` to the last retry of a request that arrived during the fault.
+    #[serde(default)]
+    pub backlog_seconds: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -141,6 +147,7 @@ struct FaultStatistics {
     before: GroupStatistics,
     during: GroupStatistics,
     after: GroupStatistics,
+    backlog_seconds: f64,
     affected: AffectedStatistics,
 }
 
@@ -190,6 +197,10 @@ impl FaultTracker {
                 statistics.before.add_record(record, is_good);
             } else if (fault.start..fault.end).contains(&arrival) {
                 statistics.during.add_record(record, is_good);
+                if record.count_retries() > 0 {
+                    let seconds = record.get_last_call().get_start() - fault.end;
+                    statistics.backlog_seconds = statistics.backlog_seconds.max(seconds);
+                }
             } else if (fault.end..fault.end + RECOVERY_SECONDS).contains(&arrival) {
                 statistics.after.add_record(record, is_good);
             }
@@ -223,6 +234,7 @@ impl FaultTracker {
                 during: statistics.during.create_report(),
                 after: statistics.after.create_report(),
                 affected: statistics.affected.requests.create_report(),
+                backlog_seconds: statistics.backlog_seconds,
                 stall: statistics.affected.stall.create_summary(),
             });
         RecoveryReport {

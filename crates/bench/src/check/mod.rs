@@ -9,7 +9,7 @@ use kvfleet_protocol::RequestId;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptRecord, Outcome, RequestRecord, Verdict};
+use crate::{AttemptRecord, Call, Outcome, RequestRecord, Verdict};
 pub(crate) use fault::FaultTracker;
 pub use fault::{Downtime, Fault, FaultReport, RecoveryReport};
 pub use state::FleetState;
@@ -151,11 +151,30 @@ impl Checker {
         self.report.request_count += 1;
         self.record_violations.clear();
         self.check_answer(record);
-        self.check_outcome(record);
+        if record.extra_event_count > 0 {
+            self.add_violation(ViolationKind::DuplicateOutcome, record, || {
+                format!("{} events after the outcome", record.extra_event_count)
+            });
+        }
+        if record.outcome == Some(Outcome::Refused) && record.output_tokens > 0 {
+            self.add_violation(ViolationKind::RefusalAfterAdmission, record, || {
+                "refused after its first token".to_owned()
+            });
+        }
         let mut is_client_judged = false;
-        for (index, attempt) in record.attempts.iter().enumerate() {
-            let next_attempt = record.attempts.get(index + 1);
-            let ended_at = next_attempt.map_or(record.ended_at, |next| next.started_at);
+        for call in record.list_calls() {
+            self.check_outcome(call);
+            is_client_judged |= self.check_attempts(call);
+        }
+        self.report.client_judged_count += u64::from(is_client_judged);
+    }
+
+    /// Returns whether a fault of its gateway exempted an attempt.
+    fn check_attempts(&mut self, call: Call<'_>) -> bool {
+        let mut is_client_judged = false;
+        for (index, attempt) in call.attempts.iter().enumerate() {
+            let next_attempt = call.attempts.get(index + 1);
+            let ended_at = next_attempt.map_or(call.ended_at, |next| next.started_at);
             if let (true, Some(id), Some(refused)) = (
                 attempt.is_refused,
                 attempt.request_id,
@@ -166,10 +185,10 @@ impl Checker {
             if (self.gateway_faults.iter()).any(|fault| fault.excuses_attempt(attempt, ended_at)) {
                 is_client_judged = true;
             } else {
-                self.check_attempt(record, attempt, next_attempt.is_none(), is_client_judged);
+                self.check_attempt(call, attempt, next_attempt.is_none(), is_client_judged);
             }
         }
-        self.report.client_judged_count += u64::from(is_client_judged);
+        is_client_judged
     }
 
     fn check_answer(&mut self, record: &RequestRecord) {
@@ -189,31 +208,24 @@ impl Checker {
     }
 
     /// The checks that hold at the client, whatever happened to the gateways.
-    fn check_outcome(&mut self, record: &RequestRecord) {
-        let lateness = record.ended_at - record.get_deadline();
-        if record.outcome.is_none() {
-            self.add_violation(ViolationKind::MissingOutcome, record, || {
+    fn check_outcome(&mut self, call: Call<'_>) {
+        let lateness = call.ended_at - call.get_deadline();
+        if call.outcome.is_none() {
+            self.add_violation(ViolationKind::MissingOutcome, call.record, || {
                 "no outcome".to_owned()
             });
         } else if lateness > 0.0 {
-            self.add_violation(ViolationKind::LateOutcome, record, || {
+            self.add_violation(ViolationKind::LateOutcome, call.record, || {
                 format!("{lateness:.3} s after the deadline")
             });
         }
-        if record.outcome == Some(Outcome::Invalid) {
-            self.add_violation(ViolationKind::InvalidRequest, record, || {
-                record.message.clone().unwrap_or_default()
+        if call.outcome == Some(Outcome::Invalid) {
+            self.add_violation(ViolationKind::InvalidRequest, call.record, || {
+                call.message.unwrap_or_default().to_owned()
             });
         }
-        if record.extra_event_count > 0 {
-            self.add_violation(ViolationKind::DuplicateOutcome, record, || {
-                format!("{} events after the outcome", record.extra_event_count)
-            });
-        }
-        if record.outcome == Some(Outcome::Refused)
-            && (record.is_admitted() || record.output_tokens > 0)
-        {
-            self.add_violation(ViolationKind::RefusalAfterAdmission, record, || {
+        if call.outcome == Some(Outcome::Refused) && call.is_admitted() {
+            self.add_violation(ViolationKind::RefusalAfterAdmission, call.record, || {
                 "refused after admission".to_owned()
             });
         }
@@ -224,38 +236,38 @@ impl Checker {
     /// it left this gateway no time to answer.
     fn check_attempt(
         &mut self,
-        record: &RequestRecord,
+        call: Call<'_>,
         attempt: &AttemptRecord,
         is_last: bool,
         is_client_judged: bool,
     ) {
-        let outcome = record.outcome.filter(|_| is_last);
+        let outcome = call.outcome.filter(|_| is_last);
         let is_timeout_valid = is_client_judged
             && (attempt.sent_at)
-                .is_none_or(|sent_at| record.ended_at - sent_at <= MAX_REFUSAL_SECONDS);
+                .is_none_or(|sent_at| call.ended_at - sent_at <= MAX_REFUSAL_SECONDS);
         if attempt.is_interrupted || (outcome == Some(Outcome::Abandoned) && !is_timeout_valid) {
-            self.add_violation(ViolationKind::MissingOutcome, record, || {
-                let message = record.message.as_deref().unwrap_or("interrupted");
+            self.add_violation(ViolationKind::MissingOutcome, call.record, || {
+                let message = call.message.unwrap_or("interrupted");
                 format!(
                     "gateway {} had no fault, but gave no outcome: {message}",
                     attempt.gateway_index
                 )
             });
         }
-        let refusal_latency = record.get_refusal_latency().filter(|_| is_last);
+        let refusal_latency = call.get_refusal_latency().filter(|_| is_last);
         match (attempt.admitted_after, refusal_latency, outcome) {
             (_, Some(latency), _) if latency > MAX_REFUSAL_SECONDS => {
-                self.add_violation(ViolationKind::LateRefusal, record, || {
-                    describe_late_refusal(record, attempt, latency)
+                self.add_violation(ViolationKind::LateRefusal, call.record, || {
+                    describe_late_refusal(call, attempt, latency)
                 });
             }
             (None, None, Some(Outcome::Failed)) => {
-                self.add_violation(ViolationKind::FailureWithoutAdmission, record, || {
+                self.add_violation(ViolationKind::FailureWithoutAdmission, call.record, || {
                     "failed without admission".to_owned()
                 });
             }
             (None, _, Some(Outcome::Completed)) => {
-                self.add_violation(ViolationKind::LateAdmission, record, || {
+                self.add_violation(ViolationKind::LateAdmission, call.record, || {
                     "completed without an admission time".to_owned()
                 });
             }
@@ -289,7 +301,7 @@ impl Checker {
 }
 
 /// With the gateway's own time, which tells a late decision from a delay before or after it.
-fn describe_late_refusal(record: &RequestRecord, attempt: &AttemptRecord, latency: f64) -> String {
+fn describe_late_refusal(call: Call<'_>, attempt: &AttemptRecord, latency: f64) -> String {
     let gateway_time = attempt.refused_after.map_or(String::new(), |seconds| {
         format!(" ({:.0} ms by its own clock)", seconds * 1e3)
     });
@@ -297,6 +309,6 @@ fn describe_late_refusal(record: &RequestRecord, attempt: &AttemptRecord, latenc
         "gateway {} refused after {:.1} ms{gateway_time}: {}",
         attempt.gateway_index,
         latency * 1e3,
-        record.message.as_deref().unwrap_or("no message")
+        call.message.unwrap_or("no message")
     )
 }

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kvfleet_client::{CompletionClient, CompletionEvent, CompletionRequest};
+use kvfleet_client::{
+    Completion, CompletionClient, CompletionError, CompletionEvent, CompletionRequest,
+};
 use kvfleet_protocol::FinishReason;
 use tokio::task::JoinSet;
 
 use super::verifier::Verifier;
 use super::{Corpus, LoadJob};
-use crate::{Outcome, RequestRecord, ScheduledRequest, Workload};
+use crate::{Outcome, RequestRecord, RetryPolicy, ScheduledRequest, Workload};
 
 /// Ended requests are verified together, because each hand-over costs two thread switches.
 const VERIFICATION_INTERVAL: Duration = Duration::from_millis(25);
@@ -21,8 +23,16 @@ struct EndedRequest {
     finish_reason: Option<FinishReason>,
 }
 
+struct EndedCall {
+    result: Result<Completion, CompletionError>,
+    ended_at: Duration,
+    tokens: Vec<u32>,
+    is_retry_forbidden: bool,
+}
+
 struct Generator<Sink> {
     client: CompletionClient,
+    retry_policy: RetryPolicy,
     corpus: Corpus,
     model_name: String,
     /// The priority and the API key of each tenant entry.
@@ -50,6 +60,7 @@ pub async fn generate_load(
     });
     let generator = Arc::new(Generator {
         client: CompletionClient::new(&job.client)?,
+        retry_policy: job.plan.retry_policy,
         corpus: Corpus::new(job.config.model.vocab_size),
         model_name: job.config.model.name.clone(),
         tenants: tenants.collect(),
@@ -86,7 +97,7 @@ pub async fn generate_load(
 impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
     async fn run_request(self: Arc<Self>, arrival: ScheduledRequest) -> EndedRequest {
         let (priority, api_key) = self.tenants[usize::from(arrival.tenant_index)].clone();
-        let request = CompletionRequest {
+        let mut request = CompletionRequest {
             model: self.model_name.clone(),
             prompt: self.corpus.encode_prompt(&arrival.prompt),
             limits: arrival.limits,
@@ -94,11 +105,52 @@ impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
             priority,
             cache_salt: None,
             api_key,
+            retry_count: None,
         };
         let mut record = RequestRecord::new(&arrival);
+        loop {
+            let retry_count = record.count_retries();
+            request.retry_count = self.retry_policy.get_announced_count(retry_count);
+            let call = self.run_call(&request, &mut record).await;
+            match &call.result {
+                Ok(completion) => {
+                    // A resumed attempt's prompt includes output tokens.
+                    record.cached_tokens = completion
+                        .cached_tokens
+                        .unwrap_or(0)
+                        .min(record.prompt_tokens);
+                    record.record_outcome(call.ended_at, Outcome::Completed);
+                }
+                Err(error) => {
+                    record.message = Some(error.to_string());
+                    let is_repeatable = call.tokens.is_empty() && !call.is_retry_forbidden;
+                    let delay = self.retry_policy.draw_delay(
+                        retry_count,
+                        error,
+                        is_repeatable,
+                        &mut rand::rng(),
+                    );
+                    if let Some(delay) = delay {
+                        record.record_retried_error(call.ended_at, error.into());
+                        tokio::time::sleep(delay).await;
+                        continue;
+                    }
+                    record.record_outcome(call.ended_at, error.into());
+                }
+            }
+            return EndedRequest {
+                arrival,
+                record,
+                tokens: call.tokens,
+                finish_reason: call.result.ok().map(|completion| completion.finish_reason),
+            };
+        }
+    }
+
+    async fn run_call(&self, request: &CompletionRequest, record: &mut RequestRecord) -> EndedCall {
         // The streamed tokens are what a caller acts on, so they are the ones to verify.
         let mut tokens = Vec::new();
-        let mut refused_at = None;
+        let (mut refused_at, mut is_retry_forbidden) = (None, false);
         let handle_event = |event: CompletionEvent<'_>| match event {
             CompletionEvent::Tokens(new_tokens) => {
                 record.record_tokens(self.origin.elapsed(), new_tokens.len());
@@ -111,6 +163,7 @@ impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
             CompletionEvent::Sent(sent_at) => record.record_sent(sent_at - self.origin),
             CompletionEvent::Response(head) => {
                 refused_at = head.is_refusal().then_some(head.received_at);
+                is_retry_forbidden = head.is_retry_forbidden;
                 record.record_refusal_time(head.refused_after);
                 record.record_response(head.request_id, head.admitted_after, head.is_refusal())
             }
@@ -120,32 +173,12 @@ impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
             }
             CompletionEvent::ExtraChunk => record.extra_event_count += 1,
         };
-        let result = self.client.complete_prompt(&request, handle_event).await;
-        record.record_outcome(
-            refused_at.unwrap_or_else(Instant::now) - self.origin,
-            result
-                .as_ref()
-                .map_or_else(Outcome::from, |_| Outcome::Completed),
-        );
-        let finish_reason = result
-            .as_ref()
-            .ok()
-            .map(|completion| completion.finish_reason);
-        match result {
-            // A resumed attempt's prompt includes output tokens.
-            Ok(completion) => {
-                record.cached_tokens = completion
-                    .cached_tokens
-                    .unwrap_or(0)
-                    .min(record.prompt_tokens)
-            }
-            Err(error) => record.message = Some(error.to_string()),
-        }
-        EndedRequest {
-            arrival,
-            record,
+        let result = self.client.complete_prompt(request, handle_event).await;
+        EndedCall {
+            result,
+            ended_at: refused_at.unwrap_or_else(Instant::now) - self.origin,
             tokens,
-            finish_reason,
+            is_retry_forbidden,
         }
     }
 

@@ -134,6 +134,15 @@ pub(super) fn create_report_plots(report: &Report) -> Vec<Plot> {
             ],
         ),
     ];
+    if report.attempts.is_some() {
+        plots.push(create_plot(
+            "Attempts sent/s",
+            vec![
+                by_second("first attempts", |second| second.counts.offered as f64),
+                by_second("retries", |second| second.sent_retries as f64),
+            ],
+        ));
+    }
     if let Some(usage) = &report.usage {
         let by_window = |name, get_share: fn(&UsageWindow) -> f64| {
             create_series(

@@ -6,6 +6,7 @@ mod html;
 mod plot;
 mod prediction;
 mod recorder;
+mod retries;
 mod search;
 mod statistics;
 mod tables;
@@ -27,6 +28,7 @@ pub use comparison::{Comparison, RunSummary, read_run_summaries};
 pub(crate) use plot::format_number;
 pub use prediction::PredictionReport;
 pub use recorder::{FleetObservations, Recorder};
+pub use retries::{AttemptCounts, AttemptReport};
 pub use search::{SearchReport, SearchTrial};
 pub use statistics::{GroupReport, LatencySummary, RequestCounts};
 pub(crate) use statistics::{GroupStatistics, LatencyHistogram};
@@ -50,6 +52,9 @@ pub struct SecondReport {
     pub counts: RequestCounts,
     /// Over completed requests.
     pub max_ttft: f64,
+    /// The retries that started in this second, whenever their requests were scheduled.
+    #[serde(default)]
+    pub sent_retries: u64,
 }
 
 /// Figures cover the scored arrivals unless they say otherwise. Times are in seconds and shares
@@ -86,6 +91,8 @@ pub struct Report {
     /// The projected life of the SSD with the most writes. Absent if nothing was written.
     pub drive_life_years: Option<f64>,
     pub missed_targets: BTreeMap<MissedTarget, u64>,
+    /// Present if the clients retry.
+    pub attempts: Option<AttemptReport>,
     /// Simulator only.
     pub prediction: Option<PredictionReport>,
     pub refusal_latency: LatencySummary,

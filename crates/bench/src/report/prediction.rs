@@ -25,7 +25,7 @@ impl PredictionErrors {
     pub fn add_record(&mut self, record: &RequestRecord) {
         if let Some(predicted_at) = record
             .predicted_first_token_at
-            .filter(|_| record.is_admitted())
+            .filter(|_| record.get_last_call().is_admitted())
         {
             let error = record.first_token_at.unwrap_or(f64::INFINITY) - predicted_at;
             self.late_count += u64::from(error > MAX_DELAY_SECONDS);

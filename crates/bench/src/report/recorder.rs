@@ -11,7 +11,7 @@ use rustc_hash::FxHashSet;
 use super::ceiling::Demand;
 use super::prediction::PredictionErrors;
 use super::statistics::{GroupStatistics, LatencyHistogram, compute_share};
-use super::{FleetUsage, NamedGroup, ProcessUsage, Report, SecondReport};
+use super::{AttemptReport, FleetUsage, NamedGroup, ProcessUsage, Report, SecondReport};
 use crate::check::{Checker, FaultTracker};
 use crate::{Fault, FleetState, MissedTarget, RequestClass, RequestRecord, RunPlan};
 
@@ -48,6 +48,7 @@ pub struct Recorder {
     ssd_follow_ups: GroupStatistics,
     by_second: Vec<SecondReport>,
     missed_targets: BTreeMap<MissedTarget, u64>,
+    attempts: Option<AttemptReport>,
     demand: Demand,
     prediction_errors: PredictionErrors,
     reusable_tokens: u64,
@@ -80,6 +81,7 @@ impl Recorder {
             ssd_follow_ups: GroupStatistics::default(),
             by_second: Vec::new(),
             missed_targets: BTreeMap::new(),
+            attempts: (plan.retry_policy.max_retries > 0).then(AttemptReport::default),
             demand: Demand::default(),
             prediction_errors: PredictionErrors::default(),
             reusable_tokens: 0,
@@ -102,11 +104,12 @@ impl Recorder {
         if let Some(tracker) = &mut self.fault_tracker {
             tracker.add_record(record, is_good);
         }
-        let second = record.scheduled_at as usize;
-        if self.by_second.len() <= second {
-            self.by_second.resize(second + 1, SecondReport::default());
+        for retry in record.list_calls().skip(1) {
+            if retry.get_start() < self.plan.scored_time.end.as_secs_f64() {
+                self.get_second(retry.get_start()).sent_retries += 1;
+            }
         }
-        let timeline = &mut self.by_second[second];
+        let timeline = self.get_second(record.scheduled_at);
         timeline.counts.add_record(record, is_good);
         if record.is_completed() {
             timeline.max_ttft = timeline.max_ttft.max(record.get_first_token_latency());
@@ -121,6 +124,14 @@ impl Recorder {
         if self.scored_seconds.contains(&record.scheduled_at) {
             self.add_scored_record(record, missed_target);
         }
+    }
+
+    fn get_second(&mut self, time: f64) -> &mut SecondReport {
+        let second = time as usize;
+        if self.by_second.len() <= second {
+            self.by_second.resize(second + 1, SecondReport::default());
+        }
+        &mut self.by_second[second]
     }
 
     fn add_scored_record(&mut self, record: &RequestRecord, missed_target: Option<MissedTarget>) {
@@ -147,17 +158,26 @@ impl Recorder {
         if record.is_completed() {
             self.chunk_gap.add_seconds(record.max_gap);
         }
-        if let Some(latency) = record.get_refusal_latency() {
-            self.refusal_latency.add_seconds(latency);
+        if let Some(attempts) = &mut self.attempts {
+            attempts.add_record(record);
+        }
+        for call in record.list_calls() {
+            if let Some(latency) = call.get_refusal_latency() {
+                self.refusal_latency.add_seconds(latency);
+            }
+            if let Some(latency) = call
+                .attempts
+                .first()
+                .and_then(|attempt| attempt.admitted_after)
+            {
+                self.admission_latency.add_seconds(latency);
+            }
         }
         if let Some(attempt) = record.attempts.first() {
             self.generator_lag
                 .add_seconds(attempt.started_at - record.scheduled_at);
             if let Some(sent_at) = attempt.sent_at {
                 self.upload_time.add_seconds(sent_at - attempt.started_at);
-            }
-            if let Some(latency) = attempt.admitted_after {
-                self.admission_latency.add_seconds(latency);
             }
         }
     }
@@ -218,6 +238,7 @@ impl Recorder {
             drive_writes_per_day: wear.map(|wear| wear.mean),
             drive_life_years: wear.and_then(|wear| project_drive_life_years(wear.max)),
             missed_targets: self.missed_targets,
+            attempts: self.attempts,
             prediction: self.prediction_errors.create_report(),
             refusal_latency: self.refusal_latency.create_summary(),
             admission_latency: self.admission_latency.create_summary(),

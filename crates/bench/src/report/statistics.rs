@@ -84,6 +84,9 @@ pub struct RequestCounts {
     pub completed: u64,
     pub refused: u64,
     pub good: u64,
+    /// All retries of these requests.
+    #[serde(default)]
+    pub retries: u64,
     pub offered_input_tokens: u64,
     pub good_input_tokens: u64,
     /// This and the next two cover completed requests.
@@ -96,6 +99,7 @@ impl RequestCounts {
     pub(crate) fn add_record(&mut self, record: &RequestRecord, is_good: bool) {
         let prompt_tokens = u64::from(record.prompt_tokens);
         self.offered += 1;
+        self.retries += u64::from(record.count_retries());
         self.offered_input_tokens += prompt_tokens;
         self.admitted += u64::from(record.is_admitted());
         self.refused += u64::from(record.outcome == Some(Outcome::Refused));

@@ -8,6 +8,7 @@ use itertools::Itertools;
 use kvfleet_model::{RATED_DRIVE_WRITES_PER_DAY, RATED_DRIVE_YEARS};
 
 use super::plot::format_number;
+use super::retries::{AttemptReport, create_timeline_table};
 use super::{DriveWritesPerDay, GroupReport, LatencySummary, Report, get_variant_name};
 use crate::{FleetSize, RecoveryReport};
 
@@ -129,6 +130,20 @@ fn create_summary_table(report: &Report) -> Table {
     );
     if !report.missed_targets.is_empty() {
         add_row("not good", report.describe_missed_targets());
+    }
+    if let Some(attempts) = &report.attempts {
+        let (mean, max) = (attempts.mean_per_request, attempts.max_per_request);
+        add_row(
+            "attempts",
+            format!("{mean:.2} for each request, at most {max}"),
+        );
+        let faults = report.recovery.iter().flat_map(|recovery| &recovery.faults);
+        if let Some(seconds) = faults.map(|fault| fault.backlog_seconds).reduce(f64::max) {
+            add_row(
+                "backlog",
+                format!("a fault's arrivals were retried until {seconds:.1} s after its end"),
+            );
+        }
     }
     if let Some((second, share)) = report.find_worst_second() {
         add_row(
@@ -481,6 +496,8 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
         Some(Table::new("Figure|value", true, figures)),
         Some(create_process_table(report)),
         report.recovery.as_ref().map(create_fault_table),
+        report.attempts.as_ref().map(AttemptReport::create_table),
+        report.attempts.map(|_| create_timeline_table(report)),
         Some(create_latency_table(report)),
         Some(create_summary_table(report)),
         Some(create_check_table(report)),

@@ -19,7 +19,7 @@ use kvfleet_model::{HardwareProfile, ModelConfig, mix};
 use kvfleet_protocol::OutputLimits;
 use serde::{Deserialize, Serialize};
 
-use crate::{Demand, PromptContent, RequestRecord, Segment};
+use crate::{Demand, PromptContent, RequestRecord, RetryPolicy, Segment};
 pub use options::{LoadStep, OutputStep, TenantShare, WorkloadName, WorkloadOptions};
 use reference_cache::ReferenceTiers;
 use returning::ReturningTraffic;
@@ -197,6 +197,8 @@ pub struct RunPlan {
     pub hot_time: Option<Range<Duration>>,
     /// Never empty.
     pub tenants: Vec<TenantShare>,
+    #[serde(default)]
+    pub retry_policy: RetryPolicy,
     pub fleet: FleetSize,
     pub model: ModelConfig,
     pub hardware: HardwareProfile,
@@ -441,6 +443,10 @@ fn create_plan(
         scored_time,
         hot_time,
         tenants,
+        retry_policy: RetryPolicy {
+            max_retries: options.retries,
+            fixed_interval: options.retry_interval,
+        },
         fleet,
         model: config.model.clone(),
         hardware: config.hardware.clone(),

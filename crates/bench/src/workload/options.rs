@@ -133,6 +133,14 @@ fn parse_positive(text: &str) -> Result<f64, String> {
     value.ok_or_else(|| format!("{text:?} is not a number from 0.000001 to 1000000"))
 }
 
+fn parse_retry_interval(text: &str) -> Result<Duration, String> {
+    let interval = parse_duration(text).map_err(|error| error.to_string())?;
+    (Duration::from_millis(1)..=Duration::from_secs(120))
+        .contains(&interval)
+        .then_some(interval)
+        .ok_or_else(|| format!("{text:?} is not a time from 1ms to 2m"))
+}
+
 /// Times are from the start of the run, warm-up included.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
 #[command(next_help_heading = "Workload")]
@@ -192,6 +200,14 @@ pub struct WorkloadOptions {
     /// Tenants, their shares of the arrivals and their requests' priority. A name may repeat
     #[arg(long, value_name = "NAME:SHARE[:PRIORITY],...", value_delimiter = ',')]
     pub tenants: Vec<TenantShare>,
+    /// Send a request again up to this many times if it is refused or fails before its first
+    /// token, with the delays and headers of the OpenAI SDK
+    #[arg(long, value_name = "N", default_value_t = 0,
+        value_parser = clap::value_parser!(u32).range(..=10_000))]
+    pub retries: u32,
+    /// Retry after this time instead, ignoring retry-after-ms and sending no retry count
+    #[arg(long, value_name = "TIME", requires = "retries", value_parser = parse_retry_interval)]
+    pub retry_interval: Option<Duration>,
     /// When hot-prefix traffic starts [default: after a quarter of the scored time]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub hot_start: Option<Duration>,

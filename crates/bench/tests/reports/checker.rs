@@ -100,7 +100,7 @@ fn bad_outcomes_break_p2() {
             ViolationKind::DuplicateOutcome,
         ),
         (
-            |record| record.ended_at = record.get_deadline() + 0.001,
+            |record| record.ended_at = record.get_last_call().get_deadline() + 0.001,
             ViolationKind::LateOutcome,
         ),
         (
@@ -296,4 +296,62 @@ fn over_one_percent_of_refusals_breaks_p5_only_within_its_scope() {
         let report = recorder.create_report(FleetObservations::default());
         assert_eq!(report.require_first_token_latency().is_ok(), is_kept);
     }
+}
+
+/// Returns a request whose first attempt ended with `outcome` after `milliseconds`, and whose retry
+/// completed after the first attempt's deadline.
+fn create_retried_record(outcome: Outcome, is_admitted: bool, milliseconds: u64) -> RequestRecord {
+    let mut arrival = create_workload().next().unwrap();
+    let mut first = start_record(&arrival);
+    first.record_response(
+        Some(RequestId(77)),
+        is_admitted.then_some(Duration::ZERO),
+        outcome == Outcome::Refused,
+    );
+    first.record_retried_error(arrival.at + Duration::from_millis(milliseconds), outcome);
+    arrival.at += 2 * arrival.timeout;
+    let retry = create_good_record(&arrival);
+    RequestRecord {
+        scheduled_at: first.scheduled_at,
+        attempts: first.attempts.into_iter().chain(retry.attempts).collect(),
+        ..retry
+    }
+}
+
+#[test]
+fn p2_and_p3_apply_to_an_attempt_that_was_retried() {
+    use ViolationKind::*;
+    for (outcome, is_admitted, milliseconds, expected) in [
+        (Outcome::Refused, false, 49, None),
+        (Outcome::Failed, true, 112_000, None),
+        (Outcome::Refused, false, 51, Some(LateRefusal)),
+        (Outcome::Refused, true, 3, Some(RefusalAfterAdmission)),
+        (Outcome::Failed, false, 3, Some(FailureWithoutAdmission)),
+        (Outcome::Failed, true, 113_000, Some(LateOutcome)),
+        (Outcome::Abandoned, true, 3, Some(MissingOutcome)),
+    ] {
+        assert_violations(
+            create_retried_record(outcome, is_admitted, milliseconds),
+            expected.as_slice(),
+        );
+    }
+    let observations = FleetObservations {
+        prefilled_requests: [RequestId(77)].into_iter().collect(),
+        ..FleetObservations::default()
+    };
+    let record = create_retried_record(Outcome::Refused, false, 3);
+    assert_eq!(
+        find_violations(record, Vec::new(), observations),
+        [PrefillForRefusedRequest]
+    );
+}
+
+#[test]
+fn a_retry_has_its_own_admission_but_its_ttft_runs_from_the_first_attempt() {
+    let mut record = create_retried_record(Outcome::Failed, true, 100);
+    assert!((record.get_first_token_latency() - 2.0 * record.timeout - 0.5).abs() < 1e-6);
+    (record.outcome, record.output_tokens) = (Some(Outcome::Refused), 0);
+    record.ended_at = record.get_last_call().get_start();
+    record.record_response(None, None, true);
+    assert_violations(record, &[]);
 }

@@ -111,6 +111,9 @@ impl<'a, Handler: FnMut(CompletionEvent<'_>)> Call<'a, Handler> {
             "x-request-timeout-ms",
             attempt.timeout.as_millis().max(1) as u64,
         );
+        if let Some(retry_count) = self.request.retry_count {
+            builder = builder.header("x-stainless-retry-count", retry_count);
+        }
         if let Some(epoch) = &self.cache_epoch {
             builder = builder.header(EPOCH_HEADER, epoch);
         } else if let Some(elapsed) = self.state.get_resumed_after(self.clock.now()) {

@@ -70,6 +70,8 @@ pub struct CompletionRequest {
     pub cache_salt: Option<String>,
     /// Replaces the client's key for this request.
     pub api_key: Option<String>,
+    /// How often the caller has sent this request before, for `x-stainless-retry-count`.
+    pub retry_count: Option<u32>,
 }
 
 #[derive(Serialize)]
@@ -100,6 +102,7 @@ impl CompletionRequest {
             priority: 0,
             cache_salt: None,
             api_key: None,
+            retry_count: None,
         }
     }
 

@@ -24,6 +24,8 @@ pub struct ResponseHead {
     /// The time from the request's arrival to its refusal, by the gateway's clock.
     pub refused_after: Option<Duration>,
     pub retry_after: Option<Duration>,
+    /// The response has `x-should-retry: false`.
+    pub is_retry_forbidden: bool,
 }
 
 impl ResponseHead {
@@ -38,6 +40,7 @@ impl ResponseHead {
             admitted_after: get_milliseconds("x-admitted-after-ms"),
             refused_after: get_milliseconds("x-refused-after-ms"),
             retry_after: get_milliseconds("retry-after-ms"),
+            is_retry_forbidden: get_text("x-should-retry") == Some("false"),
         }
     }
 

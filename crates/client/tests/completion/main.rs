@@ -403,3 +403,21 @@ fn resumes_are_spaced_out_within_their_remaining_time() {
         (0, 300, 500)
     );
 }
+
+#[tokio::test]
+async fn the_retry_count_is_sent_only_if_the_request_has_one() {
+    let gateway = MockGateway::start(Behavior::Answer).await;
+    let client = CompletionClient::new(&ClientOptions::new(vec![gateway.url.clone()])).unwrap();
+    for (retry_count, expected) in [(None, None), (Some(3), Some("3"))] {
+        let request = CompletionRequest {
+            retry_count,
+            ..create_request()
+        };
+        client.complete_prompt(&request, |_| {}).await.unwrap();
+        let head = gateway.take_requests().remove(0).head;
+        let value = head
+            .lines()
+            .find_map(|line| line.strip_prefix("x-stainless-retry-count: "));
+        assert_eq!(value, expected);
+    }
+}

@@ -7,10 +7,7 @@ use http::{HeaderMap, HeaderValue, Response, StatusCode, header};
 use http_body_util::Full;
 
 use crate::error::{ApiError, ErrorKind};
-use crate::requests::Failure;
-
-/// The range of `retry-after-ms`. Stock clients add no jitter to it.
-const RETRY_AFTER_MS: std::ops::RangeInclusive<u32> = 250..=1000;
+use crate::requests::{Failure, RETRY_AFTER_MS};
 
 pub(super) const ADMITTED_AFTER_HEADER: &str = "x-admitted-after-ms";
 

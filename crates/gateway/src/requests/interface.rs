@@ -43,6 +43,9 @@ pub enum Resumption {
     WithoutResponse { elapsed: Duration },
 }
 
+/// The range of a refusal's `retry-after-ms`. Stock clients add no jitter to it.
+pub const RETRY_AFTER_MS: std::ops::RangeInclusive<u32> = 250..=1000;
+
 /// Why a request was not admitted. No prefill work was done for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, strum::EnumIter)]
 pub enum Refusal {
