@@ -2,14 +2,16 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use serde_json::json;
+use tempfile::TempDir;
 
 use crate::client::*;
-use crate::common::wait_until;
+use crate::common::{BINARY, TestCluster, wait_until};
 use crate::start_cluster;
 
 const SHORT_TIMEOUT: &str = "gateway.client_timeout=2s";
@@ -141,4 +143,31 @@ fn an_http2_client_that_ignores_the_shutdown_does_not_hold_a_drain() {
     wait_until("the connection is closed", || {
         (!exchange_frames()).then_some(())
     });
+}
+
+#[test]
+fn more_connections_than_descriptors_leave_refusals_and_health_checks_available() {
+    let state_directory = TempDir::new().unwrap();
+    let flags = "up --prefill 1 --decode 1 --schedulers 1 --port 0 --state-dir";
+    let up = Command::new("prlimit")
+        .args(["--nofile=256", BINARY])
+        .args(flags.split(' '))
+        .arg(state_directory.path())
+        .spawn();
+    let cluster = TestCluster::from_process(up.unwrap(), state_directory);
+    let client = Client::new(cluster.get_gateway_url(0));
+    let _connections: Vec<_> = (0..280).map(|_| client.connect()).collect();
+    let send_request = |target: &str| {
+        let mut stream = client.connect();
+        write!(
+            stream,
+            "{target} HTTP/1.1\r\nconnection: close\r\ncontent-length: 0\r\n\r\n"
+        )
+        .unwrap();
+        read_text(stream)
+    };
+    assert!(send_request("GET /health").starts_with("HTTP/1.1 "));
+    // Had the health check waited for the other connections to time out, there would now be room.
+    let response = send_request(&format!("POST {COMPLETIONS}"));
+    assert!(response.contains("gateway.max_connections"), "{response}");
 }

@@ -8,6 +8,7 @@ mod body;
 mod completion;
 mod connection_state;
 mod deletion;
+mod descriptor_limit;
 mod gzip;
 mod pace;
 mod read_share;

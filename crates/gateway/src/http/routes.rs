@@ -22,6 +22,7 @@ use super::completion::{
 };
 use super::connection_state::ConnectionState;
 use super::deletion::{answer_cache_request, read_deletion_body};
+use super::descriptor_limit::limit_max_connections;
 use super::read_share::ReadShare;
 use super::record::RequestRecord;
 use super::response::{JsonResponse, build_error_response, build_json_response, get_unix_time};
@@ -72,7 +73,11 @@ impl Router {
     ) -> Self {
         let (limit, api_keys) = (config.gateway.max_connections, &config.security.api_keys);
         Self {
-            connection_quota: TenantQuota::new(limit, api_keys, Arc::default()),
+            connection_quota: TenantQuota::new(
+                limit_max_connections(limit),
+                api_keys,
+                Arc::default(),
+            ),
             request_quota: TenantQuota::new(limit, api_keys, Arc::default()),
             config,
             credentials,

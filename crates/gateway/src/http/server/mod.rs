@@ -28,6 +28,7 @@ use self::connection::Connection;
 use self::excess::{ExcessConnections, MAX_EXCESS_COUNT};
 pub(crate) use self::threads::HttpThreads;
 use super::connection_state::ConnectionState;
+use super::descriptor_limit::count_client_descriptors;
 use super::routes::Router;
 use crate::credentials::CurrentCredentials;
 
@@ -50,7 +51,9 @@ pub(crate) async fn serve_connections(
     let closing = CancellationToken::new();
     let mut tasks = JoinSet::new();
     let mut threads = threads.iter().cycle();
-    let max_open_count = (config.gateway.max_connections).saturating_add(MAX_EXCESS_COUNT);
+    let max_open_count = (config.gateway.max_connections)
+        .saturating_add(MAX_EXCESS_COUNT)
+        .min(count_client_descriptors());
     let linger_permits = Arc::new(Semaphore::new(MAX_LINGERING_STREAM_COUNT));
     let mut excess = ExcessConnections::default();
     let mut spawn_connection = |tasks: &mut JoinSet<()>,
