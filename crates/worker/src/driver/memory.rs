@@ -13,9 +13,9 @@ use bytesize::ByteSize;
 use kvfleet_config::Config;
 use kvfleet_protocol::MAX_POOL_VALUE_BYTES;
 use kvfleet_transport::{BlockMemory, BufferPool, MIN_SLOT_BYTES};
-use procfs::{Current, Meminfo};
 
 use super::engine::ProcessEngine;
+use super::memory_limit::{MemoryBudgets, read_memory_budgets};
 use super::node::Node;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -27,11 +27,16 @@ const TRANSIT_BLOCK_COUNT: u64 = 12;
 const MIN_TRANSIT_BLOCK_BYTES: u64 = 16 << 20;
 /// Memory in transit is at most one part in this many of the capacity.
 const TRANSIT_DIVISOR: u64 = 8;
-/// A thread checks the machine's memory after each such amount.
-const STEP_BYTES: u64 = 64 << 20;
-/// A worker takes this much even on a machine that is short of memory.
+/// A thread checks the available memory at least after each such amount.
+const MAX_STEP_BYTES: u64 = 64 << 20;
+/// A pool rounds each step up to huge pages.
+const STEP_UNIT_BYTES: u64 = 2 << 20;
+/// The steps in progress take at most one part in this many of the memory limit, because the checks
+/// of other workers cannot see them yet.
+const UNCHECKED_MEMORY_DIVISOR: u64 = 128;
+/// A worker that is short of memory still takes this much, or a third of the reserve if that is less.
 const MIN_RESIDENT_BYTES: u64 = 1 << 30;
-/// Prefaulting stops when less than one part in this many of the machine's memory is available.
+/// Prefaulting leaves a reserve of one part in this many of the machine's and the cgroup's memory.
 const AVAILABLE_MEMORY_DIVISOR: u64 = 10;
 
 /// A model at a reduced scale keeps its small blocks on the heap, and fills it slowly.
@@ -61,9 +66,9 @@ pub(super) fn compute_peak_bytes(config: &Config, dram_bytes: u64) -> u64 {
     }
 }
 
-/// Blocks until the memory for large blocks is resident. If the machine runs short of memory first,
-/// lowers `hardware.dram_capacity` to the resident part.
-pub(super) fn create_block_memory(config: &mut Config) -> BlockMemory {
+/// Blocks until the memory for large blocks is resident. If the machine or the cgroup runs short of
+/// memory first, lowers `hardware.dram_capacity` to the resident part.
+pub(super) fn create_block_memory(config: &mut Config, memory_limit: ByteSize) -> BlockMemory {
     let dram_bytes = config.hardware.scale_to(&config.model).dram_bytes;
     let (stored_bytes, transit_bytes) = compute_pool_bytes(config, dram_bytes);
     let stored = BufferPool::for_storage(stored_bytes as usize);
@@ -72,19 +77,22 @@ pub(super) fn create_block_memory(config: &mut Config) -> BlockMemory {
         .then(|| BufferPool::for_storage(transit_bytes as usize));
     if is_prefaulted(config) {
         let start_time = Instant::now();
+        let is_allowed = |offset| {
+            read_memory_budgets().is_ok_and(|budgets| has_available_memory(offset, budgets))
+        };
         if let Some(pool) = &transit {
-            prefault_pool(pool, transit_bytes, |_| true);
+            prefault_pool(pool, transit_bytes, memory_limit, |offset| {
+                is_allowed(offset * TRANSIT_DIVISOR)
+            });
         }
-        let resident_bytes = prefault_pool(&stored, stored_bytes, |offset| {
-            offset < MIN_RESIDENT_BYTES || has_available_memory()
-        });
+        let resident_bytes = prefault_pool(&stored, stored_bytes, memory_limit, is_allowed);
         tracing::info!(resident_bytes, elapsed = ?start_time.elapsed(), "block memory is resident");
         if resident_bytes < stored_bytes {
             let capacity = &mut config.hardware.dram_capacity;
             let share = resident_bytes as f64 / stored_bytes as f64;
             *capacity = ByteSize((capacity.as_u64() as f64 * share) as u64);
             tracing::warn!(
-                "the machine is short of memory, so hardware.dram_capacity is lowered to {capacity}"
+                "the machine or the cgroup is short of memory, so hardware.dram_capacity is lowered to {capacity}"
             );
         }
     }
@@ -136,30 +144,40 @@ pub(super) async fn maintain_memory(node: Arc<Node<impl ProcessEngine>>) {
     }
 }
 
-/// Makes up to `byte_count` bytes of `pool` resident on all cores, and returns how many.
+/// Makes up to `byte_count` bytes of `pool` resident on several cores, and returns how many.
 /// `is_allowed` gets the offset of each step.
-fn prefault_pool(pool: &BufferPool, byte_count: u64, is_allowed: fn(u64) -> bool) -> u64 {
+fn prefault_pool(
+    pool: &BufferPool,
+    byte_count: u64,
+    memory_limit: ByteSize,
+    is_allowed: impl Fn(u64) -> bool + Sync,
+) -> u64 {
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let unchecked_bytes = (memory_limit.as_u64().div_ceil(UNCHECKED_MEMORY_DIVISOR))
+        .next_multiple_of(STEP_UNIT_BYTES);
+    let max_step_bytes = MAX_STEP_BYTES.min(unchecked_bytes);
+    let thread_count = (unchecked_bytes / max_step_bytes).min(core_count as u64);
     let (next_offset, resident_bytes) = (AtomicU64::new(0), AtomicU64::new(0));
     let run_steps = || {
-        while let offset = next_offset.fetch_add(STEP_BYTES, Ordering::Relaxed)
+        while let offset = next_offset.fetch_add(max_step_bytes, Ordering::Relaxed)
             && offset < byte_count
             && is_allowed(offset)
         {
-            let step_bytes = STEP_BYTES.min(byte_count - offset);
+            let step_bytes = max_step_bytes.min(byte_count - offset);
             pool.prefault_memory(step_bytes as usize);
             resident_bytes.fetch_add(step_bytes, Ordering::Relaxed);
         }
     };
-    std::thread::scope(|scope| (0..core_count).for_each(|_| _ = scope.spawn(run_steps)));
+    std::thread::scope(|scope| (0..thread_count).for_each(|_| _ = scope.spawn(run_steps)));
     resident_bytes.into_inner()
 }
 
-/// Other programs, and other workers, may share the machine.
-fn has_available_memory() -> bool {
-    Meminfo::current().is_ok_and(|memory| {
-        memory.mem_available.unwrap_or(memory.mem_free)
-            >= memory.mem_total / AVAILABLE_MEMORY_DIVISOR
+/// Returns whether a worker that has `resident_bytes` of block memory may take more.
+fn has_available_memory(resident_bytes: u64, budgets: MemoryBudgets) -> bool {
+    [budgets.machine, budgets.cgroup].iter().all(|budget| {
+        let reserved_bytes = budget.total_bytes / AVAILABLE_MEMORY_DIVISOR;
+        budget.available_bytes >= reserved_bytes
+            || resident_bytes < MIN_RESIDENT_BYTES.min(reserved_bytes / 3)
     })
 }
 
@@ -167,14 +185,54 @@ fn has_available_memory() -> bool {
 mod tests {
     use kvfleet_protocol::BlockKey;
 
+    use super::super::memory_limit::MemoryBudget;
     use super::*;
 
     #[test]
     fn prefaulting_stops_when_memory_is_short() {
-        let pool = BufferPool::new(4 * STEP_BYTES as usize);
-        let resident_bytes = prefault_pool(&pool, 4 * STEP_BYTES, |offset| offset == 0);
-        assert_eq!(resident_bytes, STEP_BYTES);
-        assert_eq!(pool.get_mapped_bytes() as u64, STEP_BYTES);
+        let pool = BufferPool::new(4 * MAX_STEP_BYTES as usize);
+        let resident_bytes = prefault_pool(&pool, 4 * MAX_STEP_BYTES, ByteSize::tb(1), |offset| {
+            offset == 0
+        });
+        assert_eq!(resident_bytes, MAX_STEP_BYTES);
+        assert_eq!(pool.get_mapped_bytes() as u64, MAX_STEP_BYTES);
+    }
+
+    #[test]
+    fn simultaneous_and_later_workers_fit_in_one_cgroup() {
+        let total_bytes: u64 = 256 << 20;
+        let pools = [(); 3].map(|()| BufferPool::new(total_bytes as usize));
+        let sum_mapped_bytes = || {
+            pools
+                .iter()
+                .map(BufferPool::get_mapped_bytes)
+                .sum::<usize>() as u64
+        };
+        let is_allowed = |offset| {
+            let machine = MemoryBudget {
+                total_bytes: 1 << 40,
+                available_bytes: 1 << 40,
+            };
+            let cgroup = MemoryBudget {
+                total_bytes,
+                available_bytes: total_bytes.saturating_sub(sum_mapped_bytes()),
+            };
+            has_available_memory(offset, MemoryBudgets { machine, cgroup })
+        };
+        let start_worker = |index: usize| {
+            prefault_pool(
+                &pools[index],
+                total_bytes * 9 / 10,
+                ByteSize(total_bytes),
+                is_allowed,
+            )
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(|| start_worker(0));
+            start_worker(1);
+        });
+        assert!(start_worker(2) > 0);
+        assert!((total_bytes * 9 / 10..=total_bytes).contains(&sum_mapped_bytes()));
     }
 
     #[test]
@@ -186,7 +244,7 @@ mod tests {
             config.hardware.dram_capacity = ByteSize(4 * block_bytes);
             let has_certificates = certificate_directory.is_some();
             config.security.certificate_directory = certificate_directory;
-            let memory = create_block_memory(&mut config);
+            let memory = create_block_memory(&mut config, ByteSize::tb(1));
             let create_block =
                 |()| memory.create_block(BlockKey([0; 16]), block_bytes as usize, |_, _| {});
             for block in [(); 4].map(create_block) {

@@ -14,6 +14,25 @@ const MAX_BLOCK_MEMORY_SHARE: f64 = 0.9;
 
 /// Returns the memory limit of this process's cgroup, or else the machine's memory.
 pub fn read_memory_limit() -> Result<ByteSize> {
+    Ok(ByteSize(read_memory_budgets()?.cgroup.total_bytes))
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct MemoryBudget {
+    pub total_bytes: u64,
+    /// The page cache counts as available.
+    pub available_bytes: u64,
+}
+
+/// Other workers and other programs may share either budget.
+#[derive(Clone, Copy)]
+pub(super) struct MemoryBudgets {
+    pub machine: MemoryBudget,
+    /// Equal to `machine` if the process has no cgroup.
+    pub cgroup: MemoryBudget,
+}
+
+pub(super) fn read_memory_budgets() -> Result<MemoryBudgets> {
     let (mut system, pid) = (System::new()?, Pid::from_u32(std::process::id()));
     system.refresh_memory();
     let processes = ProcessesToUpdate::Some(&[pid]);
@@ -21,9 +40,15 @@ pub fn read_memory_limit() -> Result<ByteSize> {
     let limits = system
         .process(pid)
         .and_then(|process| process.cgroup_limits());
-    Ok(ByteSize(limits.map_or(system.total_memory(), |limits| {
-        limits.total_memory
-    })))
+    let machine = MemoryBudget {
+        total_bytes: system.total_memory(),
+        available_bytes: system.available_memory(),
+    };
+    let cgroup = limits.map_or(machine, |limits| MemoryBudget {
+        total_bytes: limits.total_memory,
+        available_bytes: limits.total_memory.saturating_sub(limits.rss),
+    });
+    Ok(MemoryBudgets { machine, cgroup })
 }
 
 fn compute_max_capacity(config: &Config, limit_bytes: u64) -> f64 {
@@ -87,7 +112,7 @@ mod tests {
         config.model.bytes_per_token = 35_840;
         config.security.certificate_directory = Some("certificates".into());
         limit_dram_capacity(&mut config, memory_limit);
-        let memory = super::super::memory::create_block_memory(&mut config);
+        let memory = super::super::memory::create_block_memory(&mut config, memory_limit);
         assert!(memory.get_mapped_bytes() as u64 <= memory_limit.as_u64() * 9 / 10);
     }
 

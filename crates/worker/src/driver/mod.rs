@@ -82,13 +82,14 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
         "--initial-role needs --role auto, but --role is {}",
         options.role.as_str()
     );
-    memory_limit::limit_dram_capacity(&mut config, memory_limit::read_memory_limit()?);
+    let memory_limit = read_memory_limit()?;
+    memory_limit::limit_dram_capacity(&mut config, memory_limit);
     let audit_log = options.audit_log.as_ref().map(|path| {
         let file = File::options().create(true).append(true).open(path);
         file.with_context(|| format!("cannot open --audit-log {}", path.display()))
     });
     let audit_log = audit_log.transpose()?;
-    let memory = memory::create_block_memory(&mut config);
+    let memory = memory::create_block_memory(&mut config, memory_limit);
     let clock = clock_file::start_clock(options.data_dir.as_deref());
     let (mut store, disk) = open_store(&config, &options, clock.now())?;
     if let Some(disk) = &disk {
