@@ -1,6 +1,7 @@
 //! A deletion stays in force through restarts, and through old, empty and lost disks.
 
 mod members;
+mod rollbacks;
 mod roster;
 
 use std::path::{Path, PathBuf};
@@ -60,6 +61,19 @@ fn copy_directory(source: &Path, target: &Path) {
     assert!(status.unwrap().success());
 }
 
+/// Removes a node's ids and log, and keeps the files of its blocks.
+fn remove_log_files(directory: &Path) {
+    for entry in std::fs::read_dir(directory).unwrap().map(Result::unwrap) {
+        if !entry
+            .file_name()
+            .to_string_lossy()
+            .starts_with("kvfleet-v2")
+        {
+            std::fs::remove_file(entry.path()).unwrap();
+        }
+    }
+}
+
 fn save_disk(cluster: &TestCluster, name: &str) {
     let directory = get_directory(cluster, name);
     copy_directory(&directory, &directory.with_extension("old"));
@@ -68,6 +82,21 @@ fn save_disk(cluster: &TestCluster, name: &str) {
 fn restore_disk(cluster: &TestCluster, name: &str) {
     let directory = get_directory(cluster, name);
     copy_directory(&directory.with_extension("old"), &directory);
+}
+
+/// Overwrites the log in place, so that the files keep their inodes as in a volume's rollback.
+fn restore_snapshot(cluster: &TestCluster, name: &str) {
+    let directory = get_directory(cluster, name);
+    let [source, target] =
+        [directory.with_extension("old"), directory].map(|path| path.join("kvfleet-v3.log"));
+    std::fs::copy(source, target).unwrap();
+}
+
+fn restart_with_flag(cluster: &TestCluster, name: &str, flag: &str, value: &str) -> RestartedNode {
+    restart_node_with(cluster, name, |argv| {
+        remove_flag(argv, flag);
+        argv.extend([flag, value].map(String::from));
+    })
 }
 
 fn wait_for_status(cluster: &TestCluster, scheduler: &str, is_expected: impl Fn(&Value) -> bool) {
@@ -373,16 +402,7 @@ fn encode_released_deletion(index: u32, salt: Option<&str>) -> Vec<u8> {
 
 /// Replaces the worker's id and log with a log of release 0.2.0, which has these entries.
 fn write_released_log(directory: &Path, entries: &[Vec<u8>]) {
-    for entry in std::fs::read_dir(directory).unwrap().map(Result::unwrap) {
-        if !entry
-            .file_name()
-            .to_str()
-            .unwrap()
-            .starts_with("kvfleet-v2")
-        {
-            std::fs::remove_file(entry.path()).unwrap();
-        }
-    }
+    remove_log_files(directory);
     let mut bytes = Vec::new();
     for fields in entries {
         bytes.extend((fields.len() as u32).to_le_bytes());

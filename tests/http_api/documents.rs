@@ -106,6 +106,10 @@ pub struct RestartedNode {
 }
 
 impl RestartedNode {
+    pub fn wait_for_exit(mut self) {
+        self.process.wait().unwrap();
+    }
+
     pub fn send_signal(&self, signal: Signal) {
         kill(Pid::from_raw(self.process.id() as i32), signal).unwrap();
     }

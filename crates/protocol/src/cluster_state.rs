@@ -10,11 +10,15 @@ use twox_hash::XxHash3_64;
 
 use crate::{LogBounds, LogSegment, LogVersion};
 
+/// A replaced entry is dropped after one to two times this many joins. A scheduler's disk that is
+/// older brings back the member, which keeps deletions pending but never completes one.
+const REPLACEMENT_RETENTION_JOINS: u64 = 4096;
+
 /// Names one deletion log, from its creation to its loss.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
 
-/// Names a worker's data directory. It is random, and saved there.
+/// Names one start of a worker's data directory. It is random, and saved there before it is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WorkerId(pub u64);
 
@@ -30,7 +34,28 @@ impl WorkerId {
     }
 }
 
-/// Of two entries for one worker, the greater holds.
+/// One start of a data directory, as that directory records it.
+///
+/// Each start replaces the roster entries of the earlier ones that it finds. Two copies that have
+/// both started lack each other's starts, so each keeps an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryStart {
+    pub id: WorkerId,
+    /// Rises while the process writes blocks. So a copy that is made during this start does not
+    /// replace it once the original has gone on.
+    pub revision: u64,
+}
+
+/// Says that a later start of a directory has found this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StartReplacement {
+    /// The [`DirectoryStart::revision`] that it found.
+    pub revision: u64,
+    /// The joins in [`ClusterState::roster_version`] at that time.
+    pub join_count: u64,
+}
+
+/// Of two entries for one worker the greater holds, except that the last two fields merge separately.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RosterEntry {
     /// Even while the worker may hold blocks, and odd once it is decommissioned.
@@ -46,6 +71,11 @@ pub struct RosterEntry {
     /// only a disconnection saves it.
     #[serde(default)]
     pub confirmed_version: LogVersion,
+    /// The highest known [`DirectoryStart::revision`]. Only a disconnection or a replacement saves it.
+    #[serde(default)]
+    pub start_revision: u64,
+    #[serde(default)]
+    pub replacement: Option<StartReplacement>,
 }
 
 impl RosterEntry {
@@ -56,7 +86,22 @@ impl RosterEntry {
             name,
             is_count_limited: false,
             confirmed_version: LogVersion::default(),
+            start_revision: 0,
+            replacement: None,
         }
+    }
+
+    pub fn compute_union(&self, other: Option<&Self>) -> Self {
+        let other = other.unwrap_or(self);
+        let mut union = Self {
+            start_revision: self.start_revision.max(other.start_revision),
+            replacement: self.replacement.max(other.replacement),
+            ..self.max(other).clone()
+        };
+        if union.is_replaced() {
+            union.confirmed_version = LogVersion::default();
+        }
+        union
     }
 
     /// Returns how many deletions the worker is known to have executed.
@@ -69,7 +114,11 @@ impl RosterEntry {
     }
 
     pub fn is_member(&self) -> bool {
-        self.generation.is_multiple_of(2)
+        self.generation.is_multiple_of(2) && !self.is_replaced()
+    }
+
+    pub fn is_replaced(&self) -> bool {
+        (self.replacement).is_some_and(|replacement| replacement.revision >= self.start_revision)
     }
 }
 
@@ -139,7 +188,7 @@ impl ClusterState {
     }
 
     /// Merges `other`. Returns `None` if nothing has changed, and otherwise the workers whose
-    /// entries have.
+    /// entries have changed or were dropped.
     pub fn merge(&mut self, other: &Self) -> Option<Vec<WorkerId>> {
         let previous = self.copy_without_roster();
         self.origins.extend(&other.origins);
@@ -157,12 +206,27 @@ impl ClusterState {
         self.roster_version.merge(&other.roster_version);
         let mut changed_ids = Vec::new();
         for (&id, entry) in &other.roster {
-            if self.roster.get(&id) < Some(entry) {
-                self.roster.insert(id, entry.clone());
+            let union = entry.compute_union(self.roster.get(&id));
+            if self.roster.get(&id) != Some(&union) {
+                self.roster.insert(id, union);
                 changed_ids.push(id);
             }
         }
+        let period = self.get_retention_period();
+        if period != previous.get_retention_period() {
+            let is_expired = |_: &_, entry: &mut RosterEntry| {
+                entry.is_replaced()
+                    && (entry.replacement).is_some_and(|replacement| {
+                        replacement.join_count / REPLACEMENT_RETENTION_JOINS + 1 < period
+                    })
+            };
+            changed_ids.extend(self.roster.extract_if(.., is_expired).map(|(id, _)| id));
+        }
         (!changed_ids.is_empty() || previous != self.copy_without_roster()).then_some(changed_ids)
+    }
+
+    fn get_retention_period(&self) -> u64 {
+        self.roster_version.count_records() / REPLACEMENT_RETENTION_JOINS
     }
 
     pub fn copy_without_roster(&self) -> Self {

@@ -7,8 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CacheScope, ClusterId, LogBounds, LogSegment, LogVersion, Message, NetworkCommand, NodeId,
-    ReplicaSync, TenantId, WorkerId,
+    CacheScope, ClusterId, DirectoryStart, LogBounds, LogSegment, LogVersion, Message,
+    NetworkCommand, NodeId, ReplicaSync, TenantId, WorkerId,
 };
 
 /// The longest time for which a scheduler waits for the confirmations of one deletion. A worker
@@ -31,6 +31,8 @@ pub enum DeletionMessage {
     /// From a gateway, with an id that the reply repeats.
     Request(u64, DeletionRequest),
     Reply(u64, DeletionReply),
+    /// To a worker whose roster entry a copy of its directory has replaced, with the copy's revision.
+    Replaced(u64),
     /// Between schedulers.
     Sync(ReplicaSync),
 }
@@ -54,6 +56,10 @@ pub struct FollowerState {
 #[serde(default)]
 pub struct WorkerLogState {
     pub directory: DataDirectory,
+    /// In the first state: the earlier starts of the directory.
+    pub earlier_starts: Vec<DirectoryStart>,
+    /// The [`DirectoryStart::revision`] of this start.
+    pub start_revision: u64,
     /// The highest [`LogBatch::verified_generation`] since the worker started or rejoined.
     pub verified_generation: Option<u32>,
     /// The records whose covered blocks have left this worker and its disk.

@@ -137,7 +137,7 @@ impl<E: PayloadMode> Shard<E> {
         host.next_torn_write = None;
         host.drain_phase = DrainPhase::Serving;
         let seed = host.random.random();
-        host.disk.assign_id(WorkerId(seed));
+        host.disk.record_start(WorkerId(seed));
         let (config, topology) = (&self.setup.config, self.setup.scenario.topology);
         let role = topology.get_role(node);
         self.get_node_mut(node).process = Some(match role {

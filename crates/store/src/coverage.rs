@@ -81,6 +81,7 @@ impl Coverage {
         self.identity = LogIdentity {
             cluster: Some(cluster),
             first_sequence_number: self.identity.first_sequence_number,
+            starts: std::mem::take(&mut self.identity.starts),
             ..LogIdentity::default()
         };
     }

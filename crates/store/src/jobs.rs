@@ -3,7 +3,7 @@
 //! A read or write covers consecutive blocks in consecutive slots, and pins them. The owner of any
 //! job must return it to the store whatever the outcome.
 
-use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, Timestamp};
+use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, DirectoryStart, Timestamp};
 
 use crate::disk::{LogIdentity, LogWrite};
 use crate::pin::Pin;
@@ -93,6 +93,8 @@ pub struct SsdErasure {
     /// With this, the job confirms deletions, so every erased and replaced block must stay so after
     /// a power loss.
     pub(crate) log_write: Option<LogWrite<LogIdentity>>,
+    /// A new revision to save.
+    pub(crate) start: Option<DirectoryStart>,
     pub(crate) started_at: Timestamp,
 }
 

@@ -17,6 +17,7 @@ mod purge;
 mod queues;
 mod slots;
 mod ssd_space;
+mod start_revision;
 mod store;
 mod table;
 

@@ -9,12 +9,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kvfleet_protocol::{CacheScope, LogBounds, LogVersion, Timestamp};
+use kvfleet_protocol::{CacheScope, DirectoryStart, LogBounds, LogVersion, Timestamp};
 
 use crate::coverage::Coverage;
 use crate::disk::{LogIdentity, LogWrite};
 use crate::jobs::SsdErasure;
 use crate::ssd_space::SsdSpace;
+use crate::start_revision::StartRevision;
 use crate::table::ExtentId;
 
 /// The longest time for which the bytes of an evicted block stay in a free slot.
@@ -33,6 +34,7 @@ struct DeletionRound {
 
 #[derive(Default)]
 pub(crate) struct PurgeState {
+    pub start_revision: StartRevision,
     saved_bounds: LogBounds,
     confirmed_version: LogVersion,
     is_round_requested: bool,
@@ -78,6 +80,7 @@ impl PurgeState {
 
     pub fn record_write_end(&mut self) {
         self.write_count -= 1;
+        self.start_revision.has_new_writes = true;
     }
 
     pub fn request_erasure(&mut self) {
@@ -169,6 +172,7 @@ impl PurgeState {
 
     pub fn is_erasure_pending(&self, ssd_space: &SsdSpace) -> bool {
         self.is_erasing
+            || self.start_revision.is_requested
             || !self.revealed_ids.is_empty()
             || (self.erasure_due_at == Timestamp::ZERO && ssd_space.has_unerased_slots())
     }
@@ -177,6 +181,7 @@ impl PurgeState {
         &mut self,
         now: Timestamp,
         ssd_space: &mut SsdSpace,
+        start: Option<&DirectoryStart>,
     ) -> Option<SsdErasure> {
         if self.is_erasing || now < self.erasure_allowed_at {
             return None;
@@ -192,7 +197,11 @@ impl PurgeState {
             slots = ssd_space.take_unerased_slots();
             self.erasure_due_at = now + ERASURE_INTERVAL;
         }
-        if slots.is_empty() && round.is_none() && self.revealed_ids.is_empty() {
+        let start = start.and_then(|&start| {
+            let revision = self.start_revision.poll_revision(now)?;
+            Some(DirectoryStart { revision, ..start })
+        });
+        if slots.is_empty() && start.is_none() && round.is_none() && self.revealed_ids.is_empty() {
             return None;
         }
         self.is_erasing = true;
@@ -200,6 +209,7 @@ impl PurgeState {
             slots,
             revealed_owners: Vec::new(),
             log_write: round.map(|round| round.log_write.clone()),
+            start,
             started_at: now,
         })
     }
@@ -212,6 +222,9 @@ impl PurgeState {
         is_executed: bool,
     ) {
         self.is_erasing = false;
+        if let Some(start) = job.start {
+            (self.start_revision).finish_revision(start.revision, is_executed);
+        }
         if !is_executed {
             (job.slots.into_iter()).for_each(|slots| ssd_space.mark_unerased(slots));
             self.erasure_allowed_at = now + ERASURE_RETRY_DELAY;

@@ -28,6 +28,7 @@ pub(crate) struct DeletionSync {
     scheduler_count: usize,
     verified_generation: Option<u32>,
     announced_version: LogVersion,
+    announced_revision: u64,
     is_decommissioned: bool,
     commands: VecDeque<NetworkCommand>,
 }
@@ -52,7 +53,10 @@ impl DeletionSync {
             scheduler,
             stream_due_at: Some(now + VERIFICATION_TIMEOUT),
         });
+        let mut earlier_starts = store.get_identity().starts.clone();
+        earlier_starts.pop();
         let worker = WorkerLogState {
+            earlier_starts,
             released_roster: store.get_identity().released_roster.clone(),
             ..self.get_worker_state(store)
         };
@@ -84,6 +88,9 @@ impl DeletionSync {
         match message {
             _ if !self.list_schedulers().any(|id| id == scheduler) => {}
             DeletionMessage::Records(batch) => self.handle_batch(scheduler, &batch, store),
+            DeletionMessage::Replaced(revision) => {
+                store.raise_start_revision(revision.saturating_add(1))
+            }
             DeletionMessage::Pull(bounds) => {
                 let log = store.get_deletion_log();
                 let batch = LogBatch {
@@ -104,12 +111,14 @@ impl DeletionSync {
         })
     }
 
-    /// Sends the worker's state if it has confirmed more records or has been decommissioned.
+    /// Sends the worker's state if it has changed.
     pub fn announce_state<P: Payload>(&mut self, store: &mut Store<P>, is_decommissioned: bool) {
         if self.announced_version != *store.get_confirmed_version()
+            || self.announced_revision != store.get_start_revision()
             || (is_decommissioned && !self.is_decommissioned)
         {
             self.announced_version = store.get_confirmed_version().clone();
+            self.announced_revision = store.get_start_revision();
             self.is_decommissioned |= is_decommissioned;
             let worker = WorkerLogState {
                 erased_block_counts: store.take_erased_block_counts(),
@@ -165,6 +174,7 @@ impl DeletionSync {
     fn get_worker_state<P: Payload>(&self, store: &Store<P>) -> WorkerLogState {
         WorkerLogState {
             directory: store.get_data_directory(),
+            start_revision: store.get_start_revision(),
             verified_generation: self.verified_generation,
             confirmed_version: self.announced_version.clone(),
             is_converted: store.get_identity().is_converted,

@@ -70,14 +70,6 @@ fn a_restore_is_noticed_although_only_stopped_workers_knew_the_later_roster() {
     }
 }
 
-/// Overwrites the log in place, so that the files keep their inodes as in a volume's rollback.
-fn restore_snapshot(cluster: &TestCluster, name: &str) {
-    let directory = get_directory(cluster, name);
-    let [source, target] =
-        [directory.with_extension("old"), directory].map(|path| path.join("kvfleet-v3.log"));
-    std::fs::copy(source, target).unwrap();
-}
-
 #[test]
 fn a_snapshot_is_noticed_although_only_stopped_workers_knew_the_later_roster() {
     check_deletion_after_restore(1, save_disk, restore_snapshot);
@@ -312,11 +304,4 @@ fn the_status_shows_a_tenant_only_its_own_deletions() {
             expected_workers
         );
     }
-}
-
-fn restart_with_flag(cluster: &TestCluster, name: &str, flag: &str, value: &str) -> RestartedNode {
-    restart_node_with(cluster, name, |argv| {
-        remove_flag(argv, flag);
-        argv.extend([flag, value].map(String::from));
-    })
 }

@@ -27,7 +27,8 @@ pub(super) enum Verification {
         round: u64,
         generation: u32,
     },
-    /// Waits for matching lists of schedulers, or for [`Follower::is_awaiting_conversion`] to end.
+    /// Waits for matching lists of schedulers, for a replaced worker's next revision, or for
+    /// [`Follower::is_awaiting_conversion`] to end.
     Deferred,
     Finished {
         generation: u32,
@@ -64,6 +65,8 @@ pub(super) struct Follower {
     /// The worker gets the order to decommission in reply to its next state.
     pub is_decommission_requested: bool,
     has_first_batch: bool,
+    /// The revision in its last [`kvfleet_protocol::DeletionMessage::Replaced`].
+    sent_replacement: Option<u64>,
     /// The joins in the roster version of its last batch.
     sent_join_count: u64,
     /// Its version at the last [`Self::check_lost_records`], if the log lacked a part of that.
@@ -127,9 +130,41 @@ impl Follower {
             let state = (self.state.as_ref()).filter(|state| state.cluster == cluster)?;
             let generation = state.worker.as_ref()?.verified_generation?;
             let entry = cluster_state.roster.get(&self.get_worker_id()?)?;
-            Some(!entry.is_member() && entry.generation > generation)
+            // A replaced worker counts while it is connected, because it may yet raise its revision.
+            Some(!entry.is_member() && !entry.is_replaced() && entry.generation > generation)
         };
         self.is_decommissioned() || is_removed() == Some(true)
+    }
+
+    /// Returns the revision at which a later start has replaced this worker. Only a higher revision
+    /// shows that it still runs, because any other state may be a delayed message.
+    pub fn find_replacement(&self, state: &ClusterState) -> Option<u64> {
+        let entry =
+            (state.roster.get(&self.get_worker_id()?)).filter(|entry| entry.is_replaced())?;
+        Some(entry.replacement?.revision)
+    }
+
+    /// Like [`Self::find_replacement`], but returns each revision once.
+    pub fn take_replacement(&mut self, state: &ClusterState) -> Option<u64> {
+        let revision = self.find_replacement(state)?;
+        (self.sent_replacement.replace(revision) != Some(revision)).then_some(revision)
+    }
+
+    pub fn save_start_revision(&self, storage: &mut LogStorage) {
+        if let Some((id, state)) = self.get_worker_id().zip(self.get_worker_state())
+            && storage.get_state().roster.contains_key(&id)
+        {
+            let entry = RosterEntry {
+                start_revision: state.start_revision,
+                ..RosterEntry::new(self.name.clone(), 0)
+            };
+            storage.merge_roster_entry(id, entry);
+        }
+    }
+
+    pub fn can_join(&self, replica: &Replica) -> bool {
+        !self.has_conflicting_list(replica)
+            && self.find_replacement(replica.storage.get_state()).is_none()
     }
 
     /// Returns whether the follower is outside this log's cluster, and lists so many schedulers that
@@ -266,6 +301,9 @@ impl Follower {
                 current_generation.clamp(verified, verified | (GENERATIONS_PER_JOIN - 1)) | 1
             }),
             _ if entry.is_some_and(RosterEntry::is_member) => None,
+            _ if entry.is_some_and(RosterEntry::is_replaced) => {
+                return self.save_start_revision(storage);
+            }
             Some(state) if state.verified_generation.is_some() => {
                 Some((current_generation | 1).saturating_add(1))
             }

@@ -94,6 +94,7 @@ impl Followers {
     pub fn remove_follower(&mut self, id: NodeId, storage: &mut LogStorage) {
         self.set_verification(id, None);
         if let Some(follower) = self.followers.remove(&id) {
+            follower.save_start_revision(storage);
             follower.save_confirmed_count(storage, true);
         }
     }
@@ -105,6 +106,9 @@ impl Followers {
         let mut state = state.clone();
         if let Some(worker) = &mut state.worker {
             adopt_released_roster(&follower.name, worker, &mut replica.storage);
+            for start in std::mem::take(&mut worker.earlier_starts) {
+                replica.storage.replace_start(start);
+            }
         }
         if state.cluster == replica.storage.get_state().get_cluster_id() {
             replica.storage.request_truncation(&state.bounds.start);
@@ -208,7 +212,7 @@ impl Followers {
         {
             let follower = &self.followers[&id];
             let verification = match follower.verification {
-                _ if follower.has_conflicting_list(replica) => Verification::Deferred,
+                _ if !follower.can_join(replica) => Verification::Deferred,
                 Some(Verification::Writing { .. }) if follower.is_awaiting_conversion(replica) => {
                     Verification::Deferred
                 }
@@ -266,8 +270,13 @@ impl Followers {
         while self.sent_record_count < MAX_RECORDS_PER_TICK
             && let Some(id) = self.due_ids.pop_front()
         {
-            let follower = self.followers.get_mut(&id);
-            if let Some(batch) = follower.and_then(|follower| follower.take_batch(replica)) {
+            let Some(follower) = self.followers.get_mut(&id) else {
+                continue;
+            };
+            if let Some(generation) = follower.take_replacement(storage.get_state()) {
+                outputs.push_back(DeletionMessage::Replaced(generation).into_command(id));
+            }
+            if let Some(batch) = follower.take_batch(replica) {
                 self.sent_record_count += batch.count_records();
                 outputs.push_back(DeletionMessage::Records(batch).into_command(id));
             }
@@ -299,7 +308,7 @@ impl Followers {
     /// Returns whether the follower's verification cannot finish yet.
     fn is_deferred(&self, id: &NodeId, replica: &Replica) -> bool {
         let follower = &self.followers[id];
-        follower.has_conflicting_list(replica) || follower.is_awaiting_conversion(replica)
+        !follower.can_join(replica) || follower.is_awaiting_conversion(replica)
     }
 
     fn start_verification(&mut self, id: NodeId, replica: &mut Replica) {
@@ -345,6 +354,8 @@ impl Followers {
                 // The worker may have announced its exit to the other schedulers only, so only a
                 // new state restores its entry.
                 follower.request_state();
+                self.due_ids.push_back(id);
+            } else if follower.find_replacement(storage.get_state()).is_some() {
                 self.due_ids.push_back(id);
             } else {
                 follower.update_roster(storage);

@@ -201,7 +201,9 @@ impl DeletionService {
             }
             DeletionMessage::Sync(sync) => replica.handle_sync(sender, sync),
             &DeletionMessage::Request(id, request) => self.handle_request(now, sender, id, request),
-            DeletionMessage::Pull(_) | DeletionMessage::Reply(..) => {}
+            DeletionMessage::Pull(_)
+            | DeletionMessage::Replaced(_)
+            | DeletionMessage::Reply(..) => {}
         }
     }
 

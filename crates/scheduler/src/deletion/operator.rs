@@ -146,7 +146,7 @@ impl DeletionService {
     /// Returns the names that are only those of decommissioned workers.
     pub fn list_decommissioned_names(&self) -> BTreeSet<&str> {
         let entries = || self.replica.storage.get_state().roster.values();
-        let removed = entries().filter(|entry| !entry.is_member());
+        let removed = entries().filter(|entry| !entry.is_member() && !entry.is_replaced());
         let mut names = BTreeSet::from_iter(removed.map(|entry| &*entry.name));
         for entry in entries().filter(|entry| entry.is_member()) {
             names.remove(&*entry.name);
@@ -159,7 +159,7 @@ impl DeletionService {
     pub fn poll_roster_state(&mut self, worker_name: &str) -> RosterState {
         let roster = &self.replica.storage.get_state().roster;
         let is_member = (roster.values())
-            .filter(|entry| &*entry.name == worker_name)
+            .filter(|entry| &*entry.name == worker_name && !entry.is_replaced())
             .map(|entry| entry.is_member())
             .max();
         match self.list_connected_workers(worker_name)[..] {

@@ -5,8 +5,8 @@ use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    CacheScope, ClusterState, DeletionLog, LogBounds, LogSegment, LogVersion, RosterEntry,
-    Timestamp, WorkerId,
+    CacheScope, ClusterState, DeletionLog, DirectoryStart, LogBounds, LogSegment, LogVersion,
+    RosterEntry, StartReplacement, Timestamp, WorkerId,
 };
 use kvfleet_store::{LogMetadata, LogWrite, SavedLog};
 use rustc_hash::FxBuildHasher;
@@ -169,10 +169,13 @@ impl LogStorage {
         if let Some(changed_ids) = self.state.merge(change) {
             self.revision += 1;
             for id in changed_ids {
-                if let Some(old_revision) = self.entry_revisions.insert(id, self.revision) {
+                if let Some(old_revision) = self.entry_revisions.remove(&id) {
                     self.changed_entries.remove(&(old_revision, id));
                 }
-                self.changed_entries.insert((self.revision, id));
+                if self.state.roster.contains_key(&id) {
+                    self.entry_revisions.insert(id, self.revision);
+                    self.changed_entries.insert((self.revision, id));
+                }
             }
             self.is_dirty = true;
         }
@@ -180,7 +183,8 @@ impl LogStorage {
 
     pub fn merge_roster_entry(&mut self, id: WorkerId, entry: RosterEntry) {
         let previous = self.state.roster.get(&id);
-        if previous < Some(&entry) {
+        let entry = entry.compute_union(previous);
+        if previous != Some(&entry) {
             if entry.is_member() && !previous.is_some_and(RosterEntry::is_member) {
                 self.raise_roster_version();
             }
@@ -196,6 +200,19 @@ impl LogStorage {
         let index = self.state.roster_version.get_index(self.issuer) + 1;
         change.roster_version.raise_index(self.issuer, index);
         self.merge_state(&change);
+    }
+
+    /// Removes the entry of `start`. The start that replaces it must join in the same write.
+    pub fn replace_start(&mut self, start: DirectoryStart) {
+        let previous = (self.state.roster.get(&start.id)).and_then(|entry| entry.replacement);
+        if previous.is_none_or(|previous| previous.revision < start.revision) {
+            let mut entry = RosterEntry::new("".into(), 0);
+            entry.replacement = Some(StartReplacement {
+                revision: start.revision,
+                join_count: self.state.roster_version.count_records(),
+            });
+            self.merge_roster_entry(start.id, entry);
+        }
     }
 
     pub fn remove_from_roster(&mut self, id: WorkerId) {

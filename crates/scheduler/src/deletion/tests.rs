@@ -1,5 +1,6 @@
 //! Orders of messages that are too rare for the simulator's seeds.
 
+mod clones;
 mod connections;
 mod conversion;
 mod epochs;

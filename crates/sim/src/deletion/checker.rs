@@ -12,6 +12,7 @@ use kvfleet_protocol::{BlockKey, CacheScope, LogVersion, PlaceholderBlock, Role,
 use kvfleet_store::MemoryDisk;
 
 use super::Cluster;
+use super::disks::{DetachedDisk, DiskHistory};
 use super::requests::Requests;
 use super::restarts::SchedulerRestarts;
 use super::restores::RevertedDeletions;
@@ -47,28 +48,27 @@ pub(super) struct OpenDeletion {
     unchanged_logs: BTreeMap<NodeIndex, LogVersion>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct WorkerHistory {
     incarnation: u32,
     /// The deleted documents at the last time that the worker had no scheduler.
     deleted_count_while_away: usize,
     /// The worker has restarted or rejoined since this many documents were deleted.
     hidden_count: usize,
-    /// `MAX` from when an old disk is put in until a scheduler has verified it.
-    disk_current_since: Timestamp,
+    disk: DiskHistory,
 }
 
 #[derive(Default)]
 pub(super) struct Checker {
     pub counts: DeletionCounts,
-    /// Disks that were taken out of their workers, and that no operator has declared destroyed,
-    /// each with its [`WorkerHistory::disk_current_since`].
-    pub detached_disks: Vec<(NodeIndex, Timestamp, MemoryDisk<PlaceholderBlock>)>,
-    /// At some time, all schedulers have lost their disks or were restored from a backup.
+    pub detached_disks: Vec<DetachedDisk>,
+    /// At some time, most schedulers have lost their disks or were restored from a backup.
     pub is_log_lost: bool,
     /// A log or an answer has reported a loss, although a majority kept its disks.
     pub has_lost_record: bool,
     pub reverted_deletions: RevertedDeletions,
+    /// The time of the oldest backup that a majority was restored to.
+    oldest_backup_at: Option<Timestamp>,
     restarts: SchedulerRestarts,
     /// The last result of [`SchedulerRestarts::check_majority`].
     has_majority_restarted: bool,
@@ -179,34 +179,67 @@ impl Checker {
         self.open_deletions.insert(id, deletion);
     }
 
-    /// A backup from `copied_at` may lack the later deletions, which [`RevertedDeletions`] checks instead.
-    pub fn record_restored_log(&mut self, copied_at: Timestamp) {
+    /// Follows a restore of backups from `copied_at` or later. [`RevertedDeletions`] takes over the
+    /// later deletions that no listed scheduler's disk has kept.
+    pub fn record_restored_log(&mut self, cluster: &Cluster, copied_at: Timestamp) {
+        // A backup that follows a restore may precede the recovery from it.
+        let copied_at = self.oldest_backup_at.unwrap_or(copied_at).min(copied_at);
+        self.oldest_backup_at = Some(copied_at);
+        let mut kept_version = LogVersion::default();
+        for node in cluster.setup.scenario.topology.get_nodes(Role::Scheduler) {
+            if !cluster.unlisted_schedulers.contains(&node) {
+                kept_version.merge(get_saved_version(cluster, node));
+            }
+        }
+        let is_reverted = |(answered_at, deletion): &(Timestamp, OpenDeletion)| {
+            *answered_at > copied_at
+                && (deletion.records.iter())
+                    .any(|&(issuer, index)| index >= kept_version.get_index(issuer))
+        };
         let accepted = (self.accepted_deletions)
-            .extract_if(.., |(answered_at, _)| *answered_at > copied_at)
+            .extract_if(.., |entry| is_reverted(entry))
             .map(|(_, deletion)| deletion);
         let open = std::mem::take(&mut self.open_deletions).into_values();
         (self.reverted_deletions).record_restore(copied_at, accepted.chain(open));
-        self.deleted_keys
-            .retain(|&(answered_at, _)| answered_at <= copied_at);
-        self.complete_deletions
-            .retain(|&(answered_at, _)| answered_at <= copied_at);
+        self.complete_deletions.retain(|entry| !is_reverted(entry));
+        let is_kept = |&(answered_at, key): &(Timestamp, BlockKey)| {
+            (self.accepted_deletions.iter())
+                .any(|(time, deletion)| *time == answered_at && deletion.keys.contains(&key))
+        };
         for history in self.workers.values_mut() {
             for count in [
                 &mut history.hidden_count,
                 &mut history.deleted_count_while_away,
             ] {
-                *count = self.deleted_keys.len().min(*count);
+                *count = self.deleted_keys[..*count]
+                    .iter()
+                    .filter(|entry| is_kept(entry))
+                    .count();
             }
         }
+        self.deleted_keys.retain(is_kept);
     }
 
-    pub fn record_old_disk(&mut self, node: NodeIndex) {
-        self.workers.entry(node).or_default().disk_current_since = Timestamp::MAX;
+    pub fn copy_disk_history(&self, cluster: &Cluster, node: NodeIndex) -> DiskHistory {
+        let host = cluster.get_node(node);
+        (self.workers[&node].disk).create_copy(host.process.as_ref().map(|_| host.incarnation))
     }
 
-    pub fn record_detached_disk(&mut self, node: NodeIndex, disk: MemoryDisk<PlaceholderBlock>) {
-        let current_since = self.workers[&node].disk_current_since;
-        self.detached_disks.push((node, current_since, disk));
+    /// Puts a disk into its worker, and keeps checking the one that it replaces.
+    pub fn attach_disk(&mut self, cluster: &mut Cluster, mut disk: DetachedDisk) {
+        let (node, history) = (
+            disk.node,
+            &mut self.workers.entry(disk.node).or_default().disk,
+        );
+        std::mem::swap(&mut cluster.get_node_mut(node).disk, &mut disk.disk);
+        std::mem::swap(history, &mut disk.history);
+        disk.disk.set_full(false);
+        self.detached_disks.push(disk);
+        for detached in &mut self.detached_disks {
+            if detached.node == node && detached.history.is_backup_of(history) {
+                detached.history.current_since = Timestamp::MAX;
+            }
+        }
     }
 
     pub fn has_completed_since(&self, time: Timestamp) -> bool {
@@ -302,7 +335,9 @@ impl Checker {
                 .get_worker()
                 .is_some_and(|worker| worker.get_store().is_verified())
             {
-                history.disk_current_since = history.disk_current_since.min(cluster.now);
+                history
+                    .disk
+                    .record_verification(cluster.now, host.incarnation);
             }
             let mut hidden_keys =
                 (self.deleted_keys[..history.hidden_count].iter()).map(|(_, key)| key);
@@ -319,20 +354,15 @@ impl Checker {
 
     /// From a 200 on, no covered block is on a disk that has been current since the deletion was sent.
     fn check_disks(&self, cluster: &Cluster) -> anyhow::Result<()> {
-        let attached = (self.workers.iter()).map(|(&node, history)| {
-            (
-                node,
-                history.disk_current_since,
-                &cluster.get_node(node).disk,
-            )
-        });
+        let attached = (self.workers.iter())
+            .map(|(&node, history)| (node, &history.disk, &cluster.get_node(node).disk));
         let detached = (self.detached_disks.iter())
-            .map(|(node, current_since, disk)| (*node, *current_since, disk));
-        for (node, current_since, disk) in attached.chain(detached) {
+            .map(|detached| (detached.node, &detached.history, &detached.disk));
+        for (node, history, disk) in attached.chain(detached) {
             let stored_ids = list_content_ids(disk);
             let is_stored = |key| stored_ids.contains(&get_content_id(key));
             let deletions = self.complete_deletions.iter().map(|(_, deletion)| deletion);
-            for deletion in deletions.filter(|deletion| current_since <= deletion.sent_at) {
+            for deletion in deletions.filter(|deletion| history.current_since <= deletion.sent_at) {
                 let name = &cluster.get_node(node).name;
                 ensure!(
                     !deletion.keys.iter().copied().any(is_stored),

@@ -12,6 +12,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::Cluster;
 use super::checker::Checker;
+use super::disks::{DetachedDisk, DiskHistory};
 use crate::event::Input;
 use crate::network::{Partition, PeerLink};
 use crate::node::{Node, Process};
@@ -33,7 +34,10 @@ enum Action {
     /// The same, with connections that end at once.
     Disconnect,
     CopyDisks,
+    /// For a worker, this starts a clone. The disk that it replaces keeps its blocks.
     OldDisk,
+    /// A worker starts on a disk that another has replaced.
+    DetachedDisk,
     /// For a worker, this makes a new one. Its old disk stays on the roster.
     EmptyDisk,
     Decommission,
@@ -41,13 +45,15 @@ enum Action {
     LoseLog,
     /// Every scheduler returns to a copy of its disk, all from one time.
     RestoreLog,
+    /// Every node stops, and a majority of the schedulers returns to copies of any ages.
+    RollBackMajority,
     /// A worker crashes in its next SSD write.
     TearWrite,
     /// A worker's volume has no free space.
     FillVolume,
 }
 
-const WEIGHTED_ACTIONS: [(Action, u32); 14] = [
+const WEIGHTED_ACTIONS: [(Action, u32); 16] = [
     (Action::Kill, 30),
     (Action::KillAll, 8),
     (Action::Pause, 15),
@@ -55,11 +61,13 @@ const WEIGHTED_ACTIONS: [(Action, u32); 14] = [
     (Action::Disconnect, 25),
     (Action::CopyDisks, 25),
     (Action::OldDisk, 30),
+    (Action::DetachedDisk, 15),
     (Action::EmptyDisk, 15),
     (Action::Decommission, 10),
     (Action::ChangeSchedulers, 25),
     (Action::LoseLog, 2),
     (Action::RestoreLog, 4),
+    (Action::RollBackMajority, 6),
     (Action::TearWrite, 20),
     (Action::FillVolume, 10),
 ];
@@ -80,6 +88,7 @@ struct Backup {
     copied_at: Timestamp,
     unlisted_schedulers: BTreeSet<NodeIndex>,
     disks: Vec<Disks>,
+    histories: BTreeMap<NodeIndex, DiskHistory>,
 }
 
 pub(super) struct Faults {
@@ -87,8 +96,8 @@ pub(super) struct Faults {
     random: Xoshiro256PlusPlus,
     ends: BTreeMap<FaultEnd, Timestamp>,
     copies: Vec<Backup>,
-    /// The schedulers were restored, and not every worker has rejoined them since.
-    is_restoring: bool,
+    /// The workers that have had several disks. An operator declares no other worker's disk destroyed.
+    replaced_workers: BTreeSet<NodeIndex>,
     /// The schedulers that have not caught up since they got an old or empty disk.
     recovering_schedulers: BTreeSet<NodeIndex>,
     /// The length of the list of schedulers is between this and their number.
@@ -131,7 +140,7 @@ impl Faults {
             random,
             ends: BTreeMap::new(),
             copies: Vec::new(),
-            is_restoring: false,
+            replaced_workers: BTreeSet::new(),
             recovering_schedulers: BTreeSet::new(),
         };
         faults.change_schedulers(cluster);
@@ -195,10 +204,20 @@ impl Faults {
                     copied_at: cluster.now,
                     unlisted_schedulers: cluster.unlisted_schedulers.clone(),
                     disks: hosts.map(copy_disks).collect(),
+                    histories: (self.topology.get_workers())
+                        .map(|node| (node, checker.copy_disk_history(cluster, node)))
+                        .collect(),
                 });
             }
             Action::OldDisk | Action::EmptyDisk => {
                 self.replace_disk(cluster, checker, node, action)
+            }
+            Action::DetachedDisk => {
+                if let Some(index) = (0..checker.detached_disks.len()).choose(&mut self.random) {
+                    let disk = checker.detached_disks.swap_remove(index);
+                    self.kill_node(cluster, disk.node);
+                    checker.attach_disk(cluster, disk);
+                }
             }
             Action::Decommission => {
                 (cluster.ready_inputs)
@@ -222,6 +241,7 @@ impl Faults {
                 }
             }
             Action::RestoreLog => self.restore_log(cluster, checker),
+            Action::RollBackMajority => self.roll_back_majority(cluster, checker),
             Action::TearWrite => {
                 let written_part = pick(
                     &mut self.random,
@@ -291,20 +311,15 @@ impl Faults {
             };
             tracing::debug!(node, status = ?service.get_status());
             for name in self
-                .topology
-                .get_workers()
-                .map(|worker| self.topology.get_name(worker))
+                .replaced_workers
+                .iter()
+                .map(|&worker| self.topology.get_name(worker))
             {
                 if service.find_connected_worker(&name).is_some() {
                     service.forget_worker(&name);
                 }
             }
         }
-    }
-
-    /// An operator sends no deletion between a restore and the return of the workers.
-    pub fn allows_deletions(&self) -> bool {
-        !self.is_restoring
     }
 
     /// The documented recovery from a lost or restored log: once every worker has rejoined, the
@@ -324,9 +339,7 @@ impl Faults {
             return;
         };
         checker.detached_disks.clear();
-        if service.confirm_roster() && service.get_status().totals.unverified_worker_count == 0 {
-            self.is_restoring = false;
-        }
+        service.confirm_roster();
     }
 
     /// A worker with an empty disk need not join the roster, which a decommissioned one does not.
@@ -353,13 +366,36 @@ impl Faults {
         let Some(backup) = copies.choose(&mut self.random) else {
             return;
         };
-        (checker.is_log_lost, self.is_restoring) = (true, true);
-        checker.record_restored_log(backup.copied_at);
+        checker.is_log_lost = true;
         for (node, (_, saved_log)) in self.topology.get_nodes(Role::Scheduler).zip(backup.disks) {
             self.kill_node(cluster, node);
             self.recovering_schedulers.insert(node);
             cluster.get_node_mut(node).saved_log = saved_log;
         }
+        checker.record_restored_log(cluster, backup.copied_at);
+    }
+
+    /// No running node remembers the later log, and the other schedulers may lack it too.
+    fn roll_back_majority(&mut self, cluster: &mut Cluster, checker: &mut Checker) {
+        let mut copies = std::mem::take(&mut self.copies);
+        copies.retain(|copy| copy.unlisted_schedulers == cluster.unlisted_schedulers);
+        let Some(oldest) = copies.first() else {
+            return;
+        };
+        checker.is_log_lost = true;
+        (0..self.topology.get_node_count()).for_each(|node| self.kill_node(cluster, node));
+        let schedulers = self.topology.get_nodes(Role::Scheduler);
+        let listed =
+            Vec::from_iter(schedulers.filter(|node| !cluster.unlisted_schedulers.contains(node)));
+        let count = self
+            .random
+            .random_range(listed.len() / 2 + 1..=listed.len());
+        for &node in listed.choose_multiple(&mut self.random, count) {
+            let copy = &copies[self.random.random_range(0..copies.len())];
+            self.recovering_schedulers.insert(node);
+            cluster.get_node_mut(node).saved_log = copy.disks[node].1.clone();
+        }
+        checker.record_restored_log(cluster, oldest.copied_at);
     }
 
     /// The cube gives mostly brief faults, which race with the protocol, and some that outlast a truncation.
@@ -424,14 +460,18 @@ impl Faults {
             }
             Role::Scheduler | Role::Gateway => {}
             _ => {
-                let detached_disk = std::mem::replace(&mut cluster.get_node_mut(node).disk, disk);
-                if copy.is_some() {
-                    // The copy takes the place of the disk that it was made from.
-                    checker.detached_disks.retain(|&(owner, ..)| owner != node);
-                    checker.record_old_disk(node);
-                } else {
-                    checker.record_detached_disk(node, detached_disk);
-                }
+                let history = copy
+                    .map(|copy| copy.histories[&node].clone())
+                    .unwrap_or_default();
+                self.replaced_workers.insert(node);
+                checker.attach_disk(
+                    cluster,
+                    DetachedDisk {
+                        node,
+                        history,
+                        disk,
+                    },
+                );
             }
         }
         self.kill_node(cluster, node);

@@ -6,6 +6,7 @@
 
 mod caching;
 mod checker;
+mod disks;
 mod faults;
 mod requests;
 mod restarts;
@@ -256,7 +257,7 @@ impl DeletionRun {
             .get_nodes(Role::Gateway);
         let (gateway, scope) = (self.random.random_range(gateways), self.draw_scope());
         let id = self.cluster.deletions.len();
-        if self.faults.allows_deletions() && !self.cluster.faults.paused_nodes.contains(&gateway) {
+        if !self.cluster.faults.paused_nodes.contains(&gateway) {
             self.cluster.dispatch_input(gateway, Input::Delete(scope));
         }
         if id < self.cluster.deletions.len() {

@@ -23,7 +23,8 @@ use super::migration::{migrate_version_1, remove_version_1_files};
 use super::recovery::{RecoveredDisk, rebuild_extents};
 use super::reserve::{VolumeSpace, is_out_of_space, retry_with_freed_space};
 use super::slot_files::{LARGE_BLOCK_BYTES, SlotFiles};
-use super::worker_log::{LogIdentity, open_worker_log, read_or_create_id};
+use super::starts::{record_start, save_start};
+use super::worker_log::{LogIdentity, open_worker_log};
 use crate::ssd_space::SizedSlots;
 use crate::{SsdErasure, SsdRead, SsdWrite, StoreOptions};
 
@@ -128,8 +129,8 @@ impl FileDisk {
             extents,
             written_slots,
             needs_scrub: !was_closed,
+            directory: DataDirectory::Open(record_start(directory, &mut saved.metadata)?),
             saved,
-            directory: DataDirectory::Open(read_or_create_id(directory)?),
         };
         Ok((disk, recovered))
     }
@@ -181,6 +182,9 @@ impl FileDisk {
                 *owner,
                 self.first_sequence_number,
             )?;
+        }
+        if let Some(start) = job.start {
+            save_start(&self.directory, start)?;
         }
         if let Some(write) = &job.log_write {
             remove_version_1_files(&self.directory)?;

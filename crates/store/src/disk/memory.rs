@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use kvfleet_protocol::{BlockKey, BlockOwner, DataDirectory, DeletionLog, Payload, WorkerId};
+use kvfleet_protocol::{
+    BlockKey, BlockOwner, DataDirectory, DeletionLog, DirectoryStart, Payload, WorkerId,
+};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashSet;
@@ -52,7 +54,8 @@ pub struct MemoryDisk<P> {
     damaged_slots: FxHashSet<SlotAddress>,
     /// The blocks whose bytes torn writes have left under another record, or under none.
     hidden_blocks: Vec<(SlotAddress, BlockKey, Option<BlockOwner>)>,
-    directory: DataDirectory,
+    /// The starts that a directory has files for, the latest last.
+    starts: Vec<DirectoryStart>,
     saved: SavedLog<LogIdentity>,
     next_sequence_number: u64,
     is_full: bool,
@@ -64,7 +67,7 @@ impl<P> Default for MemoryDisk<P> {
             ranges: BTreeMap::new(),
             damaged_slots: FxHashSet::default(),
             hidden_blocks: Vec::new(),
-            directory: DataDirectory::Absent,
+            starts: Vec::new(),
             saved: SavedLog::default(),
             next_sequence_number: 0,
             is_full: false,
@@ -73,11 +76,10 @@ impl<P> Default for MemoryDisk<P> {
 }
 
 impl<P: Payload> MemoryDisk<P> {
-    /// Gives the disk `worker_id`, unless it has one.
-    pub fn assign_id(&mut self, worker_id: WorkerId) {
-        if self.directory == DataDirectory::Absent {
-            self.directory = DataDirectory::Open(worker_id);
-        }
+    /// Records the start of a worker. A disk without one stands for no data directory.
+    pub fn record_start(&mut self, id: WorkerId) {
+        self.saved.metadata.evict_starts(&mut self.starts);
+        self.starts.push(DirectoryStart { id, revision: 0 });
     }
 
     /// Returns the contents for a new store with the options of the one that wrote them.
@@ -106,12 +108,15 @@ impl<P: Payload> MemoryDisk<P> {
             slot_bytes: (slot >> 32) as u32,
             slots: slot as u32..slot as u32 + 1,
         }));
+        let mut saved = self.saved.clone();
+        saved.metadata.starts.clone_from(&self.starts);
         RecoveredDisk {
             needs_scrub: !self.hidden_blocks.is_empty(),
             extents: rebuild_extents(records),
             written_slots,
-            saved: self.saved.clone(),
-            directory: self.directory,
+            saved,
+            directory: (self.starts.last())
+                .map_or(DataDirectory::Absent, |start| DataDirectory::Open(start.id)),
         }
     }
 
@@ -187,6 +192,9 @@ impl<P: Payload> MemoryDisk<P> {
         for SizedSlots { slot_bytes, slots } in &job.slots {
             let get_address = |slot| compute_address(*slot_bytes, slot);
             self.erase_slots(get_address(slots.start)..get_address(slots.end));
+        }
+        if let Some((saved, start)) = self.starts.last_mut().zip(job.start) {
+            *saved = start;
         }
         if let Some(write) = &job.log_write {
             self.saved.apply_write(write);

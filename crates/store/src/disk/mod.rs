@@ -11,6 +11,7 @@ mod recovery;
 mod released_log;
 mod reserve;
 mod slot_files;
+mod starts;
 mod worker_log;
 
 pub use file::{DiskError, FileDisk, lock_directory};

@@ -4,15 +4,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
-use kvfleet_protocol::{ClusterId, LogBounds, LogVersion, WorkerId};
+use kvfleet_protocol::{ClusterId, DirectoryStart, LogBounds, LogVersion};
 use serde::{Deserialize, Serialize};
 
 use super::log_file::{LogFile, LogMetadata, LogWrite, SavedLog, read_regular_file};
-use super::open::open_regular_file;
 use super::released_log::{RELEASED_LOG_FILE_NAME, ReleasedLog};
 
 const FILE_NAME: &str = "kvfleet-v3.deletions";
-const ID_FILE_PREFIX: &str = "kvfleet-v3.id-";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LogIdentity {
@@ -29,6 +27,9 @@ pub struct LogIdentity {
     /// such a release saved this log last.
     #[serde(default)]
     pub first_sequence_number: Option<u64>,
+    /// The oldest first, and the running process last. See [`super::starts`].
+    #[serde(default)]
+    pub starts: Vec<DirectoryStart>,
 }
 
 impl LogMetadata for LogIdentity {
@@ -57,21 +58,4 @@ pub(super) fn open_worker_log(
         fs::remove_file(released_path)?;
     }
     Ok((file, saved))
-}
-
-/// Returns the directory's id, and gives it one if it has none. The id is the name of an empty
-/// file, so damage to any file's content leaves the worker's entry on the roster valid.
-pub(super) fn read_or_create_id(directory: &Path) -> io::Result<WorkerId> {
-    let mut ids = Vec::new();
-    for entry in fs::read_dir(directory)? {
-        let name = entry?.file_name();
-        let digits = name
-            .to_str()
-            .and_then(|name| name.strip_prefix(ID_FILE_PREFIX));
-        ids.extend(digits.and_then(|digits| u64::from_str_radix(digits, 16).ok()));
-    }
-    let id = ids.into_iter().min().unwrap_or_else(rand::random);
-    open_regular_file(&directory.join(format!("{ID_FILE_PREFIX}{id:016x}")))?;
-    fs::File::open(directory)?.sync_all()?;
-    Ok(WorkerId(id))
 }

@@ -26,6 +26,18 @@ impl<P: Payload> Store<P> {
         &self.coverage.identity
     }
 
+    /// Returns the [`kvfleet_protocol::DirectoryStart::revision`] that schedulers may know.
+    pub fn get_start_revision(&self) -> u64 {
+        self.purge.start_revision.announced
+    }
+
+    /// Makes that revision at least `min_revision` at once, and saves a higher one.
+    pub fn raise_start_revision(&mut self, min_revision: u64) {
+        let revision = &mut self.purge.start_revision;
+        revision.announced = revision.announced.max(min_revision);
+        revision.is_requested = !self.coverage.identity.starts.is_empty();
+    }
+
     pub fn get_data_directory(&self) -> DataDirectory {
         self.directory
     }

@@ -77,7 +77,8 @@ impl<P: Payload> Store<P> {
     /// Starts an erasure if one is due.
     /// Demotion pauses until it is passed to [`Self::finish_erasure`].
     pub fn begin_erasure(&mut self, now: Timestamp) -> Option<SsdErasure> {
-        let mut job = self.purge.begin_erasure(now, &mut self.ssd_space)?;
+        let start = self.coverage.identity.starts.last();
+        let mut job = self.purge.begin_erasure(now, &mut self.ssd_space, start)?;
         let ids = self.purge.take_revealed_ids().into_iter();
         // No write begins during the job, so none of these slots can get another block.
         for extent in ids.filter_map(|id| self.table.extents.get(id as usize)) {

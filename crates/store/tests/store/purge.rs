@@ -204,6 +204,23 @@ fn concurrent_deletions_cover_the_blocks_of_both_sides() {
 }
 
 #[test]
+fn a_directory_drops_only_the_starts_that_a_verified_one_has_replaced() {
+    let (directory, options) = (tempdir().unwrap(), create_options(20, 20));
+    let start_worker = |is_verified| {
+        let mut tiers = Tiers::open(directory.path(), options);
+        if is_verified {
+            tiers.purge();
+        }
+        tiers.store.get_identity().starts.clone()
+    };
+    let first_id = start_worker(true)[0].id;
+    let [unverified, verified] =
+        [false, true].map(|is_verified| (0..40).fold(Vec::new(), |_, _| start_worker(is_verified)));
+    assert_eq!((unverified.len(), unverified[0].id), (41, first_id));
+    assert_eq!(verified.len(), 33);
+}
+
+#[test]
 fn a_damaged_log_keeps_its_leading_records_and_takes_the_others_again() {
     let (directory, options) = (tempdir().unwrap(), create_options(100, 100));
     let (mut tiers, mut log) = (
@@ -213,7 +230,7 @@ fn a_damaged_log_keeps_its_leading_records_and_takes_the_others_again() {
     for salt in ["x", "y", "z"] {
         delete_scope(&mut tiers, &mut log, CacheScope::new("a", Some(salt)));
     }
-    let data_directory = tiers.store.get_data_directory();
+    let mut last_start = tiers.store.get_identity().starts[0];
     drop(tiers);
     let path = directory.path().join(LOG_FILE_NAME);
     let intact_bytes = fs::read(&path).unwrap();
@@ -224,10 +241,11 @@ fn a_damaged_log_keeps_its_leading_records_and_takes_the_others_again() {
         let mut tiers = Tiers::open(directory.path(), options);
         let record_count = tiers.store.get_deletion_log().count_retained_records();
         assert_eq!(record_count as usize, offset * 3 / intact_bytes.len());
-        assert_eq!(tiers.store.get_data_directory(), data_directory);
+        assert!(tiers.store.get_identity().starts.contains(&last_start));
         send_log(&mut tiers, &log, 1);
         drop(tiers);
         let store = Tiers::open(directory.path(), options).store;
+        last_start = *store.get_identity().starts.last().unwrap();
         assert_eq!(store.get_deletion_log().get_version(), log.get_version());
     }
 }

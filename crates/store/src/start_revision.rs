@@ -1,0 +1,39 @@
+//! When a store raises the [`kvfleet_protocol::DirectoryStart::revision`] of its process.
+
+use std::time::Duration;
+
+use kvfleet_protocol::Timestamp;
+
+/// The shortest time between two revisions for writes. Each costs a sync and a message to each scheduler.
+const REVISION_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct StartRevision {
+    /// Rises only once it is saved, so that the start after a crash replaces this one. The
+    /// exception is a worker whose copy has replaced it, which may not be able to save yet.
+    pub announced: u64,
+    /// Blocks were written since the last revision began.
+    pub has_new_writes: bool,
+    /// The next revision does not wait for a write or the interval.
+    pub is_requested: bool,
+    next_revision_at: Timestamp,
+}
+
+impl StartRevision {
+    /// Returns the revision to save, if one is due.
+    pub fn poll_revision(&mut self, now: Timestamp) -> Option<u64> {
+        let is_due = self.is_requested || (self.has_new_writes && now >= self.next_revision_at);
+        is_due.then(|| {
+            (self.is_requested, self.has_new_writes) = (false, false);
+            self.next_revision_at = now + REVISION_INTERVAL;
+            self.announced.saturating_add(1)
+        })
+    }
+
+    pub fn finish_revision(&mut self, revision: u64, is_saved: bool) {
+        match is_saved {
+            true => self.announced = self.announced.max(revision),
+            false => self.has_new_writes = true,
+        }
+    }
+}
