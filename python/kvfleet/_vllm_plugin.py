@@ -81,9 +81,7 @@ def register_hooks() -> None:
     @functools.wraps(create_connector)
     def observe_connector(*args: Any, **kwargs: Any) -> Any:
         connector = create_connector(*args, **kwargs)
-        parts = _list_parts(connector)
-        _require_single_pool_writer(parts)
-        _guard_lmcache_connectors(parts)
+        _require_single_pool_writer(_list_parts(connector))
         return connector
 
     @functools.wraps(get_registered_class)
@@ -129,18 +127,6 @@ def _require_single_pool_writer(parts: list[Any]) -> None:
             f"kvfleet does not support a MultiConnector with {names}: each may write to the pool, "
             "and the deletion of a cache_salt would miss blocks. Keep only one of them"
         )
-
-
-def _guard_lmcache_connectors(parts: list[Any]) -> None:
-    for connector in _select_instances(parts, _LMCACHE_CLASS_NAMES):
-        from kvfleet._lmcache_corrections import add_corrections
-
-        add_corrections(connector)
-        # A rank's connector has none.
-        if hasattr(connector, "scheduler_adapter"):
-            from kvfleet._vllm_preemptions import observe_preemptions
-
-            observe_preemptions()
 
 
 def _uses_kvfleet(transfer: KVTransferConfig | dict[str, Any] | None) -> bool:

@@ -1,7 +1,6 @@
 """The pool as a `native_plugin` L2 adapter of LMCache."""
 
 import argparse
-import functools
 import itertools
 import json
 import logging
@@ -20,9 +19,8 @@ import numpy as np
 from kvfleet import UNKNOWN_SALT, PoolClient, PoolError, hash_salt
 from kvfleet._lazy_client import LazyClient
 from kvfleet._lmcache_reservations import discard_abandoned_writes
-from kvfleet._lmcache_restarts import RestartGuard, reject_unknown_ranks
+from kvfleet._lmcache_restarts import reject_unknown_ranks
 from kvfleet._lmcache_scopes import ScopeService
-from kvfleet._local_model import LocalModel
 from kvfleet._scopes import RecentValues, parse_epoch
 
 logger = logging.getLogger(__name__)
@@ -49,6 +47,10 @@ DERIVED_SALT_PREFIX = "kvfleet-"
 _DERIVED_SALT = re.compile(DERIVED_SALT_PREFIX + ".*([0-9a-f]{16})-([0-9a-f]{16})")
 # A derived salt with this prefix marks an object that bypasses the pool.
 LOCAL_SALT_PREFIX = DERIVED_SALT_PREFIX + "local"
+_CONNECTOR_INSTRUCTION = (
+    'Start vLLM with "kv_connector": "KvfleetLMCacheConnector" and "kv_connector_module_path": '
+    '"kvfleet.vllm.lmcache" of this release'
+)
 
 
 def _extract_model_name(key: str) -> str:
@@ -104,41 +106,27 @@ def _require_lock(deadline: float) -> None:
 class KvfleetL2Adapter:
     """Stores each object as a chain of one key, since LMCache's keys already cover the prefix.
 
-    Those keys omit the model's revision, the data type and the memory layout, so `namespace` must
-    identify them. They cover LoRA adapters and weight updates only if `KvfleetLMCacheConnector`
-    built them. Other keys are refused, unless `assume_fixed_weights` states that no engine has
-    either. The other arguments are those of `PoolClient`.
+    It accepts only the keys of `KvfleetLMCacheConnector`. `namespace` must identify what those omit,
+    such as weights from an object store. The other arguments are those of `PoolClient`.
     """
 
-    def __init__(
-        self,
-        namespace: str,
-        # Admits LMCache's own connectors. It is off because one LoRA request through them causes
-        # wrong answers (journal/engine-keys.md).
-        assume_fixed_weights: bool = False,
-        **client_options: Any,
-    ) -> None:
-        if not isinstance(assume_fixed_weights, bool):
-            raise TypeError(
-                f"assume_fixed_weights must be true or false, not {assume_fixed_weights!r}"
+    def __init__(self, namespace: str, **client_options: Any) -> None:
+        if "assume_fixed_weights" in client_options:
+            raise ValueError(
+                "assume_fixed_weights was removed in kvfleet 0.5.0. Delete it from adapter_params. "
+                + _CONNECTOR_INSTRUCTION
             )
-        self._assume_fixed_weights = assume_fixed_weights
         self._key_prefix = f"lmcache:{len(namespace)}:{namespace}"
         self._pool = LazyClient(client_options, logger)
         self._scopes = RecentValues[str]()
         self._start_time = time.monotonic()
         # For each salt, the scope of a request that started with this adapter.
         self._initial_scopes = RecentValues[str]()
-        self._get_model = functools.cache(LocalModel)
-        self._restart_guard = RestartGuard(MODEL_NAME_PREFIX)
         # Only a server has imported this, and only a server has engines.
-        if module := sys.modules.get("lmcache.v1.multiprocess.engine_context"):
+        if "lmcache.v1.multiprocess.engine_context" in sys.modules:
             ScopeService(self._pool).register_handler()
             reject_unknown_ranks()
             discard_abandoned_writes()
-            if assume_fixed_weights:
-                self._observe_engines(module.LayoutDescRegistry)
-                self._restart_guard.observe_registrations()
         self._lock_seconds = _read_lock_seconds()
         self._has_last_call_failed = False
         self._batch_executor = ThreadPoolExecutor(_CONCURRENT_BATCHES, "kvfleet-batch")
@@ -200,30 +188,11 @@ class KvfleetL2Adapter:
         self._call_executor.shutdown()
         os.close(self._event_fd)
 
-    def _observe_engines(self, registry_class: Any) -> None:
-        """Identify a model when its engine registers, which is soon after it has loaded the weights."""
-        register_layout = registry_class.register
-
-        def register_model(registry: Any, name: str, *args: Any, **kwargs: Any) -> Any:
-            if not name.startswith(MODEL_NAME_PREFIX):
-                self._get_model(name).register_engine()
-            return register_layout(registry, name, *args, **kwargs)
-
-        registry_class.register = register_model
-
     def _require_safe_key(self, key: str) -> None:
-        if not (
-            self._assume_fixed_weights
-            or key.startswith(MODEL_NAME_PREFIX)
-            or _TEST_KEY.match(key)
-        ):
+        if not (key.startswith(MODEL_NAME_PREFIX) or _TEST_KEY.match(key)):
             raise ValueError(
                 f"kvfleet neither stores nor serves blocks of the model {_extract_model_name(key)!r}, "
-                "because the keys of its engine's connector omit some inputs. Start vLLM "
-                'with "kv_connector": "KvfleetLMCacheConnector" and "kv_connector_module_path": '
-                '"kvfleet.vllm.lmcache" of this release. If no engine updates its weights or takes '
-                "LoRA adapters, embeddings or multimodal inputs, you can instead add "
-                '"assume_fixed_weights": true to adapter_params'
+                f"because the keys of its engine's connector omit some inputs. {_CONNECTOR_INSTRUCTION}"
             )
 
     @contextmanager
@@ -266,13 +235,10 @@ class KvfleetL2Adapter:
             self._require_safe_key(key)
             if _extract_salt(key).startswith(LOCAL_SALT_PREFIX):
                 return False
-            if _extract_model_name(key) in bypassed_models:
-                return False
             scope = scopes[index] or new_scopes[salts[index]].result()
             if is_lookup:
                 self._scopes.record_value([key], scope)
-            digest = model_digests.get(_extract_model_name(key))
-            chain = [self._key_prefix + (digest.result() if digest else "") + key]
+            chain = [self._key_prefix + key]
             with self._use_client(submission_time) as client:
                 epoch = _parse_key_epoch(key)
                 if epoch is None and is_store and not scopes[index]:
@@ -282,8 +248,6 @@ class KvfleetL2Adapter:
                     return False
                 return call(client.with_scope(scope), chain, index)
 
-        # This is a copy, because a call may still be queued when its model's bypass ends.
-        bypassed_models = self._restart_guard.bypassed_models.copy()
         salts = [_parse_salt(key) for key in keys]
         scopes = [None if is_lookup else self._scopes.find_value([key]) for key in keys]
         # The executor starts calls in order, so `run_call` waits for none that is still queued.
@@ -292,11 +256,6 @@ class KvfleetL2Adapter:
             for salt in {
                 salt for salt, scope in zip(salts, scopes, strict=True) if not scope
             }
-        }
-        model_digests = {
-            name: self._call_executor.submit(self._get_model(name).compute_digest)
-            for name in set(map(_extract_model_name, keys))
-            if self._assume_fixed_weights and not name.startswith(MODEL_NAME_PREFIX)
         }
         operation_id = next(self._operation_ids)
         futures = [

@@ -14,8 +14,8 @@ from kvfleet import PoolClient
 from kvfleet._lazy_client import LazyClient
 from kvfleet._scopes import EpochSelector, parse_epoch
 from kvfleet.lmcache import LOCAL_SALT_PREFIX, KvfleetL2Adapter
-from kvfleet.vllm.lmcache import LMCacheMPConnector
 from kvfleet.vllm.lmcache_stores import StoreGuard
+from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from lmcache.v1.distributed.api import MemoryLayoutDesc, ObjectKey
 from lmcache.v1.distributed.config import L1ManagerConfig, L1MemoryManagerConfig
 from lmcache.v1.distributed.error import L1Error

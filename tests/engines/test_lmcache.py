@@ -65,33 +65,24 @@ def build_keys(
 
 
 @pytest.mark.parametrize("model", ["llama", "bench-model", "kvfleet:llama"])
-def test_keys_of_other_connectors_need_fixed_weights(
+def test_keys_of_other_connectors_are_refused(
     pool: Cluster, caplog: pytest.LogCaptureFixture, model: str
 ) -> None:
-    strict, permissive = (
-        KvfleetL2Adapter("stock", schedulers=pool.get_schedulers(), **options)
-        for options in [{}, {"assume_fixed_weights": True}]
-    )
+    adapter = KvfleetL2Adapter("stock", schedulers=pool.get_schedulers())
     # A request chooses the salt, which is a key's last field.
     keys = [f"{key}@{MODEL_NAME_PREFIX}" for key in build_keys("a", model)]
-    for adapter, is_accepted in [(permissive, True), (strict, False)]:
-        buffer = memoryview(bytearray(4))
-        for submit, arguments in [
-            (adapter.submit_batch_set, [keys, [memoryview(b"four")]]),
-            (adapter.submit_batch_exists, [keys]),
-            (adapter.submit_batch_get, [keys, [buffer]]),
-        ]:
-            assert wait_for_completion(adapter, submit(*arguments))[3] == [is_accepted]
-        assert (buffer == b"four") == is_accepted
-        adapter.close()
-    for name in [repr(model), "KvfleetLMCacheConnector", "assume_fixed_weights"]:
-        assert name in caplog.text
+    assert store_values(adapter, keys) == [False]
+    assert wait_for_completion(adapter, adapter.submit_batch_exists(keys))[3] == [False]
+    assert read_values(adapter, keys) == [None]
+    adapter.close()
+    for name in [repr(model), "KvfleetLMCacheConnector"]:
+        assert caplog.text.count(name) == 3
 
 
-def test_a_string_does_not_enable_assume_fixed_weights(pool: Cluster) -> None:
-    with pytest.raises(TypeError, match="assume_fixed_weights must be true or false"):
+def test_assume_fixed_weights_is_refused_with_the_upgrade_step(pool: Cluster) -> None:
+    with pytest.raises(ValueError, match="was removed.*KvfleetLMCacheConnector"):
         KvfleetL2Adapter(
-            "stock", assume_fixed_weights="false", schedulers=pool.get_schedulers()
+            "stock", assume_fixed_weights=True, schedulers=pool.get_schedulers()
         )
 
 

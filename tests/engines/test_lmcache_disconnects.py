@@ -5,9 +5,9 @@ from unittest.mock import MagicMock, Mock
 
 import pytest
 from harness import wait_until
-from kvfleet.vllm.lmcache import LMCacheMPConnector
+from kvfleet.vllm.lmcache import KvfleetLMCacheConnector
+from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from lmcache.integration.vllm.vllm_multi_process_adapter import LMCacheMPWorkerAdapter
-from test_lmcache_stores import apply_plugin, build_stock_scheduler
 from test_vllm_configuration import base_config, config  # noqa: F401
 from test_vllm_requests import BLOCK_TOKENS, build_request, pool_config  # noqa: F401
 from test_vllm_steps import lmcache_scheduler, wait_for_tracker  # noqa: F401
@@ -74,22 +74,9 @@ def test_a_request_that_is_aborted_during_its_lookup_releases_its_locks_afterwar
     assert not scheduler.has_pending_push_work() and not scheduler.request_trackers
 
 
-@pytest.mark.parametrize(
-    "has_plugin",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="Known issue: without the plugin, a disconnect during a load crashes vLLM with LMCache's own connector",
-            ),
-        ),
-    ],
-)
-def test_the_stock_connector_reports_an_aborted_load_once(
-    monkeypatch: pytest.MonkeyPatch, has_plugin: bool
+def test_an_aborted_load_is_reported_once(
+    lmcache_scheduler,  # noqa: F811
+    monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     """vLLM frees the request at the first report, and fails an assertion at the second."""
     monkeypatch.setattr(LMCacheMPWorkerAdapter, "is_healthy", True)
@@ -107,12 +94,10 @@ def test_the_stock_connector_reports_an_aborted_load_once(
         model_name="model",
         parallel_strategy=MagicMock(),
     )
-    scheduler, rank = build_stock_scheduler(), object.__new__(LMCacheMPConnector)
+    scheduler, rank = lmcache_scheduler, object.__new__(KvfleetLMCacheConnector)
     rank.lazy_offload, rank.worker_adapter = False, adapter
     for connector in [scheduler, rank]:
         connector._can_store = True
-        if has_plugin:
-            apply_plugin(connector, monkeypatch)
     load = Mock(request_id="aborted", direction="RETRIEVE")
     steps = [SimpleNamespace(requests=[load]), SimpleNamespace(requests=[])]
     monkeypatch.setattr(

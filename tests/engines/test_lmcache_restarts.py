@@ -1,8 +1,6 @@
 """Engines that keep running while their LMCache server restarts."""
 
-import secrets
 import threading
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from pathlib import Path
@@ -11,7 +9,7 @@ from unittest.mock import Mock
 import pytest
 from answers import complete
 from harness import Cluster, find_free_port, start_engines, wait_until
-from kvfleet.lmcache import MODEL_NAME_PREFIX, KvfleetL2Adapter
+from kvfleet.lmcache import KvfleetL2Adapter
 from kvfleet.vllm.lmcache import KvfleetLMCacheConnector
 from lmcache.integration.vllm.lmcache_mp_metadata import LMCacheMPConnectorMetadata
 from lmcache.integration.vllm.mp_lookup_state import LookupState
@@ -19,18 +17,13 @@ from lmcache.integration.vllm.vllm_multi_process_adapter import (
     HeartbeatThread,
     LMCacheMPSchedulerAdapter,
 )
-from lmcache.v1.multiprocess.engine_context import LayoutDescRegistry
 from lmcache.v1.multiprocess.futures import MessagingFuture
 from lmcache.v1.multiprocess.modules.engine_driven_transfer import (
     EngineDrivenTransferModule,
 )
-from lmcache.v1.multiprocess.modules.lmcache_driven_transfer import (
-    LMCacheDrivenTransferModule,
-)
 from lmcache.v1.multiprocess.modules.management import ManagementModule
 from lmcache.v1.multiprocess.modules.server_transfer import ShmTransferStrategy
 from lmcache.v1.multiprocess.transfer_context.inline import EngineDrivenContextInline
-from test_lmcache import build_keys, read_values, store_values
 from test_vllm_variants import (
     CORE_SETS,
     FLAGS,
@@ -109,98 +102,6 @@ def test_the_pending_writes_of_a_removed_rank_are_not_committed(
         context.layout_desc_registry.unregister.assert_called_once()
     finally:
         server.close()
-
-
-class MockServer:
-    """Has the adapter and LMCache's handler of pings. A registration records only the layout."""
-
-    def __init__(
-        self, pool: Cluster, device: str, monkeypatch: pytest.MonkeyPatch
-    ) -> None:
-        self.registry = LayoutDescRegistry()
-        self.l1_manager = Mock(_lock=threading.Lock(), _objects={}, _staging={})
-        self._device = device
-        self._liveness_targets = []
-        self._ctx = Mock(
-            layout_desc_registry=self.registry,
-            storage_manager=Mock(_l1_managers=[self.l1_manager]),
-        )
-        for module_class, name in [
-            (EngineDrivenTransferModule, "register_kv_cache_engine_driven_context"),
-            (LMCacheDrivenTransferModule, "register_kv_cache"),
-        ]:
-            monkeypatch.setattr(module_class, name, lambda *_: None)
-        self.adapter = KvfleetL2Adapter(
-            secrets.token_hex(), True, schedulers=pool.get_schedulers(), timeout=60
-        )
-
-    def register_rank(self, model: str, rank_id: int | None = None) -> int:
-        """A rank with a `rank_id` has registered before, so it sends its pings first."""
-        while rank_id and not ManagementModule.ping(self, rank_id):
-            pass
-        rank_id = rank_id or secrets.randbits(63)
-        if self._device == "cpu":
-            EngineDrivenTransferModule.register_kv_cache_engine_driven_context(
-                self, Mock(instance_id=rank_id, model_name=model)
-            )
-        else:
-            LMCacheDrivenTransferModule.register_kv_cache(self, rank_id, [], model, 1)
-        self.registry.register(model, 1, Mock())
-        return rank_id
-
-    def store_chunk(self, model: str) -> bool:
-        return store_values(self.adapter, build_keys("a", model))[0]
-
-
-@pytest.fixture(params=["cpu", "gpu"])
-def mock_server(
-    pool: Cluster, request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch
-) -> Iterator[MockServer]:
-    server = MockServer(pool, request.param, monkeypatch)
-    yield server
-    server.adapter.close()
-
-
-def test_the_model_of_an_engine_older_than_its_server_bypasses_the_pool(
-    mock_server: MockServer, tmp_path: Path, caplog: pytest.LogCaptureFixture
-) -> None:
-    (tmp_path / "model.safetensors").write_text("weights")
-    model, exempt_model = str(tmp_path), f"{MODEL_NAME_PREFIX}llama"
-    mock_server.register_rank(model)
-    assert mock_server.store_chunk(model)
-    assert read_values(mock_server.adapter, build_keys("a", model)) == [b"four"]
-    for name in [model, exempt_model]:
-        mock_server.register_rank(name, secrets.randbits(63))
-    assert not mock_server.store_chunk(model)
-    assert read_values(mock_server.adapter, build_keys("a", model)) == [None]
-    assert "bypass the pool" in caplog.text
-    assert mock_server.store_chunk(exempt_model)
-    assert mock_server.store_chunk("other")
-
-
-def test_the_bypass_ends_when_all_engines_of_the_model_restart(
-    mock_server: MockServer,
-) -> None:
-    mock_server.register_rank("llama", secrets.randbits(63))
-    concurrent_id = mock_server.register_rank("llama")
-    assert not mock_server.store_chunk("llama")
-    for _ in range(2):
-        mock_server.registry.unregister("llama", 1)
-    mock_server.register_rank("llama")
-    mock_server.l1_manager.clear.assert_called_once()
-    assert mock_server.store_chunk("llama")
-    # This rank's prefix cache may hold blocks of the older engine.
-    mock_server.register_rank("llama", concurrent_id)
-    assert not mock_server.store_chunk("llama")
-
-
-def test_a_rank_that_its_server_timed_out_still_uses_the_pool(
-    mock_server: MockServer,
-) -> None:
-    rank_id = mock_server.register_rank("llama")
-    mock_server.registry.unregister("llama", 1)
-    mock_server.register_rank("llama", rank_id)
-    assert mock_server.store_chunk("llama")
 
 
 def test_a_step_without_transfers_starts_the_heartbeat() -> None:

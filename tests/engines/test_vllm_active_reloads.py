@@ -3,7 +3,7 @@
 from unittest.mock import Mock
 
 import pytest
-from kvfleet.vllm.lmcache import LMCacheMPConnector
+from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from lmcache.integration.vllm.lmcache_mp_metadata import (
     LMCacheMPRequestMetadata,
     LMCacheMPRequestState,

@@ -7,9 +7,11 @@ from unittest.mock import MagicMock, Mock
 import pytest
 from kvfleet._vllm_plugin import _uses_kvfleet, register_hooks
 from kvfleet.vllm import KvfleetPoolConnector, KvfleetWorkerConnector
-from kvfleet.vllm.lmcache import KvfleetLMCacheConnector, LMCacheMPConnector
-from test_lmcache_stores import apply_plugin, build_stock_scheduler
-from test_vllm_requests import build_request
+from kvfleet.vllm.lmcache import KvfleetLMCacheConnector
+from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
+from test_vllm_configuration import base_config, config  # noqa: F401
+from test_vllm_requests import build_request, pool_config  # noqa: F401
+from test_vllm_steps import lmcache_scheduler  # noqa: F401
 from test_vllm_variants import create_model
 from vllm.config import KVTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
@@ -27,6 +29,16 @@ KVFLEET_CLASSES = [
     KvfleetWorkerConnector,
     KvfleetLMCacheConnector,
 ]
+
+
+def apply_plugin(connector, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Pass `connector` through vLLM's factory."""
+    connector_class = Mock(__name__="Connector", return_value=connector)
+    monkeypatch.setattr(
+        KVConnectorFactory, "get_connector_class", lambda _: connector_class
+    )
+    register_hooks()
+    KVConnectorFactory.create_connector(Mock(), Mock(), None)
 
 
 def build_connector(structure: type | list):
@@ -77,24 +89,28 @@ def test_the_plugin_imports_the_module_of_a_nested_part(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     monkeypatch.setattr("kvfleet._vllm_plugin.importlib", importer := Mock())
-    config = {"kv_connector_module_path": "kvfleet.vllm.lmcache"}
+    options = {"kv_connector_module_path": "kvfleet.vllm.lmcache"}
     for _ in range(2):
-        config = {"kv_connector_extra_config": {"connectors": [config]}}
-    _uses_kvfleet(config)
+        options = {"kv_connector_extra_config": {"connectors": [options]}}
+    _uses_kvfleet(options)
     importer.import_module.assert_called_once_with("kvfleet.vllm.lmcache")
 
 
 def test_a_configuration_needs_the_module_path() -> None:
     """Without it, the plugin would not observe the engine's front end and weights."""
     register_hooks()
-    config = KVTransferConfig(kv_connector="KvfleetLMCacheConnector", kv_role="kv_both")
+    options = KVTransferConfig(
+        kv_connector="KvfleetLMCacheConnector", kv_role="kv_both"
+    )
     with pytest.raises(ValueError, match="Unsupported connector type"):
-        KVConnectorFactory.get_connector_class(config)
+        KVConnectorFactory.get_connector_class(options)
 
 
 @pytest.mark.parametrize("load_state", ["absent", "deferred", "running", "finished"])
 def test_lmcache_does_not_report_a_request_that_another_part_loads(
-    monkeypatch: pytest.MonkeyPatch, load_state: str
+    lmcache_scheduler,  # noqa: F811
+    monkeypatch: pytest.MonkeyPatch,
+    load_state: str,
 ) -> None:
     """vLLM frees an aborted request at the first report, and fails an assertion at the second."""
     monkeypatch.setattr(
@@ -104,10 +120,8 @@ def test_lmcache_does_not_report_a_request_that_another_part_loads(
     )
     monkeypatch.setattr(LMCacheMPConnector, "update_connector_output", Mock())
     monkeypatch.setattr(LMCacheMPConnector, "get_finished", lambda _, ids: (ids, set()))
-    scheduler, rank = build_stock_scheduler(), build_connector(LMCacheMPConnector)
+    scheduler, rank = lmcache_scheduler, object.__new__(KvfleetLMCacheConnector)
     scheduler._can_store = True
-    for connector in [scheduler, rank]:
-        apply_plugin(connector, monkeypatch)
     request = build_request()
     request_ids = {request.request_id}
     scheduler._get_or_create_request_tracker(request)
@@ -155,5 +169,5 @@ def test_the_scheduler_gets_the_load_failure_policy_of_a_part(tmp_path: Path) ->
     arguments = EngineArgs(
         model=str(create_model(tmp_path)), kv_transfer_config=transfer
     )
-    config = arguments.create_engine_config()
-    assert config.kv_transfer_config.kv_load_failure_policy == "recompute"
+    options = arguments.create_engine_config()
+    assert options.kv_transfer_config.kv_load_failure_policy == "recompute"

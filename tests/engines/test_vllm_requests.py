@@ -21,10 +21,10 @@ from kvfleet.vllm import KvfleetPoolConnector, connector
 from kvfleet.vllm.connector import RankLayout, StepTransfers, Transfer
 from kvfleet.vllm.lmcache import (
     KvfleetLMCacheConnector,
-    LMCacheMPConnector,
     _build_salt_prefix,
     _hash_model,
 )
+from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from test_lmcache import build_keys, store_values
 from test_vllm_configuration import base_config, build_cache_config, config  # noqa: F401
 from vllm import PoolingParams, SamplingParams

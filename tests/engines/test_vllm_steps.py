@@ -12,8 +12,9 @@ import pytest
 from answers import delete_salt
 from harness import Cluster, wait_until
 from kvfleet.lmcache import KvfleetL2Adapter
-from kvfleet.vllm.lmcache import KvfleetLMCacheConnector, LMCacheMPConnector
+from kvfleet.vllm.lmcache import KvfleetLMCacheConnector
 from kvfleet.vllm.steps import get_start_time
+from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from lmcache.v1.multiprocess.ext_server_module import build_server_module_router
 from lmcache.v1.multiprocess.modules.management import ManagementModule
 from test_lmcache import build_keys, store_values, wait_for_completion
@@ -328,18 +329,3 @@ def test_a_request_that_reads_no_cache_waits_for_its_lmcache_keys(
     lmcache_scheduler.build_connector_meta(MagicMock())
     assert request.skip_reading_prefix_cache
     assert wait_for_tracker(lmcache_scheduler, request).cache_salt == "logprobs"
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: LMCache's own connector does not see deletions",
-)
-def test_a_deletion_reaches_the_stock_lmcache_connector(
-    lmcache_scheduler, requests_around_deletion
-) -> None:
-    earlier, later = (
-        LMCacheMPConnector._get_or_create_request_tracker(lmcache_scheduler, request)
-        for request in requests_around_deletion
-    )
-    assert earlier.cache_salt != later.cache_salt

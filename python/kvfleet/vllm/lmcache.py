@@ -13,7 +13,6 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
-from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from lmcache.integration.vllm.lmcache_mp_metadata import LMCacheMPRequestState
 from vllm.config import VllmConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
@@ -23,7 +22,6 @@ from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.request import Request
 
 from kvfleet import hash_salt
-from kvfleet._lmcache_corrections import LMCacheCorrectionMixin
 from kvfleet._lmcache_scopes import SCOPE_TIMEOUT_SECONDS, request_scope
 from kvfleet.lmcache import (
     DERIVED_SALT_PREFIX,
@@ -39,6 +37,7 @@ from kvfleet.vllm.fingerprint import (
     identify_weights,
 )
 from kvfleet.vllm.inputs import count_identified_tokens
+from kvfleet.vllm.lmcache_corrections import CorrectedLMCacheConnector
 from kvfleet.vllm.lmcache_stores import StoreGuard
 from kvfleet.vllm.namespace import KeyNamespaces
 from kvfleet.vllm.prefix_cache import EpochBinder
@@ -64,7 +63,7 @@ class _ScopedRequest:
         return not self.scope.done() and time.monotonic() < self.deadline
 
 
-class KvfleetLMCacheConnector(LMCacheCorrectionMixin, LMCacheMPConnector):  # type: ignore[misc]
+class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
     """Keys have the salt's epoch, which the LMCache server's L2 adapter gets from the pool."""
 
     def __init__(

@@ -1,38 +1,19 @@
-"""Corrects two bugs of `LMCacheMPConnector`: stores of uncomputed chunks, and a crash after an aborted load.
+"""Corrects two bugs of `LMCacheMPConnector`: stores of uncomputed chunks, and a crash after an aborted load."""
 
-An engine cannot tell whether its LMCache server uses the pool, so the plugin corrects every such
-connector. This module therefore imports nothing from LMCache, and assumes none of its attributes.
-"""
-
-from functools import cached_property
 from typing import Any
 
-from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1
-from vllm.logger import init_logger
+from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from vllm.v1.request import RequestStatus
 
-logger = init_logger("vllm.kvfleet")
 
-
-class LMCacheCorrectionMixin(KVConnectorBase_V1):  # type: ignore[misc]
-    """It must precede `LMCacheMPConnector` among the bases.
-
-    It has no `__init__`, because the plugin adds it to the class of an existing instance.
-    """
-
-    @cached_property
-    def _loading_ids(self) -> set[str]:
-        return set()
-
-    @cached_property
-    def _aborted_load_ids(self) -> set[str]:
-        """The requests that were aborted during their loads since the last step."""
-        return set()
-
-    @cached_property
-    def _allocated_requests(self) -> list[Any]:
-        """The requests that vLLM has admitted since the last step without a load from LMCache."""
-        return []
+class CorrectedLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
+    def __init__(self, *args: Any) -> None:
+        super().__init__(*args)
+        self._loading_ids: set[str] = set()
+        # The requests that were aborted during their loads since the last step.
+        self._aborted_load_ids: set[str] = set()
+        # The requests that vLLM has admitted since the last step without a load from LMCache.
+        self._allocated_requests: list[Any] = []
 
     def update_state_after_alloc(
         self, request: Any, blocks: Any, num_external_tokens: int
@@ -62,8 +43,8 @@ class LMCacheCorrectionMixin(KVConnectorBase_V1):  # type: ignore[misc]
             self._aborted_load_ids = set()
         self._loading_ids.update(
             transfer.request_id
-            for transfer in getattr(step, "requests", ())
-            if getattr(transfer, "direction", None) == "RETRIEVE"
+            for transfer in step.requests
+            if transfer.direction == "RETRIEVE"
         )
         self._record_external_loads(self._allocated_requests)
         self._allocated_requests.clear()
@@ -78,29 +59,14 @@ class LMCacheCorrectionMixin(KVConnectorBase_V1):  # type: ignore[misc]
         counts = dict(zip(cached.req_ids, cached.num_computed_tokens, strict=True))
         for request in scheduler_output.scheduled_new_reqs:
             counts[request.req_id] = request.num_computed_tokens
-        trackers: Any = getattr(self, "request_trackers", {})
         for request_id, computed_count in counts.items():
-            tracker = trackers.get(request_id)
-            try:
+            if tracker := self.request_trackers.get(request_id):
+                hit_count = max(
+                    tracker.num_vllm_hit_tokens, tracker.num_lmcache_hit_tokens
+                )
                 tracker.num_scheduled_tokens = min(
-                    tracker.num_scheduled_tokens,
-                    computed_count - self._count_hit_tokens(tracker),
+                    tracker.num_scheduled_tokens, computed_count - hit_count
                 )
-            except AttributeError as error:
-                logger.warning_once(
-                    "kvfleet cannot prevent stores of uncomputed chunks "
-                    "with this release of LMCache: %s",
-                    str(error),
-                )
-
-    def _count_hit_tokens(self, tracker: Any) -> int:
-        # vLLM's copy of the connector counts blocks, as does LMCache before 0.4.7.
-        if hasattr(tracker, "num_vllm_hit_blocks"):
-            hit_blocks = max(
-                tracker.num_vllm_hit_blocks, tracker.num_lmcache_hit_blocks
-            )
-            return int(hit_blocks * self.vllm_block_size)
-        return int(max(tracker.num_vllm_hit_tokens, tracker.num_lmcache_hit_tokens))
 
     def request_finished(self, request: Any, block_ids: list[int]) -> Any:
         awaits_stores, parameters = super().request_finished(request, block_ids)
@@ -120,10 +86,3 @@ class LMCacheCorrectionMixin(KVConnectorBase_V1):  # type: ignore[misc]
         """
         aborted_ids = getattr(self._connector_metadata, "aborted_load_ids", ())
         return super().get_finished(finished_req_ids.difference(aborted_ids))
-
-
-def add_corrections(connector: Any) -> None:
-    if not isinstance(connector, LMCacheCorrectionMixin):
-        base = type(connector)
-        # `MultiConnector` identifies the statistics of its parts by their class names.
-        connector.__class__ = type(base.__name__, (LMCacheCorrectionMixin, base), {})
