@@ -18,9 +18,9 @@ import numpy as np
 
 from kvfleet import UNKNOWN_SALT, PoolClient, PoolError, hash_salt
 from kvfleet._lazy_client import LazyClient
-from kvfleet._lmcache_reservations import discard_abandoned_writes
 from kvfleet._lmcache_restarts import reject_unknown_ranks
 from kvfleet._lmcache_scopes import ScopeService
+from kvfleet._lmcache_shared_memory import guard_server
 from kvfleet._scopes import RecentValues, parse_epoch
 
 logger = logging.getLogger(__name__)
@@ -126,7 +126,7 @@ class KvfleetL2Adapter:
         if "lmcache.v1.multiprocess.engine_context" in sys.modules:
             ScopeService(self._pool).register_handler()
             reject_unknown_ranks()
-            discard_abandoned_writes()
+            guard_server()
         self._lock_seconds = _read_lock_seconds()
         self._has_last_call_failed = False
         self._batch_executor = ThreadPoolExecutor(_CONCURRENT_BATCHES, "kvfleet-batch")

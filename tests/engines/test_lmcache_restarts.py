@@ -1,8 +1,11 @@
 """Engines that keep running while their LMCache server restarts."""
 
+import json
+import os
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -11,6 +14,7 @@ from answers import complete
 from harness import Cluster, find_free_port, start_engines, wait_until
 from kvfleet.lmcache import KvfleetL2Adapter
 from kvfleet.vllm.lmcache import KvfleetLMCacheConnector
+from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from lmcache.integration.vllm.lmcache_mp_metadata import LMCacheMPConnectorMetadata
 from lmcache.integration.vllm.mp_lookup_state import LookupState
 from lmcache.integration.vllm.vllm_multi_process_adapter import (
@@ -22,8 +26,9 @@ from lmcache.v1.multiprocess.modules.engine_driven_transfer import (
     EngineDrivenTransferModule,
 )
 from lmcache.v1.multiprocess.modules.management import ManagementModule
-from lmcache.v1.multiprocess.modules.server_transfer import ShmTransferStrategy
+from lmcache.v1.multiprocess.transfer_context import worker_transfer
 from lmcache.v1.multiprocess.transfer_context.inline import EngineDrivenContextInline
+from test_vllm_configuration import base_config, config  # noqa: F401
 from test_vllm_variants import (
     CORE_SETS,
     FLAGS,
@@ -32,6 +37,16 @@ from test_vllm_variants import (
     start_lmcache_server,
     wait_for_hit,
 )
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+
+SHM_NAME = f"kvfleet-test-{os.getpid()}"
+SHM_MANAGER = {
+    "type": "DRAM",
+    "tag": "shm",
+    "size_gb": 0.01,
+    "use_lazy": False,
+    "shm_name": SHM_NAME,
+}
 
 
 def test_an_engine_continues_after_a_restart_before_its_first_store(
@@ -39,12 +54,12 @@ def test_an_engine_continues_after_a_restart_before_its_first_store(
 ) -> None:
     port, log_path = find_free_port(), tmp_path / "lmcache.log"
     with ExitStack() as servers:
-        config = servers.enter_context(start_lmcache_server(pool, log_path, port))
-        config["kv_connector"] = "KvfleetLMCacheConnector"
-        config["kv_connector_module_path"] = "kvfleet.vllm.lmcache"
+        options = servers.enter_context(start_lmcache_server(pool, log_path, port))
+        options["kv_connector"] = "KvfleetLMCacheConnector"
+        options["kv_connector_module_path"] = "kvfleet.vllm.lmcache"
         model = create_model(tmp_path)
         with start_engines(
-            tmp_path, [config], CORE_SETS[:1], 12, FLAGS, model=model
+            tmp_path, [options], CORE_SETS[:1], 12, FLAGS, model=model
         ) as (engine,):
             servers.close()
             servers.enter_context(start_lmcache_server(pool, log_path, port))
@@ -75,31 +90,6 @@ def test_the_transfers_of_an_unknown_rank_get_replies(pool: Cluster) -> None:
         assert not server.commit_store(key, 1, b"")
         assert not server.prepare_retrieve(key, 1).success
         assert not server.commit_retrieve(key, 1)
-    finally:
-        server.close()
-
-
-@pytest.mark.parametrize("is_reaped", [True, False])
-def test_the_pending_writes_of_a_removed_rank_are_not_committed(
-    pool: Cluster, is_reaped: bool
-) -> None:
-    KvfleetL2Adapter("restart", schedulers=pool.get_schedulers())
-    server = EngineDrivenTransferModule(context := Mock())
-    try:
-        server._engine_driven_contexts[1] = Mock(last_seen=float("-inf"))
-        for rank_id in [1, 2]:
-            server._pending_shm_writes[rank_id, "store"] = {f"chunk-{rank_id}": 0}
-        server._pending_shm_reads[1, "load"] = ["loaded"]
-        if is_reaped:
-            assert server.reap_stale_instances(30, 30) == [1]
-        else:
-            server.unregister_kv_cache(1)
-        storage = context.storage_manager
-        storage.finish_write.assert_not_called()
-        assert server._pending_shm_writes == {(2, "store"): {"chunk-2": 0}}
-        storage.finish_read_prefetched.assert_called_once_with(["loaded"])
-        assert not server._pending_shm_reads
-        context.layout_desc_registry.unregister.assert_called_once()
     finally:
         server.close()
 
@@ -164,12 +154,42 @@ def test_a_failed_heartbeat_ends_a_transfer() -> None:
     assert finished_stores
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/shm-paused-load-copies-other-chunks.md",
+@pytest.mark.parametrize(
+    "memory_flags",
+    [
+        ["--l1-size-gb", 0.01, "--no-l1-use-lazy", "--shm-name", SHM_NAME],
+        [
+            "--l1-manager",
+            json.dumps(SHM_MANAGER),
+            "--supported-transfer-mode",
+            "lmcache_driven",
+        ],
+    ],
 )
-def test_a_load_from_shared_memory_fails_without_its_read_locks(pool: Cluster) -> None:
-    KvfleetL2Adapter("restart", schedulers=pool.get_schedulers())
-    strategy = ShmTransferStrategy(Mock(), {}, {}, threading.Lock(), Mock(), Mock())
-    assert not strategy.commit_retrieve(Mock(), 1)
+def test_a_server_with_shared_memory_exits(
+    pool: Cluster, tmp_path: Path, memory_flags: list
+) -> None:
+    log_path = tmp_path / "lmcache.log"
+    try:
+        with (
+            pytest.raises(RuntimeError, match="a process exited"),
+            start_lmcache_server(pool, log_path, memory_flags=memory_flags),
+        ):
+            pass
+    finally:
+        Path(f"/dev/shm/lmcache_l1_pool_{SHM_NAME}").unlink(missing_ok=True)
+    assert "does not support LMCache's shared-memory mode" in log_path.read_text()
+
+
+def test_a_rank_refuses_a_server_that_offers_shared_memory(
+    config,  # noqa: F811
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(LMCacheMPConnector, "__init__", lambda *_: None)
+    KvfleetLMCacheConnector(config, KVConnectorRole.WORKER, None)
+    create_context = partial(
+        worker_transfer.create_engine_driven_context, Mock(), Mock(), 1, pool_size=1
+    )
+    assert isinstance(create_context(shm_name=""), EngineDrivenContextInline)
+    with pytest.raises(ValueError, match="without --shm-name"):
+        create_context(shm_name=SHM_NAME)

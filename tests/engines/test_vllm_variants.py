@@ -245,7 +245,10 @@ def test_a_lora_adapter_is_shared_until_its_files_change(
 
 @contextmanager
 def start_lmcache_server(
-    pool: Cluster, log_path: Path, port: int | None = None
+    pool: Cluster,
+    log_path: Path,
+    port: int | None = None,
+    memory_flags=("--l1-size-gb", 1),
 ) -> Iterator[dict[str, Any]]:
     """Yield the configuration of LMCache's own connector for a server whose L2 tier is `pool`."""
     port = port or find_free_port()
@@ -262,14 +265,13 @@ def start_lmcache_server(
         ),
         *("--http-host", "127.0.0.1", "--http-port", find_free_port()),
         *(
-            "--l1-size-gb",
-            1,
             "--eviction-policy",
             "LRU",
             "--supported-transfer-mode",
             "auto",
         ),
         *("--disable-metrics", "--l2-adapter", build_adapter_config(pool)),
+        *memory_flags,
     ]
     with start_process(command, log_path) as server:
         server.wait_until_ready(lambda: is_listening(port))

@@ -23,6 +23,7 @@ from vllm.v1.request import Request
 
 from kvfleet import hash_salt
 from kvfleet._lmcache_scopes import SCOPE_TIMEOUT_SECONDS, request_scope
+from kvfleet._lmcache_shared_memory import guard_rank
 from kvfleet.lmcache import (
     DERIVED_SALT_PREFIX,
     EPOCH_MODEL_NAME_PREFIX,
@@ -93,6 +94,7 @@ class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
             RELOAD_LISTENERS.add(self)
         else:
             self._adapter_guard = AdapterGuard()
+            guard_rank()
 
     def create_lmcache_mp_worker_adapter(self, model_name: str, **options: Any) -> Any:
         return super().create_lmcache_mp_worker_adapter(
