@@ -12,13 +12,15 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 from kvfleet._lazy_client import LazyClient
-from kvfleet._lmcache_l1 import clear_l1_tiers
-from kvfleet._scopes import RollbackDetector, parse_log_start, parse_rollback_count
+from kvfleet._scopes import RollbackDetector
 
 # A request whose scope takes longer runs without the pool.
 SCOPE_TIMEOUT_SECONDS = 4.0
+# All engines of a server share its L1 tier, so its keys need the server's count instead of their own.
+SERVER_ROLLBACK_FIELD = "server_rollback_count"
 
-_METHOD_NAME = "kvfleet.open_scope"
+# The number changes with the format of `KeySalt`. An engine with another one stores nothing.
+_METHOD_NAME = "kvfleet.open_scope.2"
 _CONCURRENT_CALLS = 16
 _MAX_RECORDED_CALLS = 4096
 _MIN_POLL_INTERVAL_SECONDS = 0.0005
@@ -30,8 +32,7 @@ class ScopeService:
         self._executor = ThreadPoolExecutor(_CONCURRENT_CALLS, "kvfleet-scope")
         self._calls_by_payload: OrderedDict[bytes, Future[str]] = OrderedDict()
         self._lock = threading.Lock()
-        self._rollback_detector = RollbackDetector()
-        self._log_start: tuple[int | None, dict[str, int]] = (None, {})
+        self._rollback_detector = RollbackDetector(SERVER_ROLLBACK_FIELD)
 
     def register_handler(self) -> None:
         """A server creates its L2 adapters before it collects the handlers of its modules."""
@@ -39,10 +40,10 @@ class ScopeService:
         from lmcache.v1.multiprocess.modules.management import ManagementModule
 
         ManagementModule.poll_kvfleet_scope = server_module_handler(_METHOD_NAME)(
-            lambda module, payload: self._poll_scope(module, payload)
+            lambda _, payload: self._poll_scope(payload)
         )
 
-    def _poll_scope(self, module: Any, payload: bytes) -> bytes:
+    def _poll_scope(self, payload: bytes) -> bytes:
         """The reply is empty while the call runs."""
         with self._lock:
             if payload not in self._calls_by_payload:
@@ -60,24 +61,7 @@ class ScopeService:
             return b""
         if error := call.exception():
             return json.dumps({"error": str(error)}).encode()
-        self._clear_outdated_objects(module, call.result())
         return json.dumps({"scope": call.result()}).encode()
-
-    def _clear_outdated_objects(self, module: Any, scope: str) -> None:
-        """Empty the L1 tier if the epoch of `scope` may be that of deleted objects again.
-
-        New keys would also miss the pool's objects, and no longer match LMCache's quotas by salt.
-        """
-        _, dropped_counts = parse_log_start(scope)
-        with self._lock:
-            # Only a scope with a salt has the counts.
-            log_start = (
-                max(parse_rollback_count(scope), self._log_start[0] or 0),
-                dropped_counts or self._log_start[1],
-            )
-            if log_start != self._log_start and self._log_start[0] is not None:
-                clear_l1_tiers(module._ctx.storage_manager)
-            self._log_start = log_start
 
     def _open_scope(self, salt: int, start_time: float, deadline: float) -> str:
         if time.monotonic() >= deadline:

@@ -20,15 +20,15 @@ def parse_epoch(scope: str) -> int:
     return int(json.loads(scope)["epoch"])
 
 
-def parse_log_start(scope: str) -> tuple[int | None, dict[str, int]]:
-    """Return the cluster's id and the number of dropped records of each issuer.
+def parse_dropped_counts(scope: str) -> dict[str, int]:
+    """Return the number of dropped records of each issuer.
 
     An epoch can return to an earlier value when these change. The dropped deletions of a whole
     tenant stay in its epoch, so no dropped record counts for a scope without a salt.
     """
     fields = json.loads(scope)
-    position, has_salt = fields["position"], fields["salt"] != hash_salt(None)
-    return position["cluster"], position["bounds"]["start"] if has_salt else {}
+    has_salt = fields["salt"] != hash_salt(None)
+    return dict(fields["position"]["bounds"]["start"]) if has_salt else {}
 
 
 def hash_salt_factors(salt: str | None, factors: Sequence[object]) -> str:
@@ -41,11 +41,6 @@ def parse_owner(scope: str) -> tuple[int | None, str]:
     return fields["position"]["cluster"], fields["tenant"]
 
 
-def parse_rollback_count(scope: str) -> int:
-    """`scope` is a result of `RollbackDetector.open_scope`."""
-    return int(json.loads(scope)["rollback_count"])
-
-
 class RollbackDetector:
     """Counts the answers that lack a deletion of an earlier one, and so may repeat an earlier epoch.
 
@@ -53,7 +48,8 @@ class RollbackDetector:
     Rejecting them would disable the cache for ever in the latter cases.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, count_field: str = "rollback_count") -> None:
+        self._count_field = count_field
         self._lock = threading.Lock()
         self._rollback_count = 0
         self._cluster: int | None = None
@@ -79,7 +75,7 @@ class RollbackDetector:
                 self._rollback_count += 1
             self._cluster, self._version = cluster, version
             self._tenant = fields["tenant"]
-            return json.dumps(fields | {"rollback_count": self._rollback_count})
+            return json.dumps(fields | {self._count_field: self._rollback_count})
 
 
 class EpochSelector(RollbackDetector):
@@ -93,7 +89,10 @@ class EpochSelector(RollbackDetector):
         """Return a salt that no request from before a deletion has, or None if `salt` is one."""
         factors: list[object] = [self.select_epoch(scope)]
         if scope:
-            factors += [parse_log_start(scope)[1], parse_rollback_count(scope)]
+            factors += [
+                parse_dropped_counts(scope),
+                json.loads(scope)[self._count_field],
+            ]
         if not any(factors):
             return None
         return hash_salt_factors(salt, factors)

@@ -12,16 +12,18 @@ from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
-from kvfleet import UNKNOWN_SALT, PoolClient, PoolError, hash_salt
+from kvfleet import PoolClient, PoolError, hash_salt
 from kvfleet._lazy_client import LazyClient
+from kvfleet._lmcache_keys import MODEL_NAME_PREFIX, KeySalt, hash_generation
 from kvfleet._lmcache_restarts import reject_unknown_ranks
 from kvfleet._lmcache_scopes import ScopeService
 from kvfleet._lmcache_shared_memory import guard_server
-from kvfleet._scopes import RecentValues, parse_epoch
+from kvfleet._scopes import RecentValues
 
 logger = logging.getLogger(__name__)
 
@@ -33,51 +35,35 @@ _CONCURRENT_CALLS = 16
 # While calls fail, one that has waited this long fails too, so that requests wait for no backlog.
 _QUEUE_TIMEOUT_SECONDS = 2.0
 
-# `KvfleetLMCacheConnector` puts this before the model's name, which is the first field of a key.
-# Unlike the salt, that field cannot be set by a request.
-# The number excludes the connector of release 0.3.0, whose keys omit some inputs.
-MODEL_NAME_PREFIX = "kvfleet2:"
-# Keys with this longer prefix have the epoch of their request's scope.
-EPOCH_MODEL_NAME_PREFIX = MODEL_NAME_PREFIX + "epoch:"
 # `lmcache bench l2` tests a configuration with numbered keys, which hold no engine's blocks.
 _TEST_KEY = re.compile("bench-model@[0-9a-f]+@0@0{16}")
-# `KvfleetLMCacheConnector` replaces a request's salt with this prefix, other factors of the key, the
-# epoch, a hyphen, and the request's `hash_salt`. Both numbers have 16 hexadecimal digits.
-DERIVED_SALT_PREFIX = "kvfleet-"
-_DERIVED_SALT = re.compile(DERIVED_SALT_PREFIX + ".*([0-9a-f]{16})-([0-9a-f]{16})")
-# A derived salt with this prefix marks an object that bypasses the pool.
-LOCAL_SALT_PREFIX = DERIVED_SALT_PREFIX + "local"
 _CONNECTOR_INSTRUCTION = (
     'Start vLLM with "kv_connector": "KvfleetLMCacheConnector" and "kv_connector_module_path": '
     '"kvfleet.vllm.lmcache" of this release'
 )
 
 
-def _extract_model_name(key: str) -> str:
-    return key.partition("@")[0]
+@dataclass(frozen=True)
+class _PoolObject:
+    key: str
+    salt_hash: int
+    # None for the keys of `lmcache bench l2`.
+    generation: str | None
 
 
-def _extract_salt(key: str) -> str:
-    """A key's fifth field is LMCache's salt, if any."""
-    return "".join(key.split("@", 4)[4:])
-
-
-def _parse_salt(key: str) -> int:
-    """Return the hash of the request's salt."""
-    salt = _extract_salt(key)
-    if key.startswith(MODEL_NAME_PREFIX) and (match := _DERIVED_SALT.fullmatch(salt)):
-        return int(match[2], 16)
-    # Release 0.3.0 derived salts from which the request's cannot be recovered.
-    if salt.startswith(DERIVED_SALT_PREFIX):
-        return UNKNOWN_SALT
-    return hash_salt(salt or None)
-
-
-def _parse_key_epoch(key: str) -> int | None:
-    if not key.startswith(EPOCH_MODEL_NAME_PREFIX):
+def _parse_key(key: str) -> _PoolObject | None:
+    """Return None for a key of another connector. The salt is a key's last field."""
+    if _TEST_KEY.match(key):
+        return _PoolObject(key, hash_salt(None), None)
+    if not key.startswith(MODEL_NAME_PREFIX):
         return None
-    match = _DERIVED_SALT.fullmatch(_extract_salt(key))
-    return int(match[1], 16) if match else 0
+    unsalted_key, _, encoded_salt = key.rpartition("@")
+    try:
+        salt = KeySalt.decode(encoded_salt)
+    except ValueError:
+        return None
+    pool_key = f"{unsalted_key}@{salt.pool_salt}".removesuffix("@")
+    return _PoolObject(pool_key, salt.salt_hash, salt.generation)
 
 
 def _read_lock_seconds() -> float:
@@ -119,9 +105,6 @@ class KvfleetL2Adapter:
         self._key_prefix = f"lmcache:{len(namespace)}:{namespace}"
         self._pool = LazyClient(client_options, logger)
         self._scopes = RecentValues[str]()
-        self._start_time = time.monotonic()
-        # For each salt, the scope of a request that started with this adapter.
-        self._initial_scopes = RecentValues[str]()
         # Only a server has imported this, and only a server has engines.
         if "lmcache.v1.multiprocess.engine_context" in sys.modules:
             ScopeService(self._pool).register_handler()
@@ -152,7 +135,7 @@ class KvfleetL2Adapter:
             client.put(chain, 0, [value])
             return True
 
-        return self._submit_batch(keys, put_value, is_store=True)
+        return self._submit_batch(keys, put_value)
 
     def submit_batch_get(
         self, keys: Sequence[str], buffers: Sequence[memoryview]
@@ -188,13 +171,6 @@ class KvfleetL2Adapter:
         self._call_executor.shutdown()
         os.close(self._event_fd)
 
-    def _require_safe_key(self, key: str) -> None:
-        if not (key.startswith(MODEL_NAME_PREFIX) or _TEST_KEY.match(key)):
-            raise ValueError(
-                f"kvfleet neither stores nor serves blocks of the model {_extract_model_name(key)!r}, "
-                f"because the keys of its engine's connector omit some inputs. {_CONNECTOR_INSTRUCTION}"
-            )
-
     @contextmanager
     def _use_client(self, submission_time: float) -> Iterator[PoolClient]:
         if (
@@ -209,53 +185,45 @@ class KvfleetL2Adapter:
             raise
         self._has_last_call_failed = False
 
-    def _get_initial_epoch(self, client: PoolClient, salt: int) -> int:
-        """It is cached, because a restarted scheduler no longer knows the age of a deletion."""
-        keys = [str(salt)]
-        scope = self._initial_scopes.find_value(keys) or client.open_scope(
-            salt, start_time=self._start_time
-        )
-        self._initial_scopes.record_value(keys, scope)
-        return parse_epoch(scope)
-
     def _submit_batch(
         self,
         keys: Sequence[str],
         call: Callable[[PoolClient, list[str], int], bool],
         is_lookup: bool = False,
-        is_store: bool = False,
     ) -> int:
         submission_time = time.monotonic()
 
         def open_scope(salt: int) -> str:
             with self._use_client(submission_time) as client:
-                return client.open_scope(salt, start_time=submission_time)
+                return client.open_scope(salt)
 
         def run_call(key: str, index: int) -> bool:
-            self._require_safe_key(key)
-            if _extract_salt(key).startswith(LOCAL_SALT_PREFIX):
+            if not (pool_object := pool_objects[index]):
+                raise ValueError(
+                    f"kvfleet neither stores nor serves blocks of the model {key.partition('@')[0]!r}, "
+                    f"because the keys of its engine's connector omit some inputs. {_CONNECTOR_INSTRUCTION}"
+                )
+            scope = scopes[index] or new_scopes[pool_object.salt_hash].result()
+            if pool_object.generation not in (None, hash_generation(scope)):
                 return False
-            scope = scopes[index] or new_scopes[salts[index]].result()
             if is_lookup:
                 self._scopes.record_value([key], scope)
-            chain = [self._key_prefix + key]
+            # Workers refuse a put in `scope` after any later deletion, even once its record is dropped.
             with self._use_client(submission_time) as client:
-                epoch = _parse_key_epoch(key)
-                if epoch is None and is_store and not scopes[index]:
-                    # A chunk without a lookup, as of an answer, may belong to a request of any age.
-                    epoch = self._get_initial_epoch(client, salts[index])
-                if epoch not in (None, parse_epoch(scope)):
-                    return False
+                chain = [self._key_prefix + pool_object.key]
                 return call(client.with_scope(scope), chain, index)
 
-        salts = [_parse_salt(key) for key in keys]
+        pool_objects = [_parse_key(key) for key in keys]
         scopes = [None if is_lookup else self._scopes.find_value([key]) for key in keys]
+        unscoped_salts = {
+            pool_object.salt_hash
+            for pool_object, scope in zip(pool_objects, scopes, strict=True)
+            if pool_object and not scope
+        }
         # The executor starts calls in order, so `run_call` waits for none that is still queued.
         new_scopes = {
             salt: self._call_executor.submit(open_scope, salt)
-            for salt in {
-                salt for salt, scope in zip(salts, scopes, strict=True) if not scope
-            }
+            for salt in unscoped_salts
         }
         operation_id = next(self._operation_ids)
         futures = [

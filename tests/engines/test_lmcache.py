@@ -11,7 +11,12 @@ from unittest.mock import Mock
 import pytest
 from answers import delete_salt
 from harness import Cluster, pause_processes, start_pool, wait_until
-from kvfleet.lmcache import MODEL_NAME_PREFIX, Completion, KvfleetL2Adapter
+from kvfleet import PoolClient
+from kvfleet._lmcache_keys import MODEL_NAME_PREFIX, KeySalt
+from kvfleet._lmcache_scopes import SERVER_ROLLBACK_FIELD
+from kvfleet._scopes import RollbackDetector
+from kvfleet.lmcache import Completion, KvfleetL2Adapter
+from lmcache.v1.distributed.api import ObjectKey
 
 
 def build_adapter_config(pool: Cluster) -> str:
@@ -58,19 +63,33 @@ def wait_for_completion(adapter: KvfleetL2Adapter, operation_id: int) -> Complet
     return completion
 
 
+def build_salt(
+    pool: Cluster, cache_salt: str = "", adapter_path: str = "", **client_options
+) -> str:
+    """Return the salt that the connector gives a request that starts now."""
+    client = PoolClient(pool.get_schedulers(), timeout=60, **client_options)
+    scope = RollbackDetector(SERVER_ROLLBACK_FIELD).open_scope(
+        lambda: client.open_scope(cache_salt or None)
+    )
+    return KeySalt.from_request(cache_salt, "", adapter_path, scope).encode()
+
+
 def build_keys(
-    chunk_hashes: str, model: str = f"{MODEL_NAME_PREFIX}llama"
+    chunk_hashes: str, salt: str, model: str = f"{MODEL_NAME_PREFIX}llama"
 ) -> list[str]:
-    return [f"{model}@00000000@0@{chunk_hash}" for chunk_hash in chunk_hashes]
+    return [f"{model}@00000000@0@{chunk_hash}@{salt}" for chunk_hash in chunk_hashes]
 
 
-@pytest.mark.parametrize("model", ["llama", "bench-model", "kvfleet:llama"])
+@pytest.mark.parametrize(
+    "model", ["llama", "bench-model", "kvfleet:llama", f"{MODEL_NAME_PREFIX}llama"]
+)
 def test_keys_of_other_connectors_are_refused(
     pool: Cluster, caplog: pytest.LogCaptureFixture, model: str
 ) -> None:
     adapter = KvfleetL2Adapter("stock", schedulers=pool.get_schedulers())
-    # A request chooses the salt, which is a key's last field.
-    keys = [f"{key}@{MODEL_NAME_PREFIX}" for key in build_keys("a", model)]
+    # A request chooses the salt. The connector of release 0.4.0 has the prefix, but no generation.
+    salt = "plain" if model.startswith(MODEL_NAME_PREFIX) else build_salt(pool)
+    keys = build_keys("a", salt, model)
     assert store_values(adapter, keys) == [False]
     assert wait_for_completion(adapter, adapter.submit_batch_exists(keys))[3] == [False]
     assert read_values(adapter, keys) == [None]
@@ -90,22 +109,22 @@ def test_other_sizes_and_namespaces_are_misses(pool: Cluster) -> None:
     writer, other = (
         KvfleetL2Adapter(name, schedulers=pool.get_schedulers()) for name in "ab"
     )
-    values = [memoryview(b"four")] * 3
+    values, salt = [memoryview(b"four")] * 3, build_salt(pool)
     assert wait_for_completion(
-        writer, writer.submit_batch_set(build_keys("xyz"), values)
+        writer, writer.submit_batch_set(build_keys("xyz", salt), values)
     )[1]
     buffers = [memoryview(bytearray(size)) for size in (4, 5, 3, 4)]
     results = wait_for_completion(
-        writer, writer.submit_batch_get(build_keys("xyzw"), buffers)
+        writer, writer.submit_batch_get(build_keys("xyzw", salt), buffers)
     )[3]
     assert (results, buffers[0]) == ([True, False, False, False], b"four")
-    assert wait_for_completion(writer, writer.submit_batch_exists(build_keys("xw")))[
-        3
-    ] == [
+    assert wait_for_completion(
+        writer, writer.submit_batch_exists(build_keys("xw", salt))
+    )[3] == [
         True,
         False,
     ]
-    assert wait_for_completion(other, other.submit_batch_exists(build_keys("x")))[
+    assert wait_for_completion(other, other.submit_batch_exists(build_keys("x", salt)))[
         3
     ] == [False]
     writer.close()
@@ -130,14 +149,16 @@ def test_a_deletion_covers_the_objects_and_earlier_lookups_of_its_salt(
     pool: Cluster,
 ) -> None:
     adapter = KvfleetL2Adapter("salts", schedulers=pool.get_schedulers(), timeout=60)
-    prompts, answers = (
-        [key + salt for salt in ["@x", "@y", ""]] for key in build_keys("ab")
-    )
+    salts = [build_salt(pool, salt) for salt in ["x", "y", ""]]
+    prompts, answers = ([build_keys(name, salt)[0] for salt in salts] for name in "ab")
     wait_for_completion(adapter, adapter.submit_batch_exists(prompts))
     assert store_values(adapter, prompts) == [True] * 3
     delete_salt(pool, "x")
     assert store_values(adapter, answers) == [False, True, True]
     assert read_values(adapter, prompts + answers) == [None, b"four", b"four"] * 2
+    # A request that follows a deletion by less than a scheduler's delay may count as covered.
+    time.sleep(0.5)
+    prompts[:1] = build_keys("a", build_salt(pool, "x"))
     wait_for_completion(adapter, adapter.submit_batch_exists(prompts))
     assert store_values(adapter, prompts) == [True] * 3
     adapter.close()
@@ -145,9 +166,11 @@ def test_a_deletion_covers_the_objects_and_earlier_lookups_of_its_salt(
 
 def test_a_deletion_covers_a_running_request_beside_a_later_one(pool: Cluster) -> None:
     adapter = KvfleetL2Adapter("overlap", schedulers=pool.get_schedulers(), timeout=60)
-    prompt, answer, later_prompt = ([f"{key}@z"] for key in build_keys("abc"))
+    prompt, answer = ([key] for key in build_keys("ab", build_salt(pool, "z")))
     wait_for_completion(adapter, adapter.submit_batch_exists(prompt))
     delete_salt(pool, "z")
+    time.sleep(0.5)
+    later_prompt = build_keys("c", build_salt(pool, "z"))
     wait_for_completion(adapter, adapter.submit_batch_exists(later_prompt))
     assert store_values(adapter, answer) == [False]
     assert store_values(adapter, later_prompt) == [True]
@@ -169,7 +192,7 @@ def test_memory_is_not_used_after_its_lock_has_expired(
         KvfleetL2Adapter("locks", schedulers=pool.get_schedulers(), timeout=60)
         for _ in range(2)
     )
-    stored_key, queued_key = ([key] for key in build_keys("ab"))
+    stored_key, queued_key = ([key] for key in build_keys("ab", build_salt(pool)))
     wait_until("the value is stored", lambda: store_values(reader, stored_key)[0])
     source, destination = (memoryview(bytearray(b"four")) for _ in range(2))
     with pause_processes([node["pid"] for node in pool.get_nodes("prefill", "decode")]):
@@ -192,11 +215,11 @@ def test_lookups_do_not_queue_behind_failed_ones(
     adapter = KvfleetL2Adapter(
         "backlog", schedulers=pool.get_schedulers(), thread_count=16
     )
-    get_client = Mock(wraps=adapter._pool.get_client)
+    get_client, salt = Mock(wraps=adapter._pool.get_client), build_salt(pool)
     monkeypatch.setattr(adapter._pool, "get_client", get_client)
     with pause_processes([node["pid"] for node in pool.get_nodes("scheduler")]):
         for _ in range(100):
-            adapter.submit_batch_exists(build_keys("a"))
+            adapter.submit_batch_exists(build_keys("a", salt))
         adapter.close()
     assert get_client.call_count < 100
 
@@ -204,9 +227,10 @@ def test_lookups_do_not_queue_behind_failed_ones(
 def test_the_adapter_starts_while_the_pool_is_down(pool: Cluster) -> None:
     def store_value() -> bool:
         return wait_for_completion(
-            adapter, adapter.submit_batch_set(build_keys("x"), [memoryview(b"x")])
+            adapter, adapter.submit_batch_set(build_keys("x", salt), [memoryview(b"x")])
         )[1]
 
+    salt = build_salt(pool)
     with pause_processes([node["pid"] for node in pool.get_nodes("scheduler")]):
         adapter = KvfleetL2Adapter(
             "down", schedulers=pool.get_schedulers(), timeout=0.2
@@ -223,5 +247,41 @@ def test_the_api_key_may_come_from_the_environment(
     setting = 'security.api_keys=[{key = "key", tenant = "a"}]'
     with start_pool(tmp_path, "64MiB", "--set", setting) as pool:
         adapter = KvfleetL2Adapter("key", schedulers=pool.get_schedulers(), timeout=60)
-        assert store_values(adapter, build_keys("a")) == [True]
+        salt = build_salt(pool, api_key="key")
+        assert store_values(adapter, build_keys("a", salt)) == [True]
         adapter.close()
+
+
+@pytest.mark.parametrize("cache_salt", ["", "plain"])
+def test_objects_that_release_0_4_0_stored_are_found(
+    pool: Cluster, cache_salt: str
+) -> None:
+    adapter = KvfleetL2Adapter("old", schedulers=pool.get_schedulers(), timeout=60)
+    client = adapter._pool.get_client()
+    key = f"lmcache:3:oldkvfleet2:epoch:llama@00000000@0@a@{cache_salt}".removesuffix(
+        "@"
+    )
+    client.with_scope(client.open_scope(cache_salt or None)).put([key], 0, [b"four"])
+    assert read_values(adapter, build_keys("a", build_salt(pool, cache_salt))) == [
+        b"four"
+    ]
+
+
+def test_lmcache_accepts_and_separates_the_encoding_of_any_salt(pool: Cluster) -> None:
+    cache_salts = [
+        "",
+        "a-b\n",
+        "a" * 64,
+        "a" * 65,
+        "a" * 1024,
+        "a@b",
+        "a/b",
+        "a\\b",
+        "a\0b",
+    ]
+    cache_salts.append(KeySalt.decode(build_salt(pool, "a@b")).pool_salt)
+    keys = [
+        ObjectKey(b"a", "model", 0, cache_salt=build_salt(pool, salt))
+        for salt in cache_salts
+    ]
+    assert len({KeySalt.decode(key.cache_salt).pool_salt for key in keys}) == len(keys)

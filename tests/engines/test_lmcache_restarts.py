@@ -96,7 +96,7 @@ def test_the_transfers_of_an_unknown_rank_get_replies(pool: Cluster) -> None:
 
 def test_a_step_without_transfers_starts_the_heartbeat() -> None:
     rank = object.__new__(KvfleetLMCacheConnector)
-    rank.worker_adapter, rank._adapter_guard = Mock(), Mock()
+    rank.worker_adapter, rank._adapter_guard = Mock(), Mock(invalid_paths=set())
     rank._connector_metadata = LMCacheMPConnectorMetadata()
     rank._connector_metadata.adapter_uses = set()
     rank.start_load_kv(None)

@@ -21,11 +21,10 @@ from kvfleet.vllm import KvfleetPoolConnector, connector
 from kvfleet.vllm.connector import RankLayout, StepTransfers, Transfer
 from kvfleet.vllm.lmcache import (
     KvfleetLMCacheConnector,
-    _build_salt_prefix,
     _hash_model,
 )
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
-from test_lmcache import build_keys, store_values
+from test_lmcache import build_keys, build_salt, store_values
 from test_vllm_configuration import base_config, build_cache_config, config  # noqa: F401
 from vllm import PoolingParams, SamplingParams
 from vllm.config import MultiModalConfig, VllmConfig
@@ -228,7 +227,7 @@ def test_lmcache_stores_no_blocks_of_a_changed_adapter_in_the_pool(
     pool: Cluster,
 ) -> None:
     transfers = [
-        SimpleNamespace(cache_salt=f"{_build_salt_prefix(path)}{'0' * 64}-{1:016x}")
+        SimpleNamespace(cache_salt=build_salt(pool, adapter_path=path))
         for path in ["changed", "unchanged"]
     ]
     rank = Mock()
@@ -236,7 +235,7 @@ def test_lmcache_stores_no_blocks_of_a_changed_adapter_in_the_pool(
     rank._adapter_guard.invalid_paths = {"changed"}
     KvfleetLMCacheConnector._reject_invalid_adapters(rank)
     adapter = KvfleetL2Adapter("lora", schedulers=pool.get_schedulers(), timeout=60)
-    keys = [f"{build_keys('a')[0]}@{transfer.cache_salt}" for transfer in transfers]
+    keys = [build_keys("a", transfer.cache_salt)[0] for transfer in transfers]
     assert store_values(adapter, keys) == [False, True]
     adapter.close()
 

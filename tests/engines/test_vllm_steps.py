@@ -17,7 +17,7 @@ from kvfleet.vllm.steps import get_start_time
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from lmcache.v1.multiprocess.ext_server_module import build_server_module_router
 from lmcache.v1.multiprocess.modules.management import ManagementModule
-from test_lmcache import build_keys, store_values, wait_for_completion
+from test_lmcache import build_keys, build_salt, store_values, wait_for_completion
 from test_vllm_configuration import base_config, config  # noqa: F401
 from test_vllm_requests import MockEngine, build_request, pool_config  # noqa: F401
 from vllm import EngineArgs, SamplingParams
@@ -194,7 +194,7 @@ def store_chunk(adapter, scheduler, request, chunk_name: str) -> list[bool]:
     """Look up and store one chunk under the keys of `request`."""
     salt = wait_for_tracker(scheduler, request).cache_salt
     model = scheduler.scheduler_adapter.model_name
-    keys = [f"{key}@{salt}" for key in build_keys(chunk_name, model)]
+    keys = build_keys(chunk_name, salt, model)
     wait_for_completion(adapter, adapter.submit_batch_exists(keys))
     return store_values(adapter, keys)
 
@@ -252,7 +252,7 @@ def test_a_deletion_covers_a_request_before_its_lmcache_lookup(
     def store_chunks(request) -> list[bool]:
         salt = wait_for_tracker(lmcache_scheduler, request).cache_salt
         model = lmcache_scheduler.scheduler_adapter.model_name
-        prompt, answer = (f"{key}@{salt}" for key in build_keys("ab", model))
+        prompt, answer = build_keys("ab", salt, model)
         wait_for_completion(adapter, adapter.submit_batch_exists([prompt]))
         return store_values(adapter, [prompt, answer])
 
@@ -315,7 +315,7 @@ def test_lmcache_reports_an_aborted_request_once(
 
 
 def test_a_request_that_reads_no_cache_waits_for_its_lmcache_keys(
-    lmcache_scheduler, monkeypatch: pytest.MonkeyPatch
+    pool: Cluster, lmcache_scheduler, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(LMCacheMPConnector, "build_connector_meta", MagicMock())
     request = build_request(cache_salt="logprobs")
@@ -328,4 +328,6 @@ def test_a_request_that_reads_no_cache_waits_for_its_lmcache_keys(
         assert not request.skip_reading_prefix_cache
     lmcache_scheduler.build_connector_meta(MagicMock())
     assert request.skip_reading_prefix_cache
-    assert wait_for_tracker(lmcache_scheduler, request).cache_salt == "logprobs"
+    assert wait_for_tracker(lmcache_scheduler, request).cache_salt == build_salt(
+        pool, "logprobs"
+    )

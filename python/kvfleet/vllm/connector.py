@@ -129,7 +129,6 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
             0
         ].kv_cache_spec.block_size
         self.fingerprint = ""
-        # This is separate, because nodes of release 0.3.0 refuse a peer with another fingerprint.
         self.weights_digest = get_weights_digest(vllm_config)
         self._states: dict[str, _RequestState] = {}
         self._next_step = StepTransfers()

@@ -72,7 +72,7 @@ def describe_platform() -> str:
 def extend_weights_digest(
     digest: str | None, model: ModelConfig, platforms: list[str]
 ) -> str | None:
-    """Add the factors that the fingerprint lacks, since a rolling upgrade needs that of release 0.3.0."""
+    """Add the factors of few models and platforms, so that the keys of all others' stored blocks stay valid."""
     factors = [describe_derived_settings(model), *platforms]
     return hash_factors([digest, *factors]) if any(factors) else digest
 

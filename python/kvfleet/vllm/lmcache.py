@@ -22,13 +22,9 @@ from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.request import Request
 
 from kvfleet import hash_salt
+from kvfleet._lmcache_keys import MODEL_NAME_PREFIX, KeySalt, hash_adapter_path
 from kvfleet._lmcache_scopes import SCOPE_TIMEOUT_SECONDS, request_scope
 from kvfleet._lmcache_shared_memory import guard_rank
-from kvfleet.lmcache import (
-    DERIVED_SALT_PREFIX,
-    EPOCH_MODEL_NAME_PREFIX,
-    LOCAL_SALT_PREFIX,
-)
 from kvfleet.vllm.adapters import AdapterGuard, AdapterUse, read_source
 from kvfleet.vllm.connector import create_executor, logger
 from kvfleet.vllm.delay import RequestDelayer
@@ -39,7 +35,6 @@ from kvfleet.vllm.fingerprint import (
 )
 from kvfleet.vllm.inputs import count_identified_tokens
 from kvfleet.vllm.lmcache_corrections import CorrectedLMCacheConnector
-from kvfleet.vllm.lmcache_stores import StoreGuard
 from kvfleet.vllm.namespace import KeyNamespaces
 from kvfleet.vllm.prefix_cache import EpochBinder
 from kvfleet.vllm.reloads import RELOAD_LISTENERS
@@ -51,17 +46,18 @@ from kvfleet.vllm.weights import get_weights_digest
 class _ScopedRequest:
     # As the client gave it.
     cache_salt: str
-    scope: futures.Future[str | None]
+    scope_call: futures.Future[str | None]
     deadline: float
-    epoch: int | None = None
-    has_scope: bool = False
+    is_bound: bool = False
+    # The result of `scope_call` when the request's keys were bound.
+    scope: str | None = None
     # Whether vLLM's block hashes were bound before the latest weight reload.
     has_outdated_hashes: bool = False
     # The request's tracker at that reload.
     outdated_tracker: object = None
 
     def is_pending(self) -> bool:
-        return not self.scope.done() and time.monotonic() < self.deadline
+        return not self.scope_call.done() and time.monotonic() < self.deadline
 
 
 class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
@@ -73,7 +69,7 @@ class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
         role: KVConnectorRole,
         kv_cache_config: KVCacheConfig,
     ) -> None:
-        self._model_prefix = f"{EPOCH_MODEL_NAME_PREFIX}{_hash_model(vllm_config)}:"
+        self._model_prefix = f"{MODEL_NAME_PREFIX}{_hash_model(vllm_config)}:"
         # A load that `_reject_invalid_adapters` fails must not fail its request.
         vllm_config.kv_transfer_config.kv_load_failure_policy = "recompute"
         super().__init__(vllm_config, role, kv_cache_config)
@@ -81,7 +77,6 @@ class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
         self._namespaces = KeyNamespaces(vllm_config)
         self._scoped_requests: dict[str, _ScopedRequest] = {}
         self._epoch_binder = EpochBinder()
-        self._store_guard = StoreGuard(self._epoch_binder, self._open_scope)
         self._scope_executor = create_executor("scope")
         # The requests whose eager prefetch has not been started, in the order of their arrival.
         self._new_requests: deque[Request] = deque()
@@ -115,7 +110,7 @@ class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
         self._namespaces.abandon_blocks()
         self._epoch_binder.reload_count += 1
         for request_id, state in self._scoped_requests.items():
-            state.has_outdated_hashes = state.epoch is not None
+            state.has_outdated_hashes = state.is_bound
             state.outdated_tracker = self.request_trackers.get(request_id)
         # These keep the salts of the old weights.
         for tracker in self.request_trackers.values():
@@ -128,14 +123,10 @@ class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
             super().request_finished(aborted_request, [])
         start_time = get_start_time(request)
         deadline = time.monotonic() + SCOPE_TIMEOUT_SECONDS
-
-        def open_scope() -> str | None:
-            if scope := self._open_scope(salt, start_time, deadline):
-                self._store_guard.record_scope(request_id, salt, scope, start_time)
-            return scope
-
         self._scoped_requests[request_id] = _ScopedRequest(
-            salt, self._scope_executor.submit(open_scope), deadline
+            salt,
+            self._scope_executor.submit(self._open_scope, salt, start_time, deadline),
+            deadline,
         )
         if self._eager_prefetch:
             self._new_requests.append(request)
@@ -158,17 +149,16 @@ class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
             return None
 
     def _bind_epoch(self, request: Request, state: _ScopedRequest) -> bool:
-        scope = state.scope.result() if state.scope.done() else None
-        state.epoch = self._epoch_binder.select_epoch(scope)
-        state.has_scope = scope is not None
-        return self._epoch_binder.bind_request(request, scope)
+        state.is_bound = True
+        state.scope = state.scope_call.result() if state.scope_call.done() else None
+        return self._epoch_binder.bind_request(request, state.scope)
 
     def _start_prefetches(self) -> None:
         """LMCache would start each at its request's arrival, when the keys are not yet known."""
         while self._new_requests:
             request = self._new_requests[0]
             state = self._scoped_requests.get(request.request_id)
-            if state and state.epoch is None:
+            if state and not state.is_bound:
                 if state.is_pending():
                     return
                 self._bind_epoch(request, state)
@@ -180,14 +170,13 @@ class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
     ) -> Any:
         state = self._scoped_requests.get(request.request_id)
         has_new_hashes = False
-        if state and state.epoch is None:
+        if state and not state.is_bound:
             if state.is_pending():
                 return self._delayer.delay_request(request)
             has_new_hashes = self._bind_epoch(request, state)
         elif state and state.has_outdated_hashes:
             state.has_outdated_hashes, request.cache_salt = False, state.cache_salt
-            scope = state.scope.result() if state.has_scope else None
-            has_new_hashes = self._epoch_binder.bind_request(request, scope)
+            has_new_hashes = self._epoch_binder.bind_request(request, state.scope)
         if has_new_hashes and not request.skip_reading_prefix_cache:
             return None, False
         result = super().get_num_new_matched_tokens(request, num_computed_tokens)
@@ -253,24 +242,19 @@ class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
             or count_identified_tokens(self._vllm_config, request) < request.num_tokens
         ):
             namespace, tracker.max_offload_tokens = uuid.uuid4().hex, 0
-        epoch = 0
-        if state := self._scoped_requests.get(request.request_id):
-            tracker.cache_salt, epoch = state.cache_salt, state.epoch or 0
-            if not state.has_scope:
-                # No other request has this epoch, so its objects would only evict useful ones.
-                tracker.max_offload_tokens = 0
-        # LMCache's quotas are by salt, so a request keeps its own unless it resembles a derived one.
-        if namespace or epoch or tracker.cache_salt.startswith(DERIVED_SALT_PREFIX):
-            prefix = _build_salt_prefix(source.path if source else "")
-            digest = f"{hash_factors([namespace, tracker.cache_salt])[:48]}{epoch:016x}"
-            tracker.cache_salt = (
-                f"{prefix}{digest}-{hash_salt(tracker.cache_salt or None):016x}"
-            )
+        state = self._scoped_requests.get(request.request_id)
+        salt, scope = (state.cache_salt, state.scope) if state else ("", None)
+        if scope is None:
+            # No other request has its generation, so its objects would only evict useful ones.
+            tracker.max_offload_tokens = 0
+        adapter_path = source.path if source else ""
+        tracker.cache_salt = KeySalt.from_request(
+            salt, namespace, adapter_path, scope
+        ).encode()
         return tracker
 
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> Any:
         step = super().build_connector_meta(scheduler_output)
-        self._reject_outdated_stores(step.requests)
         self._finish_aborted_lookups()
         self._start_prefetches()
         self._delayer.restore_flags()
@@ -280,16 +264,6 @@ class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
         }
         step.adapter_uses = set(filter(None, map(self._adapter_uses.get, request_ids)))
         return step
-
-    def _reject_outdated_stores(self, transfers: list[Any]) -> None:
-        """Give them salts that no request has, since LMCache awaits every transfer."""
-        stores = [transfer for transfer in transfers if transfer.direction == "STORE"]
-        outdated_ids = self._store_guard.find_outdated_requests(
-            {store.request_id for store in stores}
-        )
-        for store in stores:
-            if store.request_id in outdated_ids:
-                store.cache_salt = f"{LOCAL_SALT_PREFIX}{uuid.uuid4().hex}"
 
     def _cleanup_request_tracker(self, request_id: str) -> None:
         self._adapter_uses.pop(request_id, None)
@@ -310,19 +284,11 @@ class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
         """Give their transfers salts that no request has, since LMCache awaits every transfer."""
         step = self._get_connector_metadata()
         self._adapter_guard.check_uses(step.adapter_uses)
-        if not step.requests:
-            return
-        for prefix in map(_build_salt_prefix, self._adapter_guard.invalid_paths):
-            for transfer in step.requests:
-                if transfer.cache_salt.startswith(prefix):
-                    suffix = transfer.cache_salt.removeprefix(prefix)
-                    transfer.cache_salt = (
-                        f"{LOCAL_SALT_PREFIX}{uuid.uuid4().hex}-{suffix}"
-                    )
-
-
-def _build_salt_prefix(adapter_path: str) -> str:
-    return f"{DERIVED_SALT_PREFIX}{hash_factors([adapter_path])[:32]}-"
+        invalid_hashes = set(map(hash_adapter_path, self._adapter_guard.invalid_paths))
+        for transfer in step.requests:
+            salt = KeySalt.decode(transfer.cache_salt)
+            if salt.adapter_hash in invalid_hashes:
+                transfer.cache_salt = salt.with_unique_generation().encode()
 
 
 def _hash_model(config: VllmConfig) -> str:
