@@ -202,6 +202,16 @@ def build_pool_connector_config(cluster: Cluster) -> dict[str, Any]:
     )
 
 
+def build_adapter_config(pool: Cluster) -> str:
+    adapter = {
+        "type": "native_plugin",
+        "module_path": "kvfleet.lmcache",
+        "class_name": "KvfleetL2Adapter",
+        "adapter_params": {"schedulers": pool.get_schedulers(), "namespace": "bench"},
+    }
+    return json.dumps(adapter)
+
+
 @dataclass
 class Engine:
     url: str

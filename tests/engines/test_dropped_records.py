@@ -13,6 +13,7 @@ from kvfleet import PoolClient
 from kvfleet._lazy_client import LazyClient
 from kvfleet._scopes import EpochSelector, parse_epoch
 from kvfleet.lmcache import KvfleetL2Adapter
+from kvfleet.lmcache.adapter import _parse_key
 from test_lmcache import build_keys, read_values, store_values, wait_for_completion
 from test_vllm_configuration import base_config, config  # noqa: F401
 from test_vllm_requests import MockEngine, build_request, pool_config  # noqa: F401
@@ -134,17 +135,21 @@ def test_a_store_that_is_delayed_past_the_retention_revives_nothing(
         ]
 
     adapter = KvfleetL2Adapter("delay", schedulers=pool.get_schedulers(), timeout=60)
-    stored_keys, prompt_keys, answer_keys = map(start_requests, "abc")
-    assert store_values(adapter, stored_keys) == [True] * 2
+    prompt_keys, answer_keys = map(start_requests, "ab")
     wait_for_completion(adapter, adapter.submit_batch_exists(prompt_keys))
     delete_salt_and_drop_record(pool, "outlived")
     for keys in [prompt_keys, answer_keys]:
         # A dropped record no longer shows which salt it covered.
         assert store_values(adapter, keys) == [False] * 2
-    assert read_values(adapter, start_requests("a")) == [None, b"four"]
-    for keys in map(start_requests, "bc"):
-        assert read_values(adapter, keys) == [None] * 2
-        assert store_values(adapter, keys) == [True] * 2
+    later_keys = start_requests("a") + start_requests("b")
+    assert read_values(adapter, later_keys) == [None] * 4
+    wait_until("later requests store", lambda: all(store_values(adapter, later_keys)))
+    # Only the keys of the L1 tier have changed.
+    for earlier_key, later_key in zip(
+        prompt_keys + answer_keys, later_keys, strict=True
+    ):
+        assert earlier_key != later_key
+        assert _parse_key(earlier_key).key == _parse_key(later_key).key
 
 
 @pytest.mark.parametrize("start_steps", [search_beams, call_tools])

@@ -1,6 +1,5 @@
 """The L2 adapter under LMCache's own benchmark, which verifies the bytes."""
 
-import json
 import select
 import subprocess
 import sys
@@ -10,23 +9,20 @@ from unittest.mock import Mock
 
 import pytest
 from answers import delete_salt
-from harness import Cluster, pause_processes, start_pool, wait_until
+from harness import (
+    Cluster,
+    build_adapter_config,
+    pause_processes,
+    start_pool,
+    wait_until,
+)
 from kvfleet import PoolClient
-from kvfleet._lmcache_keys import MODEL_NAME_PREFIX, KeySalt
-from kvfleet._lmcache_scopes import SERVER_ROLLBACK_FIELD
 from kvfleet._scopes import RollbackDetector
-from kvfleet.lmcache import Completion, KvfleetL2Adapter
+from kvfleet.lmcache import KvfleetL2Adapter
+from kvfleet.lmcache.adapter import Completion
+from kvfleet.lmcache.keys import MODEL_NAME_PREFIX, KeySalt
+from kvfleet.lmcache.scopes import SERVER_ROLLBACK_FIELD
 from lmcache.v1.distributed.api import ObjectKey
-
-
-def build_adapter_config(pool: Cluster) -> str:
-    adapter = {
-        "type": "native_plugin",
-        "module_path": "kvfleet.lmcache",
-        "class_name": "KvfleetL2Adapter",
-        "adapter_params": {"schedulers": pool.get_schedulers(), "namespace": "bench"},
-    }
-    return json.dumps(adapter)
 
 
 def test_lmcache_verifies_a_round_trip(pool: Cluster) -> None:

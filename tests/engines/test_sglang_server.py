@@ -19,12 +19,11 @@ from test_sglang import PAGE_TOKENS, create_backend, get_token_indices
 
 # isort: split
 # These need the mocks of `test_sglang`.
-from kvfleet._sglang_epochs import EpochQueue, _observe_receiver
-from kvfleet._sglang_model import hash_model
-from kvfleet._sglang_plugin import (
+from kvfleet.sglang.epochs import EpochQueue
+from kvfleet.sglang.model import hash_model
+from kvfleet.sglang.weights import (
     LOADED_TENSOR_HASHES,
     _record_file_versions,
-    register_hooks,
 )
 from safetensors.torch import save_file
 from sglang.srt.configs.load_config import LoadConfig
@@ -43,7 +42,6 @@ from sglang.srt.mem_cache.unified_cache.component_type import (
 from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
 from sglang.srt.mem_cache.utils import get_hash_str, get_storage_hash_str
 from sglang.srt.model_loader.loader import DefaultModelLoader
-from sglang.srt.plugins.hook_registry import HookRegistry
 from sglang.srt.runtime_context import get_context
 from sglang.srt.sampling.sampling_params import SamplingParams
 from sglang.test.tree_slots import tree_slots_of
@@ -145,7 +143,7 @@ class MockScheduler:
             kv_cache_dtype=torch.float8_e5m2,
             lora_manager=SimpleNamespace(lora_refs={"id": adapter}),
         )
-        _record_file_versions(runner)
+        _record_file_versions(lambda _: None, runner)
         self.tp_worker = SimpleNamespace(model_runner=runner)
 
     def attach_backend(self, pool: Cluster):
@@ -179,7 +177,7 @@ def hash_sharded_model(directory: Path, weights: list[float], rank_count: int) -
     with (
         patch("torch.distributed.is_initialized", lambda: True),
         patch.multiple(
-            "kvfleet._sglang_model",
+            "kvfleet.sglang.model",
             get_parallel=lambda: SimpleNamespace(tp_group=group),
             is_control_broadcast_local=lambda: False,
         ),
@@ -224,6 +222,20 @@ def test_keys_cover_the_loaded_model(
     assert len(set(keys)) == len(keys)
 
 
+def test_a_server_that_started_without_the_back_end_trusts_no_files(
+    tmp_path: Path,
+) -> None:
+    scheduler = MockScheduler(tmp_path)
+    runner = scheduler.tp_worker.model_runner
+    del runner.kvfleet_file_versions
+    with pytest.raises(ValueError, match="cannot identify the LoRA adapters"):
+        scheduler.hash_model()
+    runner.lora_manager = None
+    original = scheduler.hash_model()
+    runner.model.mlp.experts[0].fill_(1)
+    assert scheduler.hash_model() != original
+
+
 def write_checkpoint(directory: Path, weights: list[float]) -> None:
     directory.mkdir()
     save_file({"mlp.experts.0": torch.tensor(weights)}, directory / "model.safetensors")
@@ -252,8 +264,6 @@ def test_keys_cover_a_directory_that_was_swapped_only_during_the_load(
         other_path.rename(path)
         temporary_path.rename(other_path)
 
-    register_hooks()
-    HookRegistry.apply_hooks()
     path, other_path = tmp_path / name, tmp_path / "other"
     write_checkpoint(path, [1.0, 2.0])
     write_checkpoint(other_path, [2.0, 1.0])
@@ -292,7 +302,6 @@ def test_a_deletion_covers_a_request_that_waits_for_its_scope(
         delete_salt(pool, "waiting")
         time.sleep(0.5)
 
-    _observe_receiver(type("MockReceiver", (), {"_pull_raw_reqs": None}))
     (backend, _), queue = create_backend(pool, timeout=60), EpochQueue()
     earlier_request = receive_request(queue, pool, "waiting", delete_and_wait)
     for request in [earlier_request, receive_request(queue, pool, "waiting")]:
@@ -328,7 +337,7 @@ def test_a_new_pool_gets_no_pages_of_earlier_requests(
             offload_pages(None, request), get_token_indices(0, 1)
         )
 
-    monkeypatch.setattr("kvfleet.sglang.EPOCH_QUEUE", queue := EpochQueue())
+    monkeypatch.setattr("kvfleet.sglang.storage.EPOCH_QUEUE", queue := EpochQueue())
     backend, _ = create_backend(pool, namespace="replacement", timeout=60)
     with start_pool(tmp_path, "1GiB") as replaced_pool:
         earlier_request = receive_request(queue, replaced_pool, "replaced")

@@ -48,6 +48,8 @@ def config(base_config: VllmConfig, tmp_path: Path) -> VllmConfig:
     config = copy.deepcopy(base_config)
     config.model_config.model = str(tmp_path)
     config.model_config.kvfleet_weights_digest = "digest"
+    config.model_config.kvfleet_settings_digest = "settings"
+    config.model_config.kvfleet_settings_hashes = None
     (tmp_path / "model.safetensors").write_text("weights")
     return config
 

@@ -1,18 +1,16 @@
 """kvfleet's and LMCache's connectors as parts of vLLM's `MultiConnector`."""
 
-from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import MagicMock, Mock
 
 import pytest
-from kvfleet._vllm_plugin import _uses_kvfleet, register_hooks
+from harness import download_model
 from kvfleet.vllm import KvfleetPoolConnector, KvfleetWorkerConnector
 from kvfleet.vllm.lmcache import KvfleetLMCacheConnector
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from test_vllm_configuration import base_config, config  # noqa: F401
 from test_vllm_requests import build_request, pool_config  # noqa: F401
 from test_vllm_steps import lmcache_scheduler  # noqa: F401
-from test_vllm_variants import create_model
 from vllm.config import KVTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.v1.example_connector import (
@@ -31,74 +29,69 @@ KVFLEET_CLASSES = [
 ]
 
 
-def apply_plugin(connector, monkeypatch: pytest.MonkeyPatch) -> None:
-    """Pass `connector` through vLLM's factory."""
-    connector_class = Mock(__name__="Connector", return_value=connector)
-    monkeypatch.setattr(
-        KVConnectorFactory, "get_connector_class", lambda _: connector_class
-    )
-    register_hooks()
-    KVConnectorFactory.create_connector(Mock(), Mock(), None)
-
-
-def build_connector(structure: type | list):
+def build_options(structure: type | list) -> dict:
     """A list becomes a `MultiConnector`."""
     if isinstance(structure, type):
-        return object.__new__(structure)
-    connector = object.__new__(MultiConnector)
-    connector._connectors = list(map(build_connector, structure))
-    return connector
+        return {
+            "kv_connector": structure.__name__,
+            "kv_connector_module_path": structure.__module__,
+            "kv_role": "kv_both",
+            "kv_load_failure_policy": "recompute",
+        }
+    return {
+        "kv_connector": "MultiConnector",
+        "kv_role": "kv_both",
+        "kv_connector_extra_config": {
+            "connectors": list(map(build_options, structure))
+        },
+    }
+
+
+def create_engine_config(structure: list):
+    transfer = KVTransferConfig(**build_options(structure))
+    return EngineArgs(
+        str(download_model()), kv_transfer_config=transfer
+    ).create_engine_config()
 
 
 @pytest.mark.parametrize("first_class", KVFLEET_CLASSES)
 @pytest.mark.parametrize("second_class", [LMCacheMPConnector, KvfleetPoolConnector])
-def test_two_pool_writers_are_refused(
-    monkeypatch: pytest.MonkeyPatch, first_class: type, second_class: type
-) -> None:
+def test_two_caches_are_refused(first_class: type, second_class: type) -> None:
     for structure in [[first_class, second_class], [second_class, [first_class]]]:
         with pytest.raises(ValueError, match=f"MultiConnector.*{first_class.__name__}"):
-            apply_plugin(build_connector(structure), monkeypatch)
+            create_engine_config(structure)
 
 
 @pytest.mark.parametrize(
-    "structure",
+    ("structure", "expected_policy"),
     [
-        *([part_class, ExampleConnector] for part_class in KVFLEET_CLASSES),
-        [LMCacheMPConnector, LMCacheMPConnector],
+        *(
+            ([[part_class], ExampleConnector], "recompute")
+            for part_class in KVFLEET_CLASSES
+        ),
+        ([LMCacheMPConnector, LMCacheMPConnector], "fail"),
     ],
 )
-def test_other_combinations_are_accepted(
-    monkeypatch: pytest.MonkeyPatch, structure: list[type]
+def test_the_scheduler_gets_the_load_failure_policy_of_a_kvfleet_part(
+    structure: list, expected_policy: str
 ) -> None:
-    apply_plugin(build_connector(structure), monkeypatch)
+    transfer = create_engine_config(structure).kv_transfer_config
+    assert transfer.kv_load_failure_policy == expected_policy
 
 
 @pytest.mark.parametrize("part_class", KVFLEET_CLASSES)
 def test_the_statistics_of_a_part_are_absent_or_decoded(part_class: type) -> None:
-    register_hooks()
     statistics = part_class.build_kv_connector_stats()
     if statistics is None:
-        assert build_connector([part_class]).get_kv_connector_stats() is None
+        assert object.__new__(part_class).get_kv_connector_stats() is None
         return
     name = part_class.__name__
     decoded = MultiConnector.build_kv_connector_stats({name: statistics.data})
     assert decoded[name] == statistics
 
 
-def test_the_plugin_imports_the_module_of_a_nested_part(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    monkeypatch.setattr("kvfleet._vllm_plugin.importlib", importer := Mock())
-    options = {"kv_connector_module_path": "kvfleet.vllm.lmcache"}
-    for _ in range(2):
-        options = {"kv_connector_extra_config": {"connectors": [options]}}
-    _uses_kvfleet(options)
-    importer.import_module.assert_called_once_with("kvfleet.vllm.lmcache")
-
-
 def test_a_configuration_needs_the_module_path() -> None:
     """Without it, the plugin would not observe the engine's front end and weights."""
-    register_hooks()
     options = KVTransferConfig(
         kv_connector="KvfleetLMCacheConnector", kv_role="kv_both"
     )
@@ -146,28 +139,3 @@ def test_lmcache_does_not_report_a_request_that_another_part_loads(
     rank.bind_connector_metadata(scheduler.build_connector_meta(MagicMock()))
     sent_ids, _ = rank.get_finished(request_ids)
     assert awaits_report == bool(sent_ids) == (load_state in ("absent", "finished"))
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/shm-multi-connector-failed-load-fails-request.md",
-)
-def test_the_scheduler_gets_the_load_failure_policy_of_a_part(tmp_path: Path) -> None:
-    part = {
-        "kv_connector": "KvfleetPoolConnector",
-        "kv_connector_module_path": "kvfleet.vllm",
-        "kv_role": "kv_both",
-        "kv_load_failure_policy": "recompute",
-    }
-    transfer = KVTransferConfig(
-        kv_connector="MultiConnector",
-        kv_role="kv_both",
-        kv_connector_extra_config={"connectors": [part]},
-    )
-    register_hooks()
-    arguments = EngineArgs(
-        model=str(create_model(tmp_path)), kv_transfer_config=transfer
-    )
-    options = arguments.create_engine_config()
-    assert options.kv_transfer_config.kv_load_failure_policy == "recompute"

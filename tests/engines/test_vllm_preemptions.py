@@ -5,7 +5,6 @@
 
 from unittest.mock import Mock
 
-from kvfleet._vllm_plugin import register_hooks
 from test_vllm_configuration import base_config, build_cache_config, config  # noqa: F401
 from test_vllm_requests import BLOCK_TOKENS, build_request
 from vllm.config import VllmConfig
@@ -27,7 +26,6 @@ def test_a_preempted_request_leaves_only_computed_blocks(
             output, ModelRunnerOutput(request_ids, indices, tokens)
         )
 
-    register_hooks()
     executor = Mock(vllm_config=config, collective_rpc=Mock(return_value=[]))
     Executor.initialize_from_config(executor, [Mock(kv_cache_layout="LBHNC")])
     config.kv_transfer_config = None

@@ -15,11 +15,10 @@ from harness import Cluster, pause_processes, wait_until
 from kvfleet import UnavailableError
 from kvfleet._paged_cache import HostCache
 from kvfleet._scopes import EpochSelector
-from kvfleet._vllm_plugin import register_hooks
 from kvfleet.lmcache import KvfleetL2Adapter
 from kvfleet.vllm import KvfleetPoolConnector, connector
 from kvfleet.vllm.connector import RankLayout, StepTransfers, Transfer
-from kvfleet.vllm.lmcache import (
+from kvfleet.vllm.lmcache.connector import (
     KvfleetLMCacheConnector,
     _hash_model,
 )
@@ -319,7 +318,6 @@ def test_lmcache_keys_cover_the_settings(pool_config: VllmConfig) -> None:
         Executor.initialize_from_config(executor, [Mock(kv_cache_layout=layout)])
         return _hash_model(pool_config)
 
-    register_hooks()
     digests = [hash_model(), hash_model("LBNHC")]
     pool_config.model_config.seed += 1
     assert hash_model() == digests[0]

@@ -28,6 +28,7 @@ from harness import (
     MODEL,
     Cluster,
     Engine,
+    build_adapter_config,
     build_pool_connector_config,
     divide_cores,
     download_model,
@@ -43,7 +44,6 @@ from harness import (
 )
 from peers import is_listening
 from safetensors.torch import save_file
-from test_lmcache import build_adapter_config
 from transformers import (
     AutoModelForCausalLM,
     LlamaConfig,

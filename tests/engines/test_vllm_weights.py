@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import sys
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -191,7 +190,7 @@ def test_a_hub_model_needs_the_plugin(
     config.model_config.model = "owner/model"
     config.model_config.kvfleet_weights_digest = None
     assert get_weights_digest(config) is None
-    monkeypatch.delitem(sys.modules, "kvfleet._vllm_plugin")
+    monkeypatch.delattr(config.model_config, "kvfleet_settings_digest")
     with pytest.raises(RuntimeError, match="VLLM_PLUGINS"):
         get_weights_digest(config)
 

@@ -9,9 +9,9 @@ from dataclasses import dataclass
 from typing import Any
 
 from vllm.lora.request import LoRARequest
-from vllm.lora.worker_manager import WorkerLoRAManager
 
 from kvfleet._files import read_versions
+from kvfleet._patches import Patch
 from kvfleet.vllm.connector import logger
 
 
@@ -46,9 +46,10 @@ class AdapterGuard:
         self._sources_by_id: dict[int, AdapterSource | None] = {}
         self._first_sources: dict[str, AdapterSource] = {}
         loaded_paths: set[str] = set()
-        load_adapter = WorkerLoRAManager._load_adapter
 
-        def observe_load(manager: WorkerLoRAManager, lora_request: LoRARequest) -> Any:
+        def observe_load(
+            load_adapter: Any, manager: Any, lora_request: LoRARequest
+        ) -> Any:
             source = read_source(lora_request)
             weights = load_adapter(manager, lora_request)
             is_identified = source == read_source(lora_request) and (
@@ -60,7 +61,7 @@ class AdapterGuard:
             )
             return weights
 
-        WorkerLoRAManager._load_adapter = observe_load
+        Patch.VLLM_LORA_LOADS.install(observe_load)
 
     def check_uses(self, uses: Iterable[AdapterUse]) -> None:
         """Call this before a step's loads, and again between its forward pass and its saves."""

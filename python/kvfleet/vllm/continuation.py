@@ -11,6 +11,8 @@ import torch
 from vllm.config import ModelConfig, VllmConfig
 from vllm.v1.request import Request
 
+from kvfleet._patches import Patch
+
 # In a request's `extra_args`: the tokens that other engines have generated after its prompt.
 ANSWER_TOKENS_KEY = "kvfleet_answer_tokens"
 # By this much vLLM's model runner expects one sampled token to advance a generator.
@@ -44,12 +46,9 @@ def extend_model_runner(config: VllmConfig) -> None:
     """
     if config.use_v2_model_runner:
         return
-    # Only ranks need this slow import.
-    from vllm.v1.worker.gpu_input_batch import CachedRequestState
+    model = config.model_config
 
-    initialize_state, model = CachedRequestState.__post_init__, config.model_config
-
-    def restore_state(state: Any) -> None:
+    def restore_state(initialize_state: Any, state: Any) -> None:
         initialize_state(state)
         tokens = _get_answer_tokens(state.sampling_params, model)
         state.output_token_ids = state.output_token_ids or list(tokens)
@@ -59,7 +58,7 @@ def extend_model_runner(config: VllmConfig) -> None:
             if tokens:
                 state.generator.set_offset(_OFFSET_PER_TOKEN * len(tokens))
 
-    CachedRequestState.__post_init__ = restore_state
+    Patch.VLLM_REQUEST_STATE.install(restore_state)
 
 
 class _CpuGenerator(torch.Generator):  # type: ignore[misc]

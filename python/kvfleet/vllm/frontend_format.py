@@ -29,6 +29,8 @@ from vllm.tokenizers.detokenizer_utils import convert_ids_list_to_tokens
 from vllm.v1.engine.detokenizer import IncrementalDetokenizer
 from vllm.v1.engine.logprobs import LogprobsProcessor
 
+from kvfleet._patches import Patch
+
 Json = dict[str, Any]
 
 _REPLACEMENT_CHARACTER = "\ufffd"
@@ -74,19 +76,18 @@ class AnswerFormatter(ABC):
 
     def _skip_prompt_text(self) -> None:
         """vLLM's detokenizer starts its output with the whole prompt if that ends inside a character."""
-        decode_next = self._detokenizer.decode_next
 
-        def decode_first_text(token: int) -> str:
+        def decode_first_text(decode_next: Any, token: int) -> str:
             text: str = decode_next(token)
             if not text:
                 return text
-            del self._detokenizer.decode_next
+            Patch.VLLM_DETOKENIZER.remove_from(self._detokenizer)
             prefixes = (
                 commonprefix([text, other]) for other in self._list_prompt_texts()
             )
             return text[max(map(len, prefixes)) :]
 
-        self._detokenizer.decode_next = decode_first_text
+        Patch.VLLM_DETOKENIZER.install_on(self._detokenizer, decode_first_text)
 
     def _list_prompt_texts(self) -> list[str]:
         """With byte fallback, an incomplete character makes the preceding ones invalid too."""

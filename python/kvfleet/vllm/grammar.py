@@ -2,11 +2,14 @@
 
 from collections import defaultdict
 from functools import cached_property
+from typing import Any
 
 from vllm.config import VllmConfig
 from vllm.exceptions import VLLMValidationError
 from vllm.v1.request import Request
 from vllm.v1.structured_output import StructuredOutputManager
+
+from kvfleet._patches import Patch
 
 # In a request's `extra_args`, once its grammar has the tokens of other engines.
 _RESUMED_KEY = "kvfleet_grammar_resumed"
@@ -24,13 +27,14 @@ def allow_several_backends(config: VllmConfig) -> None:
     """
     if config.structured_outputs_config.backend != "auto":
         return
-    start_compilation = StructuredOutputManager.grammar_init
     other_managers: dict[str, StructuredOutputManager] = defaultdict(
         lambda: StructuredOutputManager(config)
     )
     mask_bits = (config.model_config.get_vocab_size() + 31) // 32 * 32
 
-    def select_manager(manager: StructuredOutputManager, request: Request) -> None:
+    def select_manager(
+        start_compilation: Any, manager: StructuredOutputManager, request: Request
+    ) -> None:
         if request.use_structured_output:
             backend = request.sampling_params.structured_outputs._backend
             # All grammars fill rows of one bitmask, and only guidance sizes its row by the tokenizer.
@@ -42,7 +46,12 @@ def allow_several_backends(config: VllmConfig) -> None:
                 manager = other_managers[backend]
         start_compilation(manager, request)
 
-    StructuredOutputManager.grammar_init = select_manager
+    Patch.VLLM_GRAMMAR_BACKENDS.install(select_manager)
+
+
+def _accept_each_token(accept_tokens: Any, request_id: str, tokens: list[int]) -> bool:
+    """Guidance notices the end of its grammar only between calls."""
+    return all(accept_tokens(request_id, [token]) for token in tokens)
 
 
 class GrammarResumer:
@@ -67,19 +76,15 @@ class GrammarResumer:
         if not request.num_output_tokens:
             return
         grammar = request.structured_output_request.grammar
-        accept_tokens = grammar.accept_tokens
-        # Guidance notices the end of its grammar only between calls.
-        grammar.accept_tokens = lambda request_id, tokens: all(
-            accept_tokens(request_id, [token]) for token in tokens
-        )
+        Patch.VLLM_GRAMMAR_TOKENS.install_on(grammar, _accept_each_token)
         tokens = list(request.output_token_ids)
         # After one of these, the grammar would allow any token.
         end_tokens = set() if parameters.ignore_eos else parameters.all_stop_token_ids
         if end_tokens.isdisjoint(tokens) and self._manager.accept_tokens(
             request, tokens
         ):
-            del grammar.accept_tokens
+            Patch.VLLM_GRAMMAR_TOKENS.remove_from(grammar)
         else:
             # vLLM ends a request with an error if its grammar rejects a sampled token.
-            grammar.accept_tokens = lambda *_: False
+            Patch.VLLM_GRAMMAR_TOKENS.install_on(grammar, lambda *_: False)
             request.stop_reason = INVALID_CONTINUATION

@@ -3,6 +3,8 @@
 import weakref
 from typing import Any, Protocol
 
+from kvfleet._patches import Patch
+
 
 class _ReloadListener(Protocol):
     def prepare_weight_reload(self) -> None:
@@ -13,12 +15,12 @@ RELOAD_LISTENERS: weakref.WeakSet[_ReloadListener] = weakref.WeakSet()
 
 
 def observe_reloads(executor: Any) -> None:
-    call_ranks = executor.collective_rpc
-
-    def notify_listeners(method: object, *args: Any, **kwargs: Any) -> Any:
+    def notify_listeners(
+        call_ranks: Any, method: object, *args: Any, **kwargs: Any
+    ) -> Any:
         if method in ("reload_weights", "update_weights"):
             for listener in RELOAD_LISTENERS:
                 listener.prepare_weight_reload()
         return call_ranks(method, *args, **kwargs)
 
-    executor.collective_rpc = notify_listeners
+    Patch.VLLM_RANK_CALLS.install_on(executor, notify_listeners)

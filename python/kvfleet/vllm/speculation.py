@@ -4,11 +4,13 @@ The verification of a draft draws random numbers too. Which drafts an engine has
 its load, and the answer does not show it.
 """
 
-import functools
 from collections import defaultdict
+from typing import Any
 
 from vllm.sampling_params import SamplingType
 from vllm.v1.request import Request
+
+from kvfleet._patches import Patch
 
 
 class _DraftlessRequest(Request):  # type: ignore[misc]
@@ -21,14 +23,10 @@ class _DraftlessRequest(Request):  # type: ignore[misc]
         pass
 
 
-@functools.cache
 def exclude_seeded_requests() -> None:
     """Call it in the process of vLLM's scheduler."""
-    from vllm.v1.core.sched.scheduler import Scheduler
 
-    add_request = Scheduler.add_request
-
-    def add_without_drafts(scheduler: Scheduler, request: Request) -> None:
+    def add_without_drafts(add_request: Any, scheduler: Any, request: Request) -> None:
         parameters = request.sampling_params
         if parameters and parameters.sampling_type == SamplingType.RANDOM_SEED:
             request.__class__ = _DraftlessRequest
@@ -39,4 +37,4 @@ def exclude_seeded_requests() -> None:
                 )
         add_request(scheduler, request)
 
-    Scheduler.add_request = add_without_drafts
+    Patch.VLLM_SEEDED_DRAFTS.install(add_without_drafts)

@@ -6,9 +6,8 @@ in opaque memory, and parameters may have uninitialized padding.
 
 import functools
 import hashlib
-import sys
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -18,13 +17,13 @@ from vllm.config import VllmConfig
 from vllm.logger import init_logger
 
 from kvfleet._files import hash_files
+from kvfleet._patches import Patch
 from kvfleet._tensors import hash_tensor
 from kvfleet._threads import reset_affinity
 
 logger = init_logger("vllm.kvfleet")
 
 _NamedTensors = Iterator[tuple[str, torch.Tensor]]
-_Reader = Callable[..., _NamedTensors]
 
 
 def get_weights_source(config: VllmConfig) -> str:
@@ -36,15 +35,21 @@ def hash_settings_files(root: Path) -> dict[str, str]:
     return hash_files(root, (".json", ".py"))
 
 
+def is_startup_observed(config: VllmConfig) -> bool:
+    """Return whether the front end has found one of kvfleet's connectors in its arguments."""
+    return hasattr(config.model_config, "kvfleet_settings_hashes")
+
+
 def get_weights_digest(config: VllmConfig) -> str | None:
     """Return the digest of the tensors of all ranks, or None unless the model is local."""
-    digest: str | None = getattr(config.model_config, "kvfleet_weights_digest", None)
-    has_plugin = "kvfleet._vllm_plugin" in sys.modules
-    if digest is None and (_is_local(config) or not has_plugin):
+    # It is set only if the front end, the executor and every rank have their hooks.
+    if not hasattr(config.model_config, "kvfleet_settings_digest"):
         raise RuntimeError(
-            "keys and deletions need vLLM's plugin `kvfleet`; install the "
-            "package with pip, and add `kvfleet` to VLLM_PLUGINS if that is set"
+            "kvfleet has not observed this engine's start, which keys and deletions need. Install the "
+            "package with pip, and add `kvfleet` to VLLM_PLUGINS if that is set. A program that sets "
+            "kv_transfer_config itself must import kvfleet.vllm before it creates the engine"
         )
+    digest: str | None = getattr(config.model_config, "kvfleet_weights_digest", None)
     return digest
 
 
@@ -71,38 +76,21 @@ def _is_local(config: VllmConfig) -> bool:
 
 def observe_loads(rank: Any) -> None:
     """Call it before `rank` loads its model."""
-    if _is_local(rank.vllm_config):
-        hashes_by_name = _patch_loaders()
-        hashes_by_name.clear()
-        rank.compute_kvfleet_weights_digest = lambda: hashlib.sha256(
-            repr(sorted(hashes_by_name.items())).encode()
-        ).hexdigest()
-        rank.set_kvfleet_weights_digest = functools.partial(
-            _set_weights_digest, rank.vllm_config
-        )
-
-
-@functools.cache
-def _patch_loaders() -> dict[str, list[str]]:
-    """Return the record of this process's loads. A model with several checkpoints may repeat a name."""
-    # Only ranks need this slow import.
-    from vllm.model_executor import model_loader
-
+    if not _is_local(rank.vllm_config):
+        return
+    # A model with several checkpoints may repeat a name.
     hashes_by_name: dict[str, list[str]] = defaultdict(list)
 
-    def wrap_reader(read_tensors: _Reader) -> _Reader:
-        def hash_tensors(*args: Any, **kwargs: Any) -> _NamedTensors:
-            with ThreadPoolExecutor(initializer=reset_affinity) as executor:
-                for name, tensor in read_tensors(*args, **kwargs):
-                    hashes_by_name[name].append(hash_tensor(tensor, executor))
-                    yield name, tensor
+    def hash_tensors(original: Any, *args: Any, **kwargs: Any) -> _NamedTensors:
+        with ThreadPoolExecutor(initializer=reset_affinity) as executor:
+            for name, tensor in original(*args, **kwargs):
+                hashes_by_name[name].append(hash_tensor(tensor, executor))
+                yield name, tensor
 
-        return hash_tensors
-
-    for loader, method in [
-        (model_loader.DefaultModelLoader, "get_all_weights"),
-        (model_loader.RunaiModelStreamerLoader, "get_all_weights"),
-        (model_loader.ShardedStateLoader, "iterate_over_files"),
-    ]:
-        setattr(loader, method, wrap_reader(getattr(loader, method)))
-    return hashes_by_name
+    Patch.VLLM_TENSOR_READERS.install(hash_tensors)
+    rank.compute_kvfleet_weights_digest = lambda: hashlib.sha256(
+        repr(sorted(hashes_by_name.items())).encode()
+    ).hexdigest()
+    rank.set_kvfleet_weights_digest = functools.partial(
+        _set_weights_digest, rank.vllm_config
+    )

@@ -22,9 +22,10 @@ from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.request import Request
 
 from kvfleet import hash_salt
-from kvfleet._lmcache_keys import MODEL_NAME_PREFIX, KeySalt, hash_adapter_path
-from kvfleet._lmcache_scopes import SCOPE_TIMEOUT_SECONDS, request_scope
-from kvfleet._lmcache_shared_memory import guard_rank
+from kvfleet._patches import Patch
+from kvfleet.lmcache.keys import MODEL_NAME_PREFIX, KeySalt, hash_adapter_path
+from kvfleet.lmcache.scopes import SCOPE_TIMEOUT_SECONDS, request_scope
+from kvfleet.lmcache.shared_memory import guard_rank
 from kvfleet.vllm.adapters import AdapterGuard, AdapterUse, read_source
 from kvfleet.vllm.connector import create_executor, logger
 from kvfleet.vllm.delay import RequestDelayer
@@ -34,7 +35,7 @@ from kvfleet.vllm.fingerprint import (
     identify_weights,
 )
 from kvfleet.vllm.inputs import count_identified_tokens
-from kvfleet.vllm.lmcache_corrections import CorrectedLMCacheConnector
+from kvfleet.vllm.lmcache.corrections import CorrectedLMCacheConnector
 from kvfleet.vllm.namespace import KeyNamespaces
 from kvfleet.vllm.prefix_cache import EpochBinder
 from kvfleet.vllm.reloads import RELOAD_LISTENERS
@@ -61,7 +62,10 @@ class _ScopedRequest:
 
 
 class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
-    """Keys have the salt's epoch, which the LMCache server's L2 adapter gets from the pool."""
+    """Keys have the generation of a scope, which the LMCache server's L2 adapter gets from the pool.
+
+    `Patch.LMCACHE_TRACKERS` lists the private methods that it overrides.
+    """
 
     def __init__(
         self,
@@ -297,13 +301,23 @@ def _hash_model(config: VllmConfig) -> str:
     # Only the L2 adapter's `namespace` identifies weights from elsewhere, such as an object store.
     with suppress(ValueError):
         weights = identify_weights(config), get_weights_digest(config)
-    settings = getattr(model, "kvfleet_settings_digest", None)
     return hash_factors(
         [
             weights,
-            settings,
+            model.kvfleet_settings_digest,
             model.dtype,
             model.quantization,
             describe_derived_settings(model),
         ]
     )[:32]
+
+
+def register_statistics() -> None:
+    """A registration in vLLM would also accept a configuration without the module path."""
+
+    def get_connector_class(original: Any, factory: type, connector_name: str) -> Any:
+        if connector_name == KvfleetLMCacheConnector.__name__:
+            return KvfleetLMCacheConnector
+        return original(factory, connector_name)
+
+    Patch.VLLM_CONNECTOR_NAMES.install(get_connector_class)

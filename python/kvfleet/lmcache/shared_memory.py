@@ -4,8 +4,9 @@ The server reuses that memory when a lock expires, and does not tell the rank. A
 load other requests' chunks. Both checks use LMCache's own result instead of its flags and settings.
 """
 
-import functools
 from typing import Any
+
+from kvfleet._patches import Patch
 
 
 def _require_no_shared_memory(shm_name: str) -> None:
@@ -17,29 +18,25 @@ def _require_no_shared_memory(shm_name: str) -> None:
         )
 
 
-@functools.cache
 def guard_server() -> None:
     """A server creates its L2 adapters before its modules."""
-    from lmcache.v1.multiprocess.modules.management import ManagementModule
 
-    initialize = ManagementModule.__init__
-
-    def check_context(module: Any, ctx: Any, *args: Any, **kwargs: Any) -> None:
+    def check_context(
+        original: Any, module: Any, ctx: Any, *args: Any, **kwargs: Any
+    ) -> None:
         _require_no_shared_memory(ctx.shm_pool_info["shm_name"])
-        initialize(module, ctx, *args, **kwargs)
+        original(module, ctx, *args, **kwargs)
 
-    ManagementModule.__init__ = check_context
+    Patch.LMCACHE_SERVER_MEMORY.install(check_context)
 
 
-@functools.cache
 def guard_rank() -> None:
     """This covers a server without the L2 adapter, at each of the rank's registrations."""
-    from lmcache.v1.multiprocess.transfer_context import worker_transfer
 
-    create_context = worker_transfer.create_engine_driven_context
-
-    def check_registration(*args: Any, shm_name: str, **kwargs: Any) -> Any:
+    def check_registration(
+        original: Any, *args: Any, shm_name: str, **kwargs: Any
+    ) -> Any:
         _require_no_shared_memory(shm_name)
-        return create_context(*args, shm_name=shm_name, **kwargs)
+        return original(*args, shm_name=shm_name, **kwargs)
 
-    worker_transfer.create_engine_driven_context = check_registration
+    Patch.LMCACHE_RANK_MEMORY.install(check_registration)

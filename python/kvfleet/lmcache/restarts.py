@@ -4,38 +4,27 @@ A rank registers again only after a failed ping, but LMCache confirms the pings 
 It also sends no reply to the transfers of an unknown CPU rank, which block that rank's engine.
 """
 
-import functools
 from collections.abc import Callable
 from typing import Any
+
+from kvfleet._patches import Patch
 
 # The attributes in which LMCache's transfer modules keep their CPU and GPU ranks.
 _REGISTRY_NAMES = ["_engine_driven_contexts", "_cache_contexts"]
 
 
-@functools.cache
 def reject_unknown_ranks() -> None:
     """A server creates its L2 adapters before it collects the handlers of its modules."""
-    from lmcache.v1.multiprocess.modules import engine_driven_transfer as transfers
-    from lmcache.v1.multiprocess.modules.management import ManagementModule
-
-    ManagementModule.ping = _guard_ping(ManagementModule.ping)
-    failure_responses = {
-        "prepare_store": transfers.PrepareStoreResponse({"slots": []}),
-        "commit_store": False,
-        "prepare_retrieve": transfers.PrepareRetrieveResponse(success=False),
-        "commit_retrieve": False,
-    }
-    module_class = transfers.EngineDrivenTransferModule
-    for name, response in failure_responses.items():
-        handler = _guard_transfer(getattr(module_class, name), response)
-        setattr(module_class, name, handler)
+    _guard_pings()
+    _guard_transfers()
 
 
-def _guard_ping(ping: Callable[..., bool]) -> Callable[..., bool]:
+def _guard_pings() -> None:
     notified_ids: set[int | None] = set()
 
-    @functools.wraps(ping)
-    def handle_ping(module: Any, instance_id: int | None) -> bool:
+    def handle_ping(
+        ping: Callable[..., bool], module: Any, instance_id: int | None
+    ) -> bool:
         # A scheduler's ping has no `instance_id`.
         if instance_id is None or any(
             instance_id in getattr(target, name, ())
@@ -49,18 +38,29 @@ def _guard_ping(ping: Callable[..., bool]) -> Callable[..., bool]:
             return False
         return ping(module, instance_id)
 
-    return handle_ping
+    Patch.LMCACHE_PINGS.install(handle_ping)
 
 
-def _guard_transfer(
-    handler: Callable[..., object], failure_response: object
-) -> Callable[..., object]:
-    @functools.wraps(handler)
+def _guard_transfers() -> None:
+    from lmcache.v1.multiprocess.modules import engine_driven_transfer as transfers
+
+    failure_responses = {
+        "prepare_store": transfers.PrepareStoreResponse({"slots": []}),
+        "commit_store": False,
+        "prepare_retrieve": transfers.PrepareRetrieveResponse(success=False),
+        "commit_retrieve": False,
+    }
+
     def handle_transfer(
-        module: Any, key: object, instance_id: int, *args: object, **kwargs: object
+        handler: Any,
+        module: Any,
+        key: object,
+        instance_id: int,
+        *args: object,
+        **kwargs: object,
     ) -> object:
         if instance_id not in module._engine_driven_contexts:
-            return failure_response
+            return failure_responses[handler.__name__]
         return handler(module, key, instance_id, *args, **kwargs)
 
-    return handle_transfer
+    Patch.LMCACHE_TRANSFERS.install(handle_transfer)

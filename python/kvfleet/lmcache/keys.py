@@ -13,13 +13,13 @@ from dataclasses import dataclass, replace
 from typing import Self
 
 from kvfleet import hash_salt
-from kvfleet._lmcache_scopes import SERVER_ROLLBACK_FIELD
 from kvfleet._scopes import (
     hash_salt_factors,
     parse_dropped_counts,
     parse_epoch,
     parse_owner,
 )
+from kvfleet.lmcache.scopes import SERVER_ROLLBACK_FIELD
 
 # `KvfleetLMCacheConnector` puts this before the model's name, which is the first field of a key.
 # Unlike the salt, that field cannot be set by a request. The keys of stored values include it.

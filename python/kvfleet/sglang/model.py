@@ -13,8 +13,8 @@ import torch
 from sglang.srt.runtime_context import get_parallel, is_control_broadcast_local
 
 from kvfleet._files import INSTALLATION_KEYS, hash_files, read_versions
-from kvfleet._sglang_plugin import LOADED_TENSOR_HASHES, WEIGHT_UPDATES
 from kvfleet._tensors import count_byte_values, hash_tensor
+from kvfleet.sglang.weights import LOADED_TENSOR_HASHES, WEIGHT_UPDATES
 
 
 def hash_model(config: Any) -> str:
@@ -47,6 +47,12 @@ def _describe_checkpoint(path: str) -> object:
 def _describe_settings(runner: Any) -> list[object]:
     config = runner.model_config
     lora_manager = getattr(runner, "lora_manager", None)
+    adapters = lora_manager.lora_refs.values() if lora_manager else ()
+    if adapters and not hasattr(runner, "kvfleet_file_versions"):
+        raise ValueError(
+            "kvfleet cannot identify the LoRA adapters that this server has loaded. Configure the "
+            "back end at the server's start, and add `kvfleet` to SGLANG_PLUGINS if that is set"
+        )
     return [
         {
             key: value
@@ -68,7 +74,7 @@ def _describe_settings(runner: Any) -> list[object]:
         },
         {
             adapter.lora_name: _describe_checkpoint(adapter.lora_path)
-            for adapter in (lora_manager.lora_refs.values() if lora_manager else ())
+            for adapter in adapters
         },
     ]
 
@@ -76,8 +82,9 @@ def _describe_settings(runner: Any) -> list[object]:
 def _describe_parameters(runner: Any, config: Any) -> object:
     path = runner.model_config.model_path
     versions = read_versions(path)
-    have_files_changed = versions != getattr(runner, "kvfleet_file_versions", versions)
-    # If the plugin did not observe the loader, a change that was reverted has left no trace.
+    # A server that started without the back end may also have updated its weights since.
+    have_files_changed = versions != getattr(runner, "kvfleet_file_versions", None)
+    # If the loader's tensors were not observed, a change that was reverted has left no trace.
     have_files_changed |= bool(versions) and path not in LOADED_TENSOR_HASHES
     have_files_changed |= WEIGHT_UPDATES.last_time > 0
     tensors = {

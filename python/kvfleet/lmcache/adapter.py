@@ -19,11 +19,11 @@ import numpy as np
 
 from kvfleet import PoolClient, PoolError, hash_salt
 from kvfleet._lazy_client import LazyClient
-from kvfleet._lmcache_keys import MODEL_NAME_PREFIX, KeySalt, hash_generation
-from kvfleet._lmcache_restarts import reject_unknown_ranks
-from kvfleet._lmcache_scopes import ScopeService
-from kvfleet._lmcache_shared_memory import guard_server
 from kvfleet._scopes import RecentValues
+from kvfleet.lmcache.keys import MODEL_NAME_PREFIX, KeySalt, hash_generation
+from kvfleet.lmcache.restarts import reject_unknown_ranks
+from kvfleet.lmcache.scopes import ScopeService
+from kvfleet.lmcache.shared_memory import guard_server
 
 logger = logging.getLogger(__name__)
 

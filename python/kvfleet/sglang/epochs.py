@@ -5,19 +5,21 @@ salt, before it sends the request to the other ranks.
 """
 
 import copy
-import functools
 import logging
-import sys
 import time
 from collections import deque
 from concurrent import futures
 from dataclasses import dataclass
 from typing import Any
 
+from sglang.srt.managers.io_struct import tokenized_requests
+from sglang.srt.runtime_context import get_parallel
+
 from kvfleet import PoolError
 from kvfleet._lazy_client import LazyClient
+from kvfleet._patches import Patch
 from kvfleet._scopes import EpochSelector, hash_salt_factors, parse_owner
-from kvfleet._sglang_keys import is_joined_salt, join_salts
+from kvfleet.sglang.keys import is_joined_salt, join_salts
 
 logger = logging.getLogger(__name__)
 
@@ -156,22 +158,7 @@ EPOCH_QUEUE = EpochQueue()
 
 
 def observe_messages() -> None:
-    """A process that has not imported the receiver is no scheduler."""
-    if module := sys.modules.get(
-        "sglang.srt.managers.scheduler_components.request_receiver"
-    ):
-        _observe_receiver(module.SchedulerRequestReceiver)
-
-
-@functools.cache
-def _observe_receiver(receiver_class: Any) -> None:
-    from sglang.srt.managers.io_struct import tokenized_requests
-    from sglang.srt.managers.req import Req
-    from sglang.srt.runtime_context import get_parallel
-
-    pull_messages, initialize_request = receiver_class._pull_raw_reqs, Req.__init__
-
-    def pull_bound_messages(receiver: Any) -> Any:
+    def pull_bound_messages(pull_messages: Any, receiver: Any) -> Any:
         messages = pull_messages(receiver)
         # A later pipeline stage gets its messages from the first.
         if messages is None or get_parallel().pp_rank:
@@ -180,8 +167,9 @@ def _observe_receiver(receiver_class: Any) -> None:
             EPOCH_QUEUE.add_message(message, tokenized_requests(message))
         return EPOCH_QUEUE.take_messages(receiver.get_last_batch() is None)
 
-    @functools.wraps(initialize_request)
-    def initialize_with_salt(request: Any, *args: Any, **kwargs: Any) -> None:
+    def initialize_with_salt(
+        initialize_request: Any, request: Any, *args: Any, **kwargs: Any
+    ) -> None:
         # The scheduler passes an embedding request's `sampling_params` as the fourth argument.
         if "cache_salt" not in kwargs and len(args) == 4:
             parameters = getattr(args[3], "custom_params", None) or {}
@@ -191,5 +179,5 @@ def _observe_receiver(receiver_class: Any) -> None:
         initialize_request(request, *args, **kwargs)
         request.kvfleet_queue_seconds = max(0, time.time() - arrival_time)
 
-    receiver_class._pull_raw_reqs = pull_bound_messages
-    Req.__init__ = initialize_with_salt
+    Patch.SGLANG_MESSAGES.install(pull_bound_messages)
+    Patch.SGLANG_REQUESTS.install(initialize_with_salt)

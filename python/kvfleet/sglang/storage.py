@@ -20,12 +20,12 @@ from sglang.srt.mem_cache.hicache_storage import (
 from kvfleet import UNKNOWN_SALT, PoolClient, PoolError
 from kvfleet._lazy_client import LazyClient
 from kvfleet._scopes import RecentValues
-from kvfleet._sglang_epochs import EPOCH_QUEUE, observe_messages
-from kvfleet._sglang_keys import get_pool_key, observe_hashes, observe_salts
-from kvfleet._sglang_model import hash_model
-from kvfleet._sglang_plugin import WEIGHT_UPDATES
-from kvfleet._sglang_requests import REQUEST_START_TIMES, observe_requests
 from kvfleet._threads import TransferExecutor, count_leading_successes
+from kvfleet.sglang.epochs import EPOCH_QUEUE, observe_messages
+from kvfleet.sglang.keys import get_pool_key, observe_hashes, observe_salts
+from kvfleet.sglang.model import hash_model
+from kvfleet.sglang.requests import REQUEST_START_TIMES, observe_requests
+from kvfleet.sglang.weights import WEIGHT_UPDATES
 
 logger = logging.getLogger(__name__)
 
@@ -91,10 +91,11 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         self._pool = LazyClient(options, logger)
         self._scopes = RecentValues[str]()
         self._start_time = time.monotonic()
-        observe_hashes()
         observe_salts()
         observe_requests()
         observe_messages()
+        # This is last, so that the modules which the others import keep the original functions.
+        observe_hashes()
         EPOCH_QUEUE.pools.append(self._pool)
         WEIGHT_UPDATES.callbacks.add(self.clear)
         self._read_executor = TransferExecutor("read", _CONCURRENT_CALLS)

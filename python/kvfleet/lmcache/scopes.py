@@ -12,6 +12,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 from kvfleet._lazy_client import LazyClient
+from kvfleet._patches import Patch
 from kvfleet._scopes import RollbackDetector
 
 # A request whose scope takes longer runs without the pool.
@@ -37,10 +38,11 @@ class ScopeService:
     def register_handler(self) -> None:
         """A server creates its L2 adapters before it collects the handlers of its modules."""
         from lmcache.v1.multiprocess.ext_server_module import server_module_handler
-        from lmcache.v1.multiprocess.modules.management import ManagementModule
 
-        ManagementModule.poll_kvfleet_scope = server_module_handler(_METHOD_NAME)(
-            lambda _, payload: self._poll_scope(payload)
+        Patch.LMCACHE_SCOPE_CALLS.add_attribute(
+            server_module_handler(_METHOD_NAME)(
+                lambda _, payload: self._poll_scope(payload)
+            )
         )
 
     def _poll_scope(self, payload: bytes) -> bytes:

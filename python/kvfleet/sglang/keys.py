@@ -5,12 +5,9 @@ and the pool's keys must omit them. Such a salt therefore contains the pool's sa
 hash chains is computed for both.
 """
 
-import functools
-import sys
 from typing import Any
 
-from sglang.srt.mem_cache import utils as hashing
-
+from kvfleet._patches import Patch
 from kvfleet._scopes import RecentValues
 
 _LOCAL_SALT_PREFIX = "kvfleet-local-"
@@ -39,12 +36,12 @@ def get_pool_key(key: str) -> str:
     return _pool_keys.find_value([key]) or key
 
 
-@functools.cache
 def observe_hashes() -> None:
     """The compiled tree bypasses these functions, but `observe_requests` hashes its pages too."""
-    compute_seed, hash_pages = hashing.storage_namespace_seed, hashing.get_native_hash
 
-    def record_seed(extra_key: str | None, cache_salt: str | None) -> Any:
+    def record_seed(
+        compute_seed: Any, extra_key: str | None, cache_salt: str | None
+    ) -> Any:
         seed = compute_seed(extra_key, cache_salt)
         pool_salt = _pool_salts.find_value([cache_salt or ""])
         if pool_salt or is_joined_salt(cache_salt):
@@ -54,7 +51,9 @@ def observe_hashes() -> None:
             _pool_keys.record_value([seed], pool_seed or _NO_SEED)
         return seed
 
-    def record_keys(tokens: Any, parent: bytes | None, page_size: int | None) -> Any:
+    def record_keys(
+        hash_pages: Any, tokens: Any, parent: bytes | None, page_size: int | None
+    ) -> Any:
         keys = hash_pages(tokens, parent, page_size)
         if parent and (pool_key := _pool_keys.find_value([parent.hex()])):
             pool_parent = None if pool_key == _NO_SEED else bytes.fromhex(pool_key)
@@ -66,22 +65,14 @@ def observe_hashes() -> None:
                     _pool_keys.record_value([key], pool_key)
         return keys
 
-    hashing.storage_namespace_seed, hashing.get_native_hash = record_seed, record_keys
+    Patch.SGLANG_SEEDS.install(record_seed)
+    Patch.SGLANG_PAGE_HASHES.install(record_keys)
 
 
 def observe_salts() -> None:
-    """A process that has not imported the module has no requests."""
-    if module := sys.modules.get("sglang.srt.managers.req"):
-        _observe_bindings(module.Req)
-
-
-@functools.cache
-def _observe_bindings(request_class: Any) -> None:
     """SGLang adds a request's media to its salt. Its own code does that for the pool's salt too."""
-    bind_namespace = request_class.bind_multimodal_cache_namespace
 
-    @functools.wraps(bind_namespace)
-    def bind_both_salts(request: Any, **options: Any) -> None:
+    def bind_both_salts(bind_namespace: Any, request: Any, **options: Any) -> None:
         salt, pool_salt = request._user_cache_salt, None
         if request.multimodal_inputs and is_joined_salt(salt):
             request._user_cache_salt = _extract_pool_salt(salt)
@@ -94,4 +85,4 @@ def _observe_bindings(request_class: Any) -> None:
         if pool_salt:
             _pool_salts.record_value([request.cache_salt], pool_salt)
 
-    request_class.bind_multimodal_cache_namespace = bind_both_salts
+    Patch.SGLANG_MEDIA_SALTS.install(bind_both_salts)
