@@ -55,9 +55,42 @@ request on the other, and wrong tokens. Base requests through the subclass had t
 | Mark `ObjectKey.extra_attributes` | Not possible. They are not part of the string that a `native_plugin` gets. |
 | Mark the model's name (chosen) | Only the engine sets it. It also separates the two connectors in L1, and hides blocks stored before the change. The same test now gets the uncached answer, and the pool stores nothing. |
 
-`assume_fixed_weights` admits unmarked keys. `lmcache bench l2` has a fixed model name, and should test the
-configuration that is deployed, so its keys are admitted too. They are recognized by that name together with 64
+`lmcache bench l2` has a fixed model name, and should test the
+configuration that is deployed, so its unmarked keys are admitted. They are recognized by that name together with 64
 leading zero bits in the hash, so a real model of that name is still refused.
+
+## LMCache's optional modes
+
+Until 0.4.0, `assume_fixed_weights` admitted unmarked keys. The server then had to guess the weights from its own files and a request's
+age from pings, and the plugin had to correct LMCache's connector in every engine. Three known issues stayed open, because that connector
+cannot see a deletion. The option was removed, with those guards.
+
+The shared-memory mode [gave wrong answers](bugs/shm-paused-load-copies-other-chunks.md). In 0.5.7.post1 it comes from `--shm-name`, from `shm_name` in
+`--l1-manager`, or from the default of `L1MemoryManagerConfig` in a program that builds its own server. Lazy allocation, several L1 managers or a small `/dev/shm`
+turn it off again. Parsing the flags would miss some of that, so the server checks LMCache's result, `shm_pool_info`. A rank has no setting of its own, and checks the
+name in the reply to each registration. The transfer mode `lmcache_driven` also uses shared memory on a CPU, but for the engine's cache: the server
+copies, as it does with a GPU. By reading it is not affected, so it is accepted.
+
+## LMCache stores that outlive a deletion's record
+
+An epoch returns to its earlier value when the log drops the record, and LMCache's keys had only the epoch. The engine
+[checked its scope before each store](bugs/lmcache-request-outlives-record.md), but a rank or server that paused after the check for longer than
+`pool.max_idle_age` still stored the deleted objects, in L1 and in the pool.
+
+| Option | Result |
+| --- | --- |
+| Check again in the server | Not built. Any check before the write leaves the same window, and L1 would need its own. |
+| Put the dropped records in the whole key | Not built. Each truncation would empty the pool for all salts. |
+| Change the salt only after a deletion or truncation | Not built. An unchanged salt does not show its cluster or tenant, so a restarted server would accept it after a change of either. |
+| Put a generation in every salt, and remove it from the pool's key (chosen) | L1 misses an old object by its key. The adapter compares the generation with a scope's, and workers refuse a put whose scope is outdated. |
+
+The generation hashes the epoch, the dropped records, the cluster and the tenant. It replaced the engine's checks, which could block a step for 1 s, and
+the clearing of L1, which patched its manager. The pool's keys of 0.4.0 stay valid for plain salts of up to 64 characters.
+
+Earlier designs kept the request's salt for LMCache's quotas. Only its L2 eviction reads those, and that has no effect on the pool, so the cost is limited to
+other L2 adapters and to HTTP calls by salt.
+
+A wrong guess in the test: a delayed store without a salt was expected to succeed. Workers refuse that too if the scope of its lookup precedes a dropped record, which costs a miss.
 
 ## Latent attention
 

@@ -15,7 +15,8 @@ which was not run. In the script, the request then adds no block and the later o
 **Rejected by reading.** The log's start in the keys would empty the pool for all salts at each truncation. The LMCache server cannot decide, because
 its L2 adapter does not learn a store's request. A limit on a request's age needs `pool.max_idle_age`, which no client receives.
 
-**Limit.** A store that reaches the pool over `pool.max_idle_age` after its check can still restore a document.
+**Limit.** A store that reaches the pool over `pool.max_idle_age` after its check could still restore a document, so
+[a generation in the keys](../engine-keys.md#lmcache-stores-that-outlive-a-deletions-record) replaced this fix and its test.
 
 **A wrong guess.** A beam step or tool call that starts after its request's record was dropped seemed to count as a new request. It does not:
 `DeletionLog::has_record_after` counts every dropped record as covering, so the scheduler reports the time at which it got the last of them, and

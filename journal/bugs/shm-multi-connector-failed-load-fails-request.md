@@ -1,4 +1,4 @@
-# Inside a `MultiConnector`, a failed load fails its request (open)
+# Inside a `MultiConnector`, a failed load fails its request
 
 **Found by** an independent tester (a model) of the LMCache fixes. Script: the tester's `shm-multi-connector-failed-load-fails-request.py`.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The connectors check or set the policy in their own copy of the configuration. vLLM's scheduler reads the outermost one, whose default is `fail`.
 
-**Status.** No fix was tried, for lack of time. By reading, `recompute` on the outermost configuration avoids it.
+**Fix.** The front end's hook sets the outermost policy.
 
-**Test.** `test_the_scheduler_gets_the_load_failure_policy_of_a_part` is an expected failure.
+**Test.** `test_the_scheduler_gets_the_load_failure_policy_of_a_kvfleet_part`.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-# An engine that pauses during a load copies other requests' chunks (open)
+# An engine that pauses during a load copies other requests' chunks
 
 **Found by** an independent tester (a model) of the LMCache fixes. Script: the tester's `shm-paused-load-copies-other-chunks.py`.
 
@@ -8,9 +8,8 @@ With the default TTL, two loads that were paused until their rank was reaped wer
 
 **Cause.** LMCache reuses a slot once its read lock has expired. Its `commit_retrieve` succeeds without the lock, and the rank ignores the result.
 
-**Status.** No fix was tried, for lack of time. One needs both sides: the server must check the lock at the commit, and the rank must then fail the load.
-The adapter could also refuse a server with shared memory.
+**Fix.** [The mode is refused](../engine-keys.md#lmcaches-optional-modes). A repair would need both sides: the server must check the lock at the commit, and the rank must then fail the load.
 
-**Test.** `test_a_load_from_shared_memory_fails_without_its_read_locks` is an expected failure. It covers the server's side only.
+**Test.** `test_a_server_with_shared_memory_exits` and `test_a_rank_refuses_a_server_that_offers_shared_memory`.
 
 **Cost.** None.
