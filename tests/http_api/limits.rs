@@ -48,7 +48,7 @@ fn invalid_requests_get_an_error_that_names_the_cause() {
         ),
         (
             COMPLETIONS,
-            json!({"prompt": "a", "n": 2}).to_string(),
+            json!({"prompt": "a", "n": 17}).to_string(),
             400,
             "`n`",
         ),

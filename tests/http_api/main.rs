@@ -3,6 +3,7 @@
 mod answers;
 mod body_memory;
 mod cache_policies;
+mod choices;
 mod client;
 #[path = "../common/mod.rs"]
 mod common;
@@ -21,6 +22,7 @@ mod security;
 mod slow_bodies;
 mod stop;
 mod tenant_shares;
+mod tokens;
 mod upgrade;
 
 use client::Client;

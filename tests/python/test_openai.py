@@ -3,7 +3,6 @@
 KVFLEET_BINARY names the binary; the default is the debug build of this checkout.
 """
 
-import importlib
 import json
 import os
 import signal
@@ -14,6 +13,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+import litellm
 import openai
 import pytest
 from openai.types.chat import ChatCompletionMessageParam
@@ -31,13 +31,15 @@ pytestmark = pytest.mark.filterwarnings("ignore:^deprecated$:DeprecationWarning"
 
 @dataclass
 class Cluster:
+    url: str
     client: openai.OpenAI
     process_ids: dict[str, int]
 
 
 @contextmanager
-def start_cluster(state_directory: Path) -> Iterator[Cluster]:
+def start_cluster(state_directory: Path, *extra_flags: str) -> Iterator[Cluster]:
     flags = ["--prefill", "1", "--decode", "1", "--schedulers", "1", "--port", "0"]
+    flags += extra_flags
     manifest_path = state_directory / "cluster.json"
     with subprocess.Popen([BINARY, "up", *flags, "--state-dir", state_directory]) as up:
         try:
@@ -47,10 +49,10 @@ def start_cluster(state_directory: Path) -> Iterator[Cluster]:
                 assert time.monotonic() < deadline, "`up` did not write cluster.json"
                 time.sleep(0.05)
             manifest = json.loads(manifest_path.read_text())
-            base_url = manifest["gateway_urls"][0] + "/v1"
+            url = manifest["gateway_urls"][0]
             process_ids = {node["name"]: node["pid"] for node in manifest["processes"]}
-            with openai.OpenAI(base_url=base_url, api_key="unused") as client:
-                yield Cluster(client, process_ids)
+            with openai.OpenAI(base_url=f"{url}/v1", api_key="unused") as client:
+                yield Cluster(url, client, process_ids)
         finally:
             up.terminate()
 
@@ -132,17 +134,12 @@ def test_invalid_requests_raise_typed_errors(client: openai.OpenAI) -> None:
     with pytest.raises(openai.NotFoundError, match="other-model"):
         client.completions.create(model="other-model", prompt="a")
     with pytest.raises(openai.BadRequestError, match="`n`") as raised:
-        client.completions.create(model=MODEL, prompt="a", n=2)
+        client.completions.create(model=MODEL, prompt="a", n=17)
     assert raised.value.type == "invalid_request_error"
     assert raised.value.request_id
 
 
-def test_litellm_recognizes_an_overlong_request(
-    client: openai.OpenAI, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    # Otherwise the import downloads a price list.
-    monkeypatch.setenv("LITELLM_LOCAL_MODEL_COST_MAP", "True")
-    litellm = importlib.import_module("litellm")
+def test_litellm_recognizes_an_overlong_request(client: openai.OpenAI) -> None:
     limit = client.models.retrieve(MODEL).max_model_len
     with pytest.raises(litellm.ContextWindowExceededError, match=str(limit)):
         litellm.completion(

@@ -1,5 +1,6 @@
 //! Runs the request state machine on the control network, and connects it to the HTTP tasks.
 
+use std::future::poll_fn;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
@@ -14,8 +15,7 @@ use parking_lot::{Mutex, MutexGuard};
 use slab::Slab;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::answer_deltas::DeltaQueue;
-use crate::answer_text::AnswerText;
+use crate::answer::{AnswerText, Completion, DeltaQueue};
 use crate::error::ApiError;
 use crate::mailbox::MailboxAddress;
 use crate::monitoring::{GatewayStatus, REPORT_INTERVAL, Reporter};
@@ -28,14 +28,6 @@ use crate::tokenizer::Tokenizer;
 const BATCH_SIZE: usize = 256;
 /// The scans of the token cache in one `pool.max_idle_age`.
 const TOKEN_CACHE_SCAN_COUNT: u32 = 100;
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Completion {
-    pub finish_reason: FinishReason,
-    pub cached_tokens: u32,
-    /// The last token met a stop condition of the client.
-    pub is_stopped_by_client: bool,
-}
 
 pub(crate) type Outcome = Result<Completion, ApiError>;
 
@@ -52,6 +44,8 @@ pub(crate) struct Progress {
     is_streaming: bool,
     is_finished: bool,
     waker: Option<Waker>,
+    /// Admission wakes `waker` too.
+    is_admission_awaited: bool,
     /// Set by the HTTP task, and taken by the driver before its next update.
     address: Option<MailboxAddress>,
 }
@@ -140,6 +134,7 @@ impl Submitter {
         }));
         let request = OpenRequest {
             id: submission.id,
+            deltas: deltas.clone(),
             commands: self.commands.clone(),
             progress,
         };
@@ -159,6 +154,7 @@ impl Submitter {
 /// A submitted request. Dropping it before its outcome cancels the work.
 pub(crate) struct OpenRequest {
     pub id: RequestId,
+    pub deltas: Option<Arc<DeltaQueue>>,
     commands: mpsc::UnboundedSender<Command>,
     progress: SharedProgress,
 }
@@ -197,8 +193,25 @@ impl OpenRequest {
         append_update(self.progress.lock(), tokens, outcome);
     }
 
-    pub fn take_tokens(&self) -> Vec<u32> {
-        std::mem::take(&mut self.progress.lock().tokens)
+    pub fn read_progress<T>(&self, read: impl FnOnce(&mut Progress) -> T) -> T {
+        read(&mut self.progress.lock())
+    }
+
+    /// Fails if the request is refused.
+    pub async fn wait_for_admission(&self) -> Result<(), ApiError> {
+        poll_fn(|context| {
+            let mut progress = self.progress.lock();
+            match (progress.admitted_after, &progress.outcome) {
+                (Some(_), _) => Poll::Ready(Ok(())),
+                (None, Some(Err(refusal))) => Poll::Ready(Err(refusal.clone())),
+                (None, _) => {
+                    progress.is_admission_awaited = true;
+                    progress.waker = Some(context.waker().clone());
+                    Poll::Pending
+                }
+            }
+        })
+        .await
     }
 
     /// Once there is an outcome, or a token for a stream, returns the result of `read`.
@@ -254,7 +267,11 @@ impl RequestContext {
         let (tokens, outcome) = match event {
             RequestEvent::Admitted { after } => {
                 if let Destination::Progress(progress) = &self.destination {
-                    progress.lock().admitted_after = Some(after);
+                    let progress = &mut *progress.lock();
+                    progress.admitted_after = Some(after);
+                    if let Some(waker) = progress.waker.take_if(|_| progress.is_admission_awaited) {
+                        waker.wake();
+                    }
                 }
                 return false;
             }

@@ -10,6 +10,7 @@ use crate::requests::{Failure, Refusal};
 
 /// Error messages quote client input, so their length is bounded.
 const MAX_MESSAGE_BYTES: usize = 400;
+pub(crate) const CONTEXT_LENGTH_CODE: &str = "context_length_exceeded";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ErrorKind {
@@ -61,7 +62,7 @@ impl ApiError {
     }
 
     pub fn reject_length(message: impl Display) -> Self {
-        Self::reject(StatusCode::BAD_REQUEST, "context_length_exceeded", message)
+        Self::reject(StatusCode::BAD_REQUEST, CONTEXT_LENGTH_CODE, message)
     }
 
     /// LiteLLM and agent frameworks recognize this error by OpenAI's wording.
@@ -69,11 +70,6 @@ impl ApiError {
         Self::reject_length(format!(
             "This model's maximum context length is {context_limit} tokens, but {cause}"
         ))
-    }
-
-    pub fn reject_model(name: &str, served_name: &str) -> Self {
-        let message = format!("model {name:?} does not exist; this cluster serves {served_name:?}");
-        Self::reject(StatusCode::NOT_FOUND, "model_not_found", message)
     }
 
     /// Refuses a request because this gateway has reached the limit that `cause` names.
@@ -104,21 +100,6 @@ impl ApiError {
 
     pub fn refuse_for_cpu() -> Self {
         Self::refuse_locally("the gateway has no CPU time to parse it")
-    }
-
-    pub fn to_json(&self) -> String {
-        let error_type = match self.kind {
-            ErrorKind::Invalid => "invalid_request_error",
-            ErrorKind::Refused => "request_refused",
-            ErrorKind::Failed => "request_failed",
-        };
-        serde_json::json!({"error": {
-            "message": self.message,
-            "type": error_type,
-            "code": self.code,
-            "retryable": self.kind != ErrorKind::Invalid,
-        }})
-        .to_string()
     }
 }
 

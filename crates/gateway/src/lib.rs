@@ -1,10 +1,11 @@
 //! The gateway: the HTTP API, the tokenizer and the request state machine.
 //!
 //! A request passes through `http` (limits and authentication), `preparation` (parsing, tokenizing
-//! and hashing, on `cpu_pool`) and `driver`, which runs the state machine in [`requests`].
+//! and hashing, on `cpu_pool`) and `driver`, which runs the state machine in [`requests`]. `answer`
+//! writes its tokens in the format of its `api`.
 
-mod answer_deltas;
-mod answer_text;
+mod answer;
+mod api;
 mod cpu_pool;
 mod credentials;
 mod driver;

@@ -10,10 +10,11 @@ use kvfleet_model::{EngineKind, derive_namespace};
 use kvfleet_protocol::{CachePolicy, Chain, EngineInput, Namespace, OutputLimits, Prompt};
 use serde_json::Value;
 
+use crate::api::{Api, Operation};
 use crate::error::ApiError;
 use crate::json::write_token_ids;
 use crate::parsing::{
-    Api, BodyScanner, ParsedRequest, PromptInput, RequestOptions, ScannedBody, check_token_ids,
+    BodyScanner, ParsedRequest, PromptInput, RequestOptions, ScannedBody, check_token_ids,
     parse_request, reject_empty,
 };
 use crate::tokenizer::{
@@ -50,6 +51,17 @@ pub(crate) struct PreparedRequest {
     pub prompt: Arc<Prompt>,
     /// The JSON array of a text prompt's ids, if the client asked for them.
     pub prompt_token_ids: Option<Vec<u8>>,
+}
+
+impl PreparedRequest {
+    pub fn to_estimate(&self, block_tokens: u32) -> Estimate {
+        Estimate {
+            options: self.options.clone(),
+            prompt_tokens: self.prompt.get_token_count(block_tokens),
+            chain: self.prompt.chain.clone(),
+            cache_policy: self.prompt.cache_policy,
+        }
+    }
 }
 
 /// The next piece of work on a request.
@@ -174,6 +186,7 @@ type Step = Result<ControlFlow<PreparedRequest, Stage>, ApiError>;
 
 pub(crate) struct Preparer<'a> {
     pub api: Api,
+    pub operation: Operation,
     pub tenant: &'a str,
     pub config: &'a Config,
     /// The most tokens in a prompt and its answer.
@@ -187,7 +200,13 @@ impl Preparer<'_> {
     pub fn run_step(&self, stage: Stage) -> Step {
         match stage {
             Stage::Parse(body) => {
-                let request = parse_request(body, self.api, self.config, self.context_limit)?;
+                let request = parse_request(
+                    body,
+                    self.api,
+                    self.operation,
+                    self.config,
+                    self.context_limit,
+                )?;
                 Ok(ControlFlow::Continue(Stage::Render(Box::new(request))))
             }
             Stage::Render(request) => self.render_prompt(*request),
@@ -315,21 +334,22 @@ impl Preparer<'_> {
         prompt_token_ids: Option<Vec<u8>>,
     ) -> Step {
         let (field, token_count) = (
-            self.api.get_prompt_field(),
+            options.get_prompt_field(),
             prompt.get_token_count(self.config.model.block_tokens),
         );
-        if token_count == 0 {
+        let is_generating = self.operation == Operation::Generate;
+        if is_generating && token_count == 0 {
             return Err(reject_empty(field));
         }
         options.check_prompt_length(token_count as usize, true)?;
-        if options.continued_tokens >= token_count {
+        if is_generating && options.continued_tokens >= token_count {
             return Err(ApiError::reject_value(format!(
                 "`continued_tokens` is {}, but must be below the {token_count} tokens of `{field}`",
                 options.continued_tokens
             )));
         }
         prompt.cache_policy = options.cache_policy;
-        if self.config.model.engine != EngineKind::Simulated {
+        if is_generating && self.config.model.engine != EngineKind::Simulated {
             let token_ids = get_token_ids();
             check_token_ids(field, &token_ids, &self.config.model)?;
             self.set_text_context(&mut options, token_ids.iter().copied());
@@ -378,6 +398,7 @@ pub(crate) fn run_steps_while(
         } else {
             Api::Completions
         },
+        operation: Operation::Generate,
         tenant: "",
         config,
         context_limit: config.model.context_limit,
@@ -486,7 +507,14 @@ mod tests {
         let config = Config::default();
         let mut scanner = BodyScanner::new(&config.model, 0);
         scanner.scan_frame(body.as_bytes()).unwrap();
-        let request = parse_request(scanner.finish(), Api::Chat, &config, 1 << 20).unwrap();
+        let request = parse_request(
+            scanner.finish(),
+            Api::Chat,
+            Operation::Generate,
+            &config,
+            1 << 20,
+        )
+        .unwrap();
         assert!(!Stage::Render(request.into()).is_short(false));
     }
 
@@ -554,7 +582,14 @@ mod tests {
         let body = format!(r#"{{"prompt":"a","temperature":-0,"structured_outputs":{schema}}}"#);
         let mut scanner = BodyScanner::new(&config.model, 0);
         scanner.scan_frame(body.as_bytes()).unwrap();
-        let request = parse_request(scanner.finish(), Api::Completions, &config, 100).unwrap();
+        let request = parse_request(
+            scanner.finish(),
+            Api::Completions,
+            Operation::Generate,
+            &config,
+            100,
+        )
+        .unwrap();
         let format = request.into_input(&config).unwrap().0.answer_format.clone();
         assert!(format.as_ref().unwrap().contains(schema), "{format:?}");
     }

@@ -7,23 +7,11 @@ use kvfleet_protocol::{FinishReason, RequestId};
 use kvfleet_transport::QuotaCharge;
 
 use super::response::{JsonResponse, build_error_response, insert_duration_header};
-use crate::driver::Completion;
+use crate::answer::{Usage, get_finish_reason_name};
+use crate::api::Api;
 use crate::error::{ApiError, ErrorKind};
 use crate::metrics::Metrics;
 use crate::monitoring::{CountGuard, RequestEnd, RequestLog, TenantCounters};
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Usage {
-    pub prompt_tokens: u32,
-    pub completion_tokens: u32,
-}
-
-pub(super) fn get_finish_reason_name(finish_reason: FinishReason) -> &'static str {
-    match finish_reason {
-        FinishReason::Stop => "stop",
-        FinishReason::Length => "length",
-    }
-}
 
 /// A request that is dropped without another outcome counts as cancelled.
 pub(super) struct RequestRecord {
@@ -77,34 +65,33 @@ impl RequestRecord {
         self.tenant_counters = Some(self.metrics.tenants.get_counters(tenant));
     }
 
-    pub fn record_completion(&mut self, completion: Completion, usage: Usage) {
+    /// Records the end of a choice. The last one completes the request.
+    pub fn record_completion(&mut self, finish_reason: FinishReason, usage: Usage) {
+        if !usage.is_final() {
+            return;
+        }
         if let Some(counters) = &self.tenant_counters {
             counters.prompt_tokens.inc_by(usage.prompt_tokens.into());
-            counters
-                .cached_tokens
-                .inc_by(completion.cached_tokens.into());
+            counters.cached_tokens.inc_by(usage.cached_tokens.into());
         }
-        (self.outcome, self.reason) = (
-            "completed",
-            get_finish_reason_name(completion.finish_reason),
-        );
+        (self.outcome, self.reason) = ("completed", get_finish_reason_name(finish_reason));
         self.token_counts = Some([
             usage.prompt_tokens,
-            completion.cached_tokens,
+            usage.cached_tokens,
             usage.completion_tokens,
         ]);
         self.metrics.record_prompt(usage.prompt_tokens);
         self.metrics
             .cached_tokens
-            .inc_by(completion.cached_tokens.into());
+            .inc_by(usage.cached_tokens.into());
         self.metrics
             .output_tokens
             .inc_by(usage.completion_tokens.into());
     }
 
-    pub fn respond_with_error(&mut self, error: &ApiError) -> JsonResponse {
+    pub fn respond_with_error(&mut self, api: Api, error: &ApiError) -> JsonResponse {
         self.record_error(error);
-        let mut response = build_error_response(error);
+        let mut response = build_error_response(api, error);
         if error.kind == ErrorKind::Refused {
             let refused_after = self.arrived_at.elapsed();
             insert_duration_header(response.headers_mut(), "x-refused-after-ms", refused_after);

@@ -1,11 +1,12 @@
 //! Responses with one JSON body, errors included.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, Response, StatusCode, header};
 use http_body_util::Full;
 
+use crate::api::Api;
 use crate::error::{ApiError, ErrorKind};
 use crate::requests::{Failure, RETRY_AFTER_MS};
 
@@ -22,8 +23,8 @@ pub(super) fn build_json_response(body: Bytes) -> JsonResponse {
     response
 }
 
-pub(super) fn build_error_response(error: &ApiError) -> JsonResponse {
-    let mut response = build_json_response(error.to_json().into());
+pub(super) fn build_error_response(api: Api, error: &ApiError) -> JsonResponse {
+    let mut response = build_json_response(api.format_error(error).to_string().into());
     *response.status_mut() = error.status;
     let headers = response.headers_mut();
     if error.kind == ErrorKind::Refused {
@@ -48,13 +49,6 @@ pub(super) fn insert_duration_header(
     headers.insert(name, (duration.as_micros().div_ceil(1000) as u64).into());
 }
 
-pub(super) fn get_unix_time() -> u64 {
-    SystemTime::now()
-        .duration_since(UNIX_EPOCH)
-        .unwrap_or_default()
-        .as_secs()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -62,7 +56,7 @@ mod tests {
     #[test]
     fn only_a_request_that_engines_failed_under_turns_automatic_retries_off() {
         let [harmful, other] = [Failure::EngineFailed, Failure::RetriesExhausted]
-            .map(|failure| build_error_response(&failure.into()));
+            .map(|failure| build_error_response(Api::Chat, &failure.into()));
         assert_eq!(harmful.headers()["x-should-retry"], "false");
         assert!(!other.headers().contains_key("x-should-retry"));
     }

@@ -25,14 +25,15 @@ use super::deletion::{answer_cache_request, read_deletion_body};
 use super::descriptor_limit::limit_max_connections;
 use super::read_share::ReadShare;
 use super::record::RequestRecord;
-use super::response::{JsonResponse, build_error_response, build_json_response, get_unix_time};
+use super::response::{JsonResponse, build_error_response, build_json_response};
 use super::resumption::parse_resumption;
 use super::socket::BUFFER_BYTES;
+use crate::answer::get_unix_time;
+use crate::api::{Api, Operation, resolve_model};
 use crate::credentials::CurrentCredentials;
 use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::monitoring::{GatewayStatus, RequestLog};
-use crate::parsing::Api;
 
 const TIMEOUT_HEADER: &str = "x-request-timeout-ms";
 const MAX_TIMEOUT_MS: u64 = 7 * 24 * 3_600_000;
@@ -55,7 +56,7 @@ pub(crate) struct Router {
 }
 
 enum Route<'a> {
-    Completion(Api),
+    Prompt(Api, Operation),
     Cache,
     Health,
     ModelList,
@@ -118,30 +119,47 @@ impl Router {
         let id = self.create_request_id();
         let (head, incoming) = request.into_parts();
         let incoming = RequestBody::new(incoming, connection.clone());
-        let mut response = match find_route(&head.method, head.uri.path()) {
+        let route = find_route(head.uri.path());
+        let api = match route {
+            Some(Route::Prompt(api, _)) => api,
+            _ => Api::default(),
+        };
+        let respond = |result: Result<JsonResponse, ApiError>| {
+            result
+                .unwrap_or_else(|error| build_error_response(api, &error))
+                .map(Either::Left)
+        };
+        let mut response = match check_method(&head.method, route) {
             _ if head.version == Version::HTTP_2 && count_header_bytes(&head) > BUFFER_BYTES => {
                 drop(head);
                 discard_body(incoming, &self.config.gateway).await;
                 let status = StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE;
                 let message = format!("the headers exceed the limit of {BUFFER_BYTES} bytes");
-                let error = ApiError::reject(status, "headers_too_large", message);
-                build_error_response(&error).map(Either::Left)
+                respond(Err(ApiError::reject(status, "headers_too_large", message)))
             }
-            Ok(Route::Completion(api)) => {
+            Ok(Route::Prompt(_, Operation::Generate)) => {
                 self.serve_completion(id, api, head.headers, incoming, connection)
                     .await
             }
-            Ok(Route::Cache) => (self.serve_cache_request(&head, incoming, connection).await)
-                .unwrap_or_else(|error| build_error_response(&error))
-                .map(Either::Left),
+            Ok(Route::Prompt(_, operation)) => {
+                let serving = self.serve_tokenizer_request(
+                    (api, operation),
+                    head.headers,
+                    incoming,
+                    connection,
+                );
+                // Boxed, so that it does not enlarge the future of every request.
+                respond(Box::pin(serving).await)
+            }
+            Ok(Route::Cache) => {
+                respond(self.serve_cache_request(&head, incoming, connection).await)
+            }
             route => {
                 discard_body(incoming, &self.config.gateway).await;
                 match route {
-                    Ok(route) => (self.answer_query(route, &head).await)
-                        .unwrap_or_else(|error| build_error_response(&error)),
-                    Err(error) => error.build_response(&head.method, head.uri.path()),
+                    Ok(route) => respond(self.answer_query(route, &head).await),
+                    Err(error) => error.build_response(api, &head).map(Either::Left),
                 }
-                .map(Either::Left)
             }
         };
         let is_last = connection.closing.is_cancelled()
@@ -155,6 +173,9 @@ impl Router {
         let mut id = HeaderValue::try_from(id.to_string()).expect("the id is hexadecimal");
         // This keeps it out of the HPACK table, where it would only lengthen every search.
         id.set_sensitive(true);
+        if api == Api::Messages {
+            headers.insert("request-id", id.clone());
+        }
         headers.insert("x-request-id", id);
         if is_last {
             headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
@@ -181,7 +202,12 @@ impl Router {
             ],
         );
         let socket = &connection.socket;
-        match self.check_head(api, headers, &mut incoming, connection, &mut record) {
+        let head = self.authenticate_tenant(&headers).and_then(|(tenant, _)| {
+            record.set_tenant(&tenant);
+            let (route, permit) = ((api, Operation::Generate), &mut record.permit);
+            self.check_head(route, tenant, headers, &mut incoming, connection, permit)
+        });
+        match head {
             Ok(head) => {
                 (self
                     .completions
@@ -192,7 +218,38 @@ impl Router {
                 discard_body(incoming, &self.config.gateway).await;
                 let now = Instant::now();
                 record.arrived_at = now - socket.get_wait(now);
-                record.respond_with_error(&error).map(Either::Left)
+                record.respond_with_error(api, &error).map(Either::Left)
+            }
+        }
+    }
+
+    async fn serve_tokenizer_request(
+        &self,
+        route: (Api, Operation),
+        headers: HeaderMap,
+        mut incoming: RequestBody,
+        connection: &ConnectionState,
+    ) -> Result<JsonResponse, ApiError> {
+        let (_counted, mut permit) = (self.status.active_requests.create_guard(), None);
+        let head = self.authenticate_tenant(&headers).and_then(|(tenant, _)| {
+            self.check_head(
+                route,
+                tenant,
+                headers,
+                &mut incoming,
+                connection,
+                &mut permit,
+            )
+        });
+        match head {
+            Ok(head) => {
+                self.completions
+                    .serve_tokenizer_request(head, incoming, &connection.socket)
+                    .await
+            }
+            Err(error) => {
+                discard_body(incoming, &self.config.gateway).await;
+                Err(error)
             }
         }
     }
@@ -200,21 +257,20 @@ impl Router {
     /// Takes `headers` by value, since they refer to the connection's read buffer.
     fn check_head(
         &self,
-        api: Api,
+        (api, operation): (Api, Operation),
+        tenant: String,
         headers: HeaderMap,
         incoming: &mut RequestBody,
         connection: &ConnectionState,
-        record: &mut RequestRecord,
+        permit: &mut Option<QuotaCharge>,
     ) -> Result<RequestHead, ApiError> {
-        let (tenant, _) = self.authenticate_tenant(&headers)?;
-        record.set_tenant(&tenant);
         let has_several_tenants = self.completions.body_memory.has_several_tenants();
         let tenant_id = has_several_tenants.then(|| TenantId::from_name(&tenant));
         incoming.share = tenant_id.map(ReadShare::new);
         let timeout = headers.get(TIMEOUT_HEADER).map(parse_timeout).transpose()?;
         let resumption = parse_resumption(&headers)?;
         incoming.select_decoder(&headers, self.config.gateway.max_body_size.as_u64())?;
-        record.permit = Some(self.acquire_request_permit(connection, &tenant)?);
+        *permit = Some(self.acquire_request_permit(connection, &tenant)?);
         // This precedes the refusal for CPU time, which asks the client to send the body again.
         check_body_size(&self.config.gateway, incoming.size_hint().lower())?;
         let now = Instant::now();
@@ -225,6 +281,7 @@ impl Router {
         }
         Ok(RequestHead {
             api,
+            operation,
             tenant,
             timeout,
             resumption,
@@ -285,7 +342,11 @@ impl Router {
             return respond(json!({"status": "ok"}));
         }
         self.authenticate_tenant(&head.headers)?;
-        let model = &self.config.model;
+        let name = match &route {
+            Route::Model(name) => Some(&**name),
+            _ => None,
+        };
+        let model = resolve_model(&self.config, name)?;
         let description = json!({
             "id": model.name,
             "object": "model",
@@ -295,8 +356,7 @@ impl Router {
             "kvfleet": model,
         });
         match route {
-            Route::Model(name) if name == model.name => respond(description),
-            Route::Model(name) => Err(ApiError::reject_model(&name, &model.name)),
+            Route::Model(_) => respond(description),
             _ => respond(json!({"object": "list", "data": [description]})),
         }
     }
@@ -307,11 +367,16 @@ impl Router {
             .and_then(|value| value.to_str().ok()?.split_once(' '))
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
             .map(|(_, key)| key.trim_start());
+        let anthropic_key = headers
+            .get("x-api-key")
+            .and_then(|value| value.to_str().ok());
         let credentials = self.credentials.borrow();
-        authenticate_key(&credentials.api_keys, key)
+        [key, anthropic_key]
+            .into_iter()
+            .find_map(|key| authenticate_key(&credentials.api_keys, key))
             .map(|(tenant, access)| (tenant.to_owned(), access))
             .ok_or_else(|| {
-                let message = "the `Authorization` header must be `Bearer` and a valid API key";
+                let message = "a valid API key must follow `Authorization: Bearer` or `x-api-key:`";
                 ApiError::reject(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
             })
     }
@@ -323,19 +388,26 @@ enum RouteError {
 }
 
 impl RouteError {
-    fn build_response(self, method: &Method, path: &str) -> JsonResponse {
+    fn build_response(self, api: Api, head: &Parts) -> JsonResponse {
+        let (method, path) = (&head.method, head.uri.path());
         match self {
-            Self::UnknownPath => build_error_response(&ApiError::reject(
-                StatusCode::NOT_FOUND,
-                "route_not_found",
-                format!("the path {path:?} does not exist"),
-            )),
+            Self::UnknownPath => build_error_response(
+                api,
+                &ApiError::reject(
+                    StatusCode::NOT_FOUND,
+                    "route_not_found",
+                    format!("the path {path:?} does not exist"),
+                ),
+            ),
             Self::WrongMethod { allowed_methods } => {
-                let mut response = build_error_response(&ApiError::reject(
-                    StatusCode::METHOD_NOT_ALLOWED,
-                    "method_not_allowed",
-                    format!("the path {path:?} takes {allowed_methods}, not {method}"),
-                ));
+                let mut response = build_error_response(
+                    api,
+                    &ApiError::reject(
+                        StatusCode::METHOD_NOT_ALLOWED,
+                        "method_not_allowed",
+                        format!("the path {path:?} takes {allowed_methods}, not {method}"),
+                    ),
+                );
                 let allowed_methods = HeaderValue::from_static(allowed_methods);
                 (response.headers_mut()).insert(header::ALLOW, allowed_methods);
                 response
@@ -344,20 +416,29 @@ impl RouteError {
     }
 }
 
-fn find_route<'a>(method: &Method, path: &'a str) -> Result<Route<'a>, RouteError> {
-    let route = match path {
-        "/v1/completions" => Route::Completion(Api::Completions),
-        "/v1/chat/completions" => Route::Completion(Api::Chat),
+fn find_route(path: &str) -> Option<Route<'_>> {
+    Some(match path {
+        "/v1/completions" => Route::Prompt(Api::Completions, Operation::Generate),
+        "/v1/chat/completions" => Route::Prompt(Api::Chat, Operation::Generate),
+        "/v1/responses" => Route::Prompt(Api::Responses, Operation::Generate),
+        "/v1/responses/input_tokens" => Route::Prompt(Api::Responses, Operation::CountTokens),
+        "/v1/messages" => Route::Prompt(Api::Messages, Operation::Generate),
+        "/v1/messages/count_tokens" => Route::Prompt(Api::Messages, Operation::CountTokens),
+        "/tokenize" => Route::Prompt(Api::Completions, Operation::Tokenize),
+        "/detokenize" => Route::Prompt(Api::Completions, Operation::Detokenize),
         "/v1/cache" => Route::Cache,
         "/health" => Route::Health,
         "/v1/models" => Route::ModelList,
         _ => {
-            let name = (path.strip_prefix("/v1/models/")).ok_or(RouteError::UnknownPath)?;
-            Route::Model(percent_decode_str(name).decode_utf8_lossy())
+            Route::Model(percent_decode_str(path.strip_prefix("/v1/models/")?).decode_utf8_lossy())
         }
-    };
+    })
+}
+
+fn check_method<'a>(method: &Method, route: Option<Route<'a>>) -> Result<Route<'a>, RouteError> {
+    let route = route.ok_or(RouteError::UnknownPath)?;
     let (is_allowed, allowed_methods) = match route {
-        Route::Completion(_) => (method == Method::POST, "POST"),
+        Route::Prompt(..) => (method == Method::POST, "POST"),
         Route::Cache => (
             method == Method::DELETE || method == Method::GET,
             "DELETE, GET",

@@ -5,14 +5,17 @@ use kvfleet_config::Config;
 use kvfleet_model::EngineKind;
 use serde_json::{Value, json};
 
-use super::fields::{FieldTable, Fields};
-use super::{Api, RequestOptions};
+use super::RequestOptions;
+use super::fields::{FieldTable, Fields, list_effective_fields};
+use crate::api::Api;
 use crate::error::ApiError;
+use crate::json::serialize_with_literals;
 
 /// The fields travel in each reservation, on connections whose queues are bounded.
 const MAX_FORMAT_BYTES: usize = 1 << 20;
 
 const FORCED_TOOL_CHOICE: FieldTable = &[("tool_choice", &["\"auto\"", "\"none\""])];
+const THINKING_BUDGET: FieldTable = &[("thinking_token_budget", &[])];
 const ENGINE_FIELDS: FieldTable = &[
     ("include_reasoning", &["true"]),
     ("logprobs", &["false"]),
@@ -39,6 +42,12 @@ pub(super) fn needs_engine_format(
         let cause = "other values need vLLM with --enable-auto-tool-choice and --tool-call-parser";
         fields.reject_fields(FORCED_TOOL_CHOICE, cause)?;
     }
+    if is_simulated || api == Api::Completions || !config.api.parsers.contains_key("reasoning") {
+        fields.reject_fields(
+            THINKING_BUDGET,
+            "it needs a chat, and vLLM with --reasoning-parser",
+        )?;
+    }
     if is_simulated {
         fields.reject_fields(
             ENGINE_FIELDS,
@@ -46,8 +55,10 @@ pub(super) fn needs_engine_format(
         )?;
         return Ok(false);
     }
-    Ok(fields.list_effective_fields(ENGINE_FIELDS).next().is_some()
-        || (api == Api::Chat && !config.api.parsers.is_empty()))
+    Ok(list_effective_fields(&fields.other_fields, ENGINE_FIELDS)
+        .next()
+        .is_some()
+        || (api != Api::Completions && !config.api.parsers.is_empty()))
 }
 
 /// Returns [`kvfleet_protocol::EngineInput::answer_format`]. `fields` have their long strings restored.
@@ -56,7 +67,7 @@ pub(super) fn build_answer_format(
     options: &RequestOptions,
 ) -> Result<String, ApiError> {
     let mut format = json!({});
-    if options.api == Api::Chat {
+    if options.api != Api::Completions {
         // Some parsers number a call's id after those of the conversation.
         let earlier_call_count: usize = (fields.messages.iter().flatten())
             .filter_map(|message| Some(message.get("tool_calls")?.as_array()?.len()))
@@ -79,15 +90,15 @@ pub(super) fn build_answer_format(
     format["stop"] = options.text.stop_strings.clone().into();
     format["include_stop_str_in_output"] = options.text.includes_stop_text.into();
     format["skip_special_tokens"] = options.text.skips_special_tokens.into();
-    for table in [ENGINE_FIELDS, DEPENDENT_FIELDS] {
-        for (name, _) in fields.list_effective_fields(table) {
+    for table in [ENGINE_FIELDS, DEPENDENT_FIELDS, THINKING_BUDGET] {
+        for (name, _) in list_effective_fields(&fields.other_fields, table) {
             format[name] = fields.other_fields[name].clone();
         }
     }
     if let Value::Object(map) = &mut format {
         map.retain(|_, value| !value.is_null());
     }
-    let format = super::numbers::serialize_with_literals(&format);
+    let format = serialize_with_literals(&format);
     if format.len() > MAX_FORMAT_BYTES {
         return Err(ApiError::reject_value(format!(
             "`tools`, `response_format`, `structured_outputs` and `chat_template_kwargs` have {} \

@@ -1,7 +1,6 @@
 //! The long strings that were taken out of a body, and their return into the parsed JSON. Without
 //! them, a request's options are parsed in the same short time whatever the length of its prompt.
 
-use std::mem::take;
 use std::ops::Range;
 
 use serde::de::IgnoredAny;
@@ -13,8 +12,8 @@ use crate::error::ApiError;
 pub(super) struct BulkStrings {
     /// The JSON literals, with their quotes, one after another. Not yet validated.
     pub literals: Vec<u8>,
-    /// The range of a restored string is empty.
-    ranges: Vec<Range<usize>>,
+    /// Each with whether its string was restored.
+    ranges: Vec<(Range<usize>, bool)>,
     /// With an index in `ranges`, it stands for a string. Random, so that no client can write it.
     marker: String,
 }
@@ -26,8 +25,8 @@ impl BulkStrings {
             self.marker = format!("{:032x}", rand::random::<u128>());
         }
         structure.extend_from_slice(format!("\"{}{}\"", self.marker, self.ranges.len()).as_bytes());
-        let start = self.ranges.last().map_or(0, |range| range.end);
-        self.ranges.push(start..self.literals.len());
+        let start = self.ranges.last().map_or(0, |(range, _)| range.end);
+        self.ranges.push((start..self.literals.len(), false));
     }
 
     /// Replaces the placeholders in `value` with their strings.
@@ -54,7 +53,7 @@ impl BulkStrings {
 
     /// Checks the syntax of the strings that were not restored, since their fields are not used.
     pub fn check_unused_strings(&self) -> Result<(), ApiError> {
-        for range in self.ranges.iter().filter(|range| !range.is_empty()) {
+        for (range, _) in self.ranges.iter().filter(|(_, is_restored)| !is_restored) {
             let literal = str::from_utf8(&self.literals[range.clone()]);
             if !literal.is_ok_and(|literal| serde_json::from_str::<IgnoredAny>(literal).is_ok()) {
                 return Err(ApiError::reject_json(
@@ -66,7 +65,9 @@ impl BulkStrings {
     }
 
     fn decode_string(&mut self, index: usize) -> Result<String, ApiError> {
-        serde_json::from_slice(&self.literals[take(&mut self.ranges[index])]).map_err(|error| {
+        let (range, is_restored) = &mut self.ranges[index];
+        *is_restored = true;
+        serde_json::from_slice(&self.literals[range.clone()]).map_err(|error| {
             ApiError::reject_json(format!(
                 "{} of a string in the prompt",
                 super::describe_syntax_error(&error)

@@ -1,6 +1,8 @@
 //! OpenAI's fields that limit the caching of a prompt. They protect private data, so an unknown key
 //! or value in them is an error.
 
+use std::fmt::Display;
+
 use kvfleet_protocol::CachePolicy;
 use serde_json::Value;
 
@@ -8,8 +10,6 @@ use crate::error::ApiError;
 
 const LIFETIMES: [&str; 2] = ["30m", "12h"];
 pub(super) const BREAKPOINT_KEY: &str = "prompt_cache_breakpoint";
-pub(super) const BREAKPOINT_REQUIREMENT: &str =
-    r#"{"mode": "explicit"}, with an optional `ttl` of "30m" or "12h""#;
 
 /// In the explicit mode, the result caches nothing until the prompt's last breakpoint is located.
 pub(super) fn parse_cache_policy(
@@ -46,12 +46,21 @@ pub(super) fn parse_cache_policy(
     Ok(policy)
 }
 
-pub(super) fn is_valid_breakpoint(breakpoint: &Value) -> bool {
+pub(super) fn validate_breakpoint(
+    part_path: impl Display,
+    breakpoint: &Value,
+) -> Result<(), ApiError> {
     let is_valid_entry = |(key, value): (&String, &Value)| {
         key == "mode" || value.is_null() || (key == "ttl" && is_lifetime(value))
     };
-    breakpoint["mode"] == "explicit"
+    if breakpoint["mode"] == "explicit"
         && (breakpoint.as_object().into_iter().flatten()).all(is_valid_entry)
+    {
+        return Ok(());
+    }
+    Err(ApiError::reject_value(format!(
+        r#"`{part_path}.{BREAKPOINT_KEY}` must be {{"mode": "explicit"}}, with an optional `ttl` in {LIFETIMES:?}"#
+    )))
 }
 
 fn is_lifetime(value: &Value) -> bool {

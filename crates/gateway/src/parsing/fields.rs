@@ -1,15 +1,18 @@
-//! The JSON fields of both completion endpoints, and those of other servers that are not supported.
+//! The fields of a request, with the names that they have in a completion or a chat. Requests of the
+//! other APIs are converted into them.
 
 use std::collections::BTreeMap;
 
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
-use super::messages::Message;
 use crate::error::ApiError;
+use crate::tokenizer::Message;
 
 /// Fields, each with the JSON of its values that change nothing. Null is always such a value.
 pub(super) type FieldTable = &'static [(&'static str, &'static [&'static str])];
+
+pub(super) const UNSUPPORTED_CAUSE: &str = "other values are not supported";
 
 /// The fields of OpenAI and vLLM that would change the prompt or the answer.
 const UNSUPPORTED_FIELDS: FieldTable = &[
@@ -32,16 +35,15 @@ const UNSUPPORTED_FIELDS: FieldTable = &[
     ("mm_payload", &["\"tensors\""]),
     ("modalities", &["[\"text\"]"]),
     ("moderation", &[]),
-    ("n", &["1"]),
     ("prompt_embeds", &[]),
     ("prompt_logprobs", &[]),
     ("repetition_detection", &[]),
     ("return_prompt_text", &["false"]),
     ("return_token_offsets", &["false"]),
+    ("return_token_strs", &["false"]),
     ("return_weight_versions", &["false"]),
     ("structural_tag", &[]),
     ("suffix", &["\"\""]),
-    ("thinking_token_budget", &[]),
     ("truncate_prompt_tokens", &[]),
     ("use_beam_search", &["false"]),
     ("verbosity", &["\"medium\""]),
@@ -80,7 +82,7 @@ const SGLANG_FIELDS: FieldTable = &[
     ("thinking", &[]),
     ("watermark", &["false"]),
 ];
-/// The same for the Responses and Messages APIs, whose fields a client may send to a chat by mistake.
+/// The same for the Responses and Messages APIs, whose adapters remove the fields that they convert.
 const OTHER_API_FIELDS: FieldTable = &[
     ("background", &["false"]),
     ("context_management", &["[]"]),
@@ -117,6 +119,7 @@ pub(super) struct Fields {
     pub add_generation_prompt: Option<bool>,
     pub continue_final_message: Option<bool>,
 
+    pub n: Option<u32>,
     pub max_tokens: Option<u32>,
     pub max_completion_tokens: Option<u32>,
     pub min_tokens: Option<u32>,
@@ -167,31 +170,43 @@ impl Fields {
 
     /// Unknown fields pass.
     pub fn check_support(&self) -> Result<(), ApiError> {
-        self.reject_fields(OTHER_API_FIELDS, "it belongs to another API")?;
-        [UNSUPPORTED_FIELDS, SGLANG_FIELDS]
+        [UNSUPPORTED_FIELDS, SGLANG_FIELDS, OTHER_API_FIELDS]
             .into_iter()
-            .try_for_each(|table| self.reject_fields(table, "other values are not supported"))
-    }
-
-    /// Returns the entries of `table` whose field has a value that changes something.
-    pub fn list_effective_fields(
-        &self,
-        table: FieldTable,
-    ) -> impl Iterator<Item = (&str, &[&str])> {
-        self.other_fields.iter().filter_map(move |(name, value)| {
-            let entry = table.iter().find(|(known, _)| known == name)?;
-            (!value.is_null() && !entry.1.contains(&value.to_string().as_str())).then_some(*entry)
-        })
+            .try_for_each(|table| self.reject_fields(table, UNSUPPORTED_CAUSE))
     }
 
     pub fn reject_fields(&self, table: FieldTable, cause: &str) -> Result<(), ApiError> {
-        match self.list_effective_fields(table).next() {
-            Some((name, neutral_values)) => Err(ApiError::reject_unsupported(format!(
-                "`{name}` must be {}: {cause}",
-                [neutral_values, &["omitted"][..]].concat().join(" or ")
-            ))),
-            None => Ok(()),
-        }
+        reject_fields(&self.other_fields, table, cause)
+    }
+
+    pub fn set_other_field(&mut self, name: &str, value: Option<impl Into<Value>>) {
+        self.other_fields
+            .extend(value.map(|value| (name.to_owned(), value.into())));
+    }
+}
+
+/// Returns the entries of `table` whose field has a value that changes something.
+pub(super) fn list_effective_fields(
+    fields: &Map<String, Value>,
+    table: FieldTable,
+) -> impl Iterator<Item = (&str, &[&str])> {
+    fields.iter().filter_map(move |(name, value)| {
+        let entry = table.iter().find(|(known, _)| known == name)?;
+        (!value.is_null() && !entry.1.contains(&value.to_string().as_str())).then_some(*entry)
+    })
+}
+
+pub(super) fn reject_fields(
+    fields: &Map<String, Value>,
+    table: FieldTable,
+    cause: &str,
+) -> Result<(), ApiError> {
+    match list_effective_fields(fields, table).next() {
+        Some((name, neutral_values)) => Err(ApiError::reject_unsupported(format!(
+            "`{name}` must be {}: {cause}",
+            [neutral_values, &["omitted"][..]].concat().join(" or ")
+        ))),
+        None => Ok(()),
     }
 }
 

@@ -7,9 +7,9 @@ use kvfleet_config::ApiConfig;
 use rustc_hash::FxHashSet;
 use serde_json::Value;
 
-use super::Api;
 use super::delimiters::{find_unclosed_grammar_delimiter, find_unclosed_regex_delimiter};
 use super::fields::Fields;
+use crate::api::Api;
 use crate::error::ApiError;
 
 const FORMAT_TYPES: [&str; 4] = ["text", "json_object", "json_schema", "structural_tag"];
@@ -47,7 +47,7 @@ pub(super) fn validate_format(
     }
     let field = match api {
         Api::Completions => "logprobs",
-        Api::Chat => "top_logprobs",
+        _ => "top_logprobs",
     };
     if let (Some(count), Some(limit)) = (get_field(field).as_u64(), config.max_logprobs)
         && count > limit.into()
@@ -57,7 +57,7 @@ pub(super) fn validate_format(
         )));
     }
     let tools = fields.tools.as_deref().unwrap_or_default();
-    if api == Api::Chat && !is_valid_tool_choice(get_field("tool_choice"), tools) {
+    if api != Api::Completions && !is_valid_tool_choice(get_field("tool_choice"), tools) {
         return Err(ApiError::reject_value(
             "`tool_choice` must be \"none\" or \"auto\" or, with `tools`, \"required\" or one of their functions",
         ));

@@ -2,29 +2,13 @@
 
 use serde_json::{Map, Value, json};
 
-use super::cache_options::{BREAKPOINT_KEY, BREAKPOINT_REQUIREMENT, is_valid_breakpoint};
+use super::cache_options::{BREAKPOINT_KEY, validate_breakpoint};
 use super::reject_empty;
 use crate::error::ApiError;
-
-/// Has a string `role` and an array of text parts as `content`. Keys keep their order.
-pub(crate) type Message = Map<String, Value>;
+use crate::tokenizer::{Conversation, Message, PartIndex};
 
 /// A line with this prefix changes with every request of some clients, and would defeat the cache.
 const BILLING_HEADER_PREFIX: &str = "x-anthropic-billing-header";
-
-#[derive(Debug, PartialEq)]
-pub(crate) struct Conversation {
-    /// At least one.
-    pub messages: Vec<Message>,
-    /// The template's other variables. `tools` and `documents` are always there, if only as null.
-    pub variables: Map<String, Value>,
-    pub continues_final_message: bool,
-    /// The last part that may be cached, if the request caches only up to its breakpoints.
-    pub cache_breakpoint: Option<PartIndex>,
-}
-
-/// The index of a message, and that of a part in its `content`.
-pub(crate) type PartIndex = (usize, usize);
 
 /// The fields of a request that shape a chat's prompt, with their long strings restored.
 pub(super) struct ChatFields {
@@ -95,20 +79,15 @@ fn remove_breakpoints(messages: &mut [Message]) -> Result<Option<PartIndex>, Api
     for (message_index, message) in messages.iter_mut().enumerate() {
         let parts = message["content"].as_array_mut();
         for (part_index, part) in parts.into_iter().flatten().enumerate() {
-            match part
+            if let Some(breakpoint) = part
                 .as_object_mut()
                 .and_then(|part| part.shift_remove(BREAKPOINT_KEY))
             {
-                None => {}
-                Some(value) if is_valid_breakpoint(&value) => {
-                    last_index = Some((message_index, part_index))
-                }
-                _ => {
-                    return Err(ApiError::reject_value(format!(
-                        "`messages[{message_index}].content[{part_index}].{BREAKPOINT_KEY}` must be \
-                         {BREAKPOINT_REQUIREMENT}"
-                    )));
-                }
+                validate_breakpoint(
+                    format_args!("messages[{message_index}].content[{part_index}]"),
+                    &breakpoint,
+                )?;
+                last_index = Some((message_index, part_index));
             }
         }
     }
@@ -184,7 +163,10 @@ fn convert_message(mut source: Message) -> Result<Message, FieldError> {
     let mut parts = convert_content(take_field(&mut source, "content"))
         .ok_or_else(|| reject_field("content", "a string or an array of parts of type \"text\""))?;
     if role == "system" {
-        parts.retain_mut(remove_billing_header);
+        parts.retain_mut(|part| match &mut part["text"] {
+            Value::String(text) => strip_billing_header(text),
+            _ => true,
+        });
     }
     let mut message = Message::new();
     message.insert("role".into(), role.as_str().into());
@@ -245,15 +227,13 @@ fn convert_content(content: Option<Value>) -> Option<Vec<Value>> {
     parts.into_iter().map(convert_part).collect()
 }
 
-/// Returns whether anything is left of `part`.
-fn remove_billing_header(part: &mut Value) -> bool {
-    match &mut part["text"] {
-        Value::String(text) if text.starts_with(BILLING_HEADER_PREFIX) => {
-            text.drain(..text.find('\n').map_or(text.len(), |index| index + 1));
-            !text.is_empty()
-        }
-        _ => true,
+/// Returns false if `text` was only such a header.
+pub(super) fn strip_billing_header(text: &mut String) -> bool {
+    if !text.starts_with(BILLING_HEADER_PREFIX) {
+        return true;
     }
+    text.drain(..text.find('\n').map_or(text.len(), |index| index + 1));
+    !text.is_empty()
 }
 
 /// Some templates print a call as JSON, so its keys get a fixed order.

@@ -1,5 +1,6 @@
 //! Turns a request body into validated options and a prompt.
 
+mod adapters;
 mod answer_format;
 mod bulk;
 mod cache_options;
@@ -8,7 +9,6 @@ mod fields;
 mod format_validation;
 mod masks;
 mod messages;
-mod numbers;
 mod options;
 mod scanner;
 #[cfg(test)]
@@ -18,42 +18,24 @@ mod tool_arguments;
 
 use std::sync::Arc;
 
-use kvfleet_config::{ApiConfig, Config};
+use kvfleet_config::Config;
 use kvfleet_model::ModelConfig;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 
+use self::adapters::AdaptedRequest;
 use self::fields::Fields;
 use self::messages::{ChatFields, build_conversation};
-pub(crate) use self::messages::{Conversation, Message, PartIndex};
-pub(crate) use self::numbers::{get_number_literal, wrap_number_literals};
-pub(crate) use self::options::{RequestOptions, TextOptions, check_token_ids};
+pub(crate) use self::options::{RequestOptions, check_token_ids};
 pub(crate) use self::scanner::{BodyScanner, ScannedBody};
 use self::token_ids::{TokenIds, is_json_whitespace};
+use crate::api::{Api, Operation, resolve_model};
 use crate::error::ApiError;
+use crate::json::{serialize_with_literals, wrap_number_literals};
+use crate::tokenizer::{Conversation, Message};
 
 const MAX_CACHE_SALT_CHARACTERS: usize = 1024;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Api {
-    Completions,
-    Chat,
-}
-
-impl Api {
-    pub fn get_prompt_field(self) -> &'static str {
-        match self {
-            Self::Completions => "prompt",
-            Self::Chat => "messages",
-        }
-    }
-
-    fn get_default_max_tokens(self, config: &ApiConfig) -> u32 {
-        match self {
-            Self::Completions => 16,
-            Self::Chat => config.default_max_tokens.map_or(2048, u32::from),
-        }
-    }
-}
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum PromptInput {
@@ -66,29 +48,40 @@ pub(crate) enum PromptInput {
 pub(crate) struct ParsedRequest {
     pub options: Arc<RequestOptions>,
     pub body: ScannedBody,
-    fields: Fields,
+    request: AdaptedRequest,
 }
 
 pub(crate) fn parse_request(
     mut body: ScannedBody,
-    api: Api,
+    mut api: Api,
+    operation: Operation,
     config: &Config,
     context_limit: u32,
 ) -> Result<ParsedRequest, ApiError> {
-    let model = &config.model;
     let structure = body.take_structure();
-    let mut fields = parse_fields(&structure)?;
-    if let Some(name) = fields.model.as_ref().filter(|&name| *name != model.name) {
-        return Err(ApiError::reject_model(name, &model.name));
-    }
+    check_object(&structure)?;
+    let mut request = match api {
+        Api::Responses => adapters::responses::adapt_request(&structure)?,
+        Api::Messages => adapters::messages::adapt_request(&structure, &config.api)?,
+        Api::Completions | Api::Chat => {
+            let mut fields: Fields = parse_fields(&structure)?;
+            if let Some(structure) = wrap_number_literals(&structure) {
+                (fields.replace_untyped_values(&structure)).map_err(ApiError::reject_value)?;
+            }
+            fields.into()
+        }
+    };
+    let fields = &mut request.fields;
+    resolve_model(config, fields.model.as_deref())?;
     fields.check_support()?;
-    if let Some(structure) = wrap_number_literals(&structure) {
-        (fields.replace_untyped_values(&structure)).map_err(ApiError::reject_value)?;
+    if operation == Operation::Tokenize && fields.messages.is_some() {
+        api = Api::Chat;
     }
     let token_ids = body.token_ids.as_ref().filter(|_| api == Api::Completions);
     let options = Arc::new(RequestOptions::new(
-        &mut fields,
+        fields,
         api,
+        operation,
         config,
         context_limit,
         token_ids.map_or(&[], |token_ids| &token_ids.last_ids),
@@ -103,18 +96,18 @@ pub(crate) fn parse_request(
     Ok(ParsedRequest {
         options,
         body,
-        fields,
+        request,
     })
 }
 
 impl ParsedRequest {
     pub fn get_cache_salt(&self) -> Option<&str> {
-        self.fields.cache_salt.as_deref()
+        self.request.fields.cache_salt.as_deref()
     }
 
     /// A chat template writes the special tokens itself.
     pub fn adds_special_tokens(&self) -> bool {
-        (self.fields.add_special_tokens).unwrap_or(self.options.api == Api::Completions)
+        (self.request.fields.add_special_tokens).unwrap_or(self.options.api == Api::Completions)
     }
 
     /// Also returns the options with their `answer_format`.
@@ -125,7 +118,12 @@ impl ParsedRequest {
         let Self {
             mut options,
             mut body,
-            mut fields,
+            request:
+                AdaptedRequest {
+                    mut fields,
+                    conversation,
+                    echoed_fields,
+                },
         } = self;
         let maps = (fields.messages.iter_mut().flatten())
             .chain(&mut fields.chat_template_kwargs)
@@ -146,6 +144,16 @@ impl ParsedRequest {
         for value in values {
             body.strings.restore_strings(value)?;
         }
+        if let Some(mut source) = conversation {
+            body.strings.restore_strings(&mut source.system)?;
+            body.strings.restore_strings(&mut source.turns)?;
+            (source.convert)(source.system, source.turns, &mut fields)?;
+        }
+        if let Some(mut echoed_fields) = echoed_fields {
+            body.strings.restore_strings(&mut echoed_fields)?;
+            Arc::make_mut(&mut options).echoed_fields =
+                serialize_with_literals(&echoed_fields).into();
+        }
         body.strings.check_unused_strings()?;
         if options.is_engine_formatted {
             format_validation::validate_format(&fields, options.api, &config.api)?;
@@ -153,10 +161,14 @@ impl ParsedRequest {
             Arc::make_mut(&mut options).answer_format = Some(format);
         }
         if options.api == Api::Completions {
-            return Ok((
-                options,
-                validate_prompt(fields.prompt, body.token_ids, &config.model)?,
-            ));
+            let input = match (options.operation, fields.prompt) {
+                (Operation::Generate, prompt) => {
+                    validate_prompt(prompt, body.token_ids, &config.model)?
+                }
+                (_, Some(Value::String(text))) => PromptInput::Text(text),
+                _ => return Err(ApiError::reject_value("`prompt` must be a string")),
+            };
+            return Ok((options, input));
         }
         let tool_choice = fields.other_fields.get("tool_choice");
         if config.api.exclude_unused_tools && tool_choice.is_some_and(|choice| choice == "none") {
@@ -191,18 +203,43 @@ impl ParsedRequest {
     }
 }
 
-fn parse_fields(body: &[u8]) -> Result<Fields, ApiError> {
-    // A derived struct would also accept an array of its fields.
+/// Returns the ids of a body that was scanned [`BodyScanner::for_detokenizing`].
+pub(crate) fn parse_detokenize_request(
+    body: ScannedBody,
+    config: &Config,
+) -> Result<Vec<u32>, ApiError> {
+    #[derive(Deserialize)]
+    struct Request {
+        model: Option<String>,
+        tokens: Vec<u32>,
+    }
+    check_object(&body.structure)?;
+    let request: Request = parse_fields(&body.structure)?;
+    let model = resolve_model(config, request.model.as_deref())?;
+    body.strings.check_unused_strings()?;
+    let ids = body
+        .token_ids
+        .map_or(request.tokens, |token_ids| token_ids.ids);
+    check_token_ids("tokens", &ids, model)?;
+    Ok(ids)
+}
+
+/// A derived struct would also accept an array of its fields.
+fn check_object(body: &[u8]) -> Result<(), ApiError> {
     if body.iter().find(|&&byte| !is_json_whitespace(byte)) != Some(&b'{') {
         return Err(ApiError::reject_json("the body must be a JSON object"));
     }
+    Ok(())
+}
+
+fn parse_fields<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
     serde_json::from_slice(body).map_err(|error| {
         if !error.is_data() {
             return ApiError::reject_json(describe_syntax_error(&error));
         }
         // Tracking the path allocates for each key, so only a failed parse repeats with it.
         let mut deserializer = serde_json::Deserializer::from_slice(body);
-        match serde_path_to_error::deserialize::<_, Fields>(&mut deserializer) {
+        match serde_path_to_error::deserialize::<_, T>(&mut deserializer) {
             Err(located) if located.path().iter().len() > 0 => {
                 ApiError::reject_value(format!("`{}`: {error}", located.path()))
             }

@@ -7,12 +7,14 @@ use kvfleet_config::{ApiConfig, Config};
 use kvfleet_model::{EngineKind, ModelConfig};
 use kvfleet_protocol::{CachePolicy, CacheScope, OutputLimits, SamplingParameters, TenantId};
 
-use super::Api;
 use super::answer_format::needs_engine_format;
 use super::cache_options::parse_cache_policy;
 use super::fields::{Fields, StopStrings};
+use crate::api::{Api, Operation};
 use crate::error::ApiError;
+use crate::tokenizer::TextOptions;
 
+const MAX_CHOICE_COUNT: u32 = 16;
 /// Each stop string is compared at every byte of an answer.
 const MAX_STOP_STRING_COUNT: usize = 32;
 /// Up to this much of an answer is held back while it could be the start of a stop string.
@@ -22,29 +24,6 @@ const MAX_ENGINE_TOKEN_IDS: usize = 1024;
 /// The same for the stop and end-of-sequence tokens of a request with `min_tokens`.
 const MAX_ENGINE_STOP_TOKEN_IDS: usize = 128;
 
-/// How the tokens of an answer become text, and where the client wants it to end.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct TextOptions {
-    /// None is empty.
-    pub stop_strings: Vec<String>,
-    /// Sorted.
-    pub stop_token_ids: Vec<u32>,
-    /// Only the tokens after this many can stop the answer.
-    pub min_tokens: u32,
-    pub includes_stop_text: bool,
-    pub skips_special_tokens: bool,
-    /// As in vLLM, text that ends in U+FFFD or inside a character waits for a complete character.
-    pub waits_for_complete_text: bool,
-    /// The end of the prompt, whose last character the answer may complete.
-    pub last_prompt_ids: Vec<u32>,
-}
-
-impl TextOptions {
-    pub fn has_stop_condition(&self) -> bool {
-        !self.stop_strings.is_empty() || !self.stop_token_ids.is_empty()
-    }
-}
-
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct RequestOptions {
     /// As requested. See [`Self::get_limits`].
@@ -53,6 +32,8 @@ pub(crate) struct RequestOptions {
     max_tokens_field: Option<&'static str>,
     context_limit: u32,
     pub api: Api,
+    pub operation: Operation,
+    pub choice_count: u32,
     pub text: Arc<TextOptions>,
     pub sampling: SamplingParameters,
     /// The number of tokens at the end of the prompt that an earlier request generated.
@@ -72,6 +53,8 @@ pub(crate) struct RequestOptions {
     pub is_engine_formatted: bool,
     /// What the engine needs for that, once the body's long strings are decoded.
     pub answer_format: Option<String>,
+    /// The JSON object of the fields that the response repeats, from the same time on.
+    pub echoed_fields: Arc<str>,
     /// The role of a chat's last message, if the answer continues it instead of being the assistant's.
     pub continued_role: Option<String>,
     /// [`ApiConfig::primary_eos_token_id`], unless the request ignores it.
@@ -82,6 +65,7 @@ impl RequestOptions {
     pub(super) fn new(
         fields: &mut Fields,
         api: Api,
+        operation: Operation,
         config: &Config,
         context_limit: u32,
         last_prompt_ids: &[u32],
@@ -90,7 +74,8 @@ impl RequestOptions {
         {
             (Some(max_tokens), _) => (Some("max_completion_tokens"), max_tokens),
             (None, Some(max_tokens)) => (Some("max_tokens"), max_tokens),
-            (None, None) => (None, api.get_default_max_tokens(&config.api)),
+            (None, None) if api == Api::Completions => (None, 16),
+            (None, None) => (None, config.api.default_max_tokens.map_or(2048, u32::from)),
         };
         let max_tokens = max_tokens.min(config.api.max_tokens_limit.map_or(u32::MAX, u32::from));
         let (field, min_tokens) = (
@@ -107,6 +92,12 @@ impl RequestOptions {
                 "`min_tokens` is {min_tokens}, but must be at most `{field}`, which is {max_tokens}"
             )));
         }
+        let choice_count = fields.n.unwrap_or(1);
+        if !(1..=MAX_CHOICE_COUNT).contains(&choice_count) {
+            return Err(ApiError::reject_value(format!(
+                "`n` is {choice_count}, but must be from 1 to {MAX_CHOICE_COUNT}"
+            )));
+        }
         // Text may have other tokens than those that were generated.
         if fields.continued_tokens > Some(0) && last_prompt_ids.is_empty() {
             return Err(ApiError::reject_value(
@@ -120,7 +111,7 @@ impl RequestOptions {
             last_prompt_ids: last_prompt_ids.into(),
             ..validate_text_options(fields, &config.api)?
         };
-        let options = Self {
+        let mut options = Self {
             limits: OutputLimits {
                 max_tokens,
                 min_tokens,
@@ -134,9 +125,12 @@ impl RequestOptions {
                 fields.prompt_cache_options.as_ref(),
             )?,
             api,
+            operation,
+            choice_count,
             sampling: validate_sampling(fields, &text.stop_token_ids, config)?,
             is_engine_formatted: needs_engine_format(fields, api, config)?,
             answer_format: None,
+            echoed_fields: Arc::default(),
             continued_role: None,
             primary_eos_token_id: (config.api.primary_eos_token_id)
                 .filter(|_| fields.ignore_eos != Some(true)),
@@ -149,8 +143,21 @@ impl RequestOptions {
                 && stream_options.continuous_usage_stats == Some(true),
             returns_token_ids: fields.return_token_ids == Some(true),
         };
+        if operation != Operation::Generate {
+            // A client seldom gives its `cache_salt` here, so a deletion would miss the cached ids.
+            options.cache_policy.max_cached_tokens = Some(0);
+            options.max_tokens_field = None;
+            options.returns_token_ids = operation == Operation::Tokenize;
+        }
         options.check_prompt_length(1, false)?;
         Ok(options)
+    }
+
+    pub fn get_prompt_field(&self) -> &'static str {
+        match self.api {
+            Api::Completions => "prompt",
+            _ => "messages",
+        }
     }
 
     pub fn get_scope(&self, tenant: &str) -> CacheScope {
@@ -184,7 +191,7 @@ impl RequestOptions {
             self.context_limit,
             format!(
                 "`{}` has {}{token_count} tokens and `{field}` needs {reserved_tokens} more",
-                self.api.get_prompt_field(),
+                self.get_prompt_field(),
                 if is_exact { "" } else { "at least " },
             ),
         ))

@@ -25,6 +25,18 @@ const TREE_BYTES_PER_VALUE: usize = 256;
 /// Token ids are hashed after this much of their text, while they are in the L1 cache.
 const ID_BATCH_BYTES: usize = 8 << 10;
 
+/// The keys whose value can be a document, in any API.
+const BULK_KEYS: [&[u8]; 8] = [
+    b"content",
+    b"data",
+    b"input",
+    b"instructions",
+    b"output",
+    b"prompt",
+    b"system",
+    b"text",
+];
+
 enum State {
     Structure,
     /// In a string whose content starts at `start` in `structure`.
@@ -32,7 +44,7 @@ enum State {
         start: usize,
         is_escaped: bool,
     },
-    /// In a long string that is the value of `prompt`, `content` or `text`.
+    /// In a long string that is the value of one of `BULK_KEYS`.
     LongString {
         is_escaped: bool,
     },
@@ -44,7 +56,7 @@ enum State {
 #[derive(Clone, Copy, PartialEq)]
 enum Context {
     Other,
-    /// The string `prompt`, `content` or `text`.
+    /// One of `BULK_KEYS`, or the key of the token ids.
     Key {
         allows_ids: bool,
     },
@@ -96,6 +108,9 @@ pub(crate) struct BodyScanner<'a> {
     expected_bytes: usize,
     model: &'a ModelConfig,
     decoder: Option<&'a Decoder>,
+    /// The top-level key whose value can be token ids.
+    ids_key: &'static str,
+    keeps_ids: bool,
 }
 
 impl<'a> BodyScanner<'a> {
@@ -110,6 +125,8 @@ impl<'a> BodyScanner<'a> {
             expected_bytes,
             model,
             decoder: None,
+            ids_key: "prompt",
+            keeps_ids: false,
         }
     }
 
@@ -117,6 +134,15 @@ impl<'a> BodyScanner<'a> {
     pub fn with_decoder(mut self, decoder: &'a Decoder) -> Self {
         self.decoder = Some(decoder);
         self
+    }
+
+    /// Takes the ids from `tokens` instead of `prompt`, and keeps them for any engine.
+    pub fn for_detokenizing(self) -> Self {
+        Self {
+            ids_key: "tokens",
+            keeps_ids: true,
+            ..self
+        }
     }
 
     /// The result does not depend on how a body is divided among calls.
@@ -132,11 +158,13 @@ impl<'a> BodyScanner<'a> {
                     let batch = &input[..input.len().min(ID_BATCH_BYTES)];
                     let token_ids =
                         (self.body.token_ids).get_or_insert_with(|| TokenIds::new(self.model));
+                    token_ids.keeps_ids |= self.keeps_ids;
                     let (ids, end) = parser.parse(batch)?;
                     token_ids.append_ids(ids, self.decoder);
                     let context_limit = self.model.context_limit;
                     if token_ids.hasher.get_token_count() > context_limit as usize {
-                        return Err(ApiError::reject_context(context_limit, "`prompt` has more"));
+                        let cause = format!("`{}` has more", self.ids_key);
+                        return Err(ApiError::reject_context(context_limit, cause));
                     }
                     if end.is_some() {
                         self.state = State::Structure;
@@ -222,7 +250,7 @@ impl<'a> BodyScanner<'a> {
                     },
                 ) => {
                     byte_count = index;
-                    self.state = State::TokenIds(TokenIdParser::new());
+                    self.state = State::TokenIds(TokenIdParser::new(self.ids_key));
                     break;
                 }
                 _ => Context::Other,
@@ -266,10 +294,10 @@ impl<'a> BodyScanner<'a> {
             StringEnd::Quote(index) => {
                 structure.extend_from_slice(&input[..=index]);
                 self.context = match &*decode_key(&structure[start - 1..]) {
-                    b"prompt" => Context::Key {
+                    key if key == self.ids_key.as_bytes() => Context::Key {
                         allows_ids: self.depth == 1 && self.body.token_ids.is_none(),
                     },
-                    b"content" | b"text" => Context::Key { allows_ids: false },
+                    key if BULK_KEYS.contains(&key) => Context::Key { allows_ids: false },
                     _ => Context::Other,
                 };
                 self.state = State::Structure;
@@ -311,7 +339,7 @@ impl<'a> BodyScanner<'a> {
 
 /// Returns the content of a quoted `literal`. Its escapes are decoded if it may be a key of bulk.
 fn decode_key(literal: &[u8]) -> Cow<'_, [u8]> {
-    const MAX_KEY_BYTES: usize = "content".len() * r"\u0000".len();
+    const MAX_KEY_BYTES: usize = "instructions".len() * r"\u0000".len();
     let content = &literal[1..literal.len() - 1];
     if content.len() <= MAX_KEY_BYTES
         && content.contains(&b'\\')
@@ -355,7 +383,7 @@ fn find_string_end(input: &[u8], is_escaped: bool) -> StringEnd {
 fn reject_large_structure() -> ApiError {
     let message = format!(
         "the body has more than the limit of {MAX_STRUCTURE_BYTES} bytes outside the token ids and \
-         the long strings of `prompt`, `content` and `text`"
+         the long strings of the prompt"
     );
     ApiError::reject_size(message)
 }

@@ -33,12 +33,13 @@ fn parse_frames(frames: &[&[u8]], api: Api) -> Result<ParsedRequest, ApiError> {
     parse_request(
         scan_frames(frames, &config.model)?,
         api,
+        Operation::Generate,
         &config,
         config.model.context_limit,
     )
 }
 
-fn parse_input(frames: &[&[u8]], api: Api) -> Result<PromptInput, ApiError> {
+pub(super) fn parse_input(frames: &[&[u8]], api: Api) -> Result<PromptInput, ApiError> {
     Ok(parse_frames(frames, api)?.into_input(&Config::default())?.1)
 }
 
@@ -61,7 +62,7 @@ fn hash_ids(ids: &[u32]) -> PromptInput {
 
 /// Returns the ids up to the closing bracket.
 fn parse_ids(frames: &[&[u8]]) -> Option<Vec<u32>> {
-    let (mut parser, mut all_ids) = (TokenIdParser::new(), Vec::new());
+    let (mut parser, mut all_ids) = (TokenIdParser::new("prompt"), Vec::new());
     for frame in frames {
         let (ids, end) = parser.parse(frame).ok()?;
         all_ids.extend(ids);
@@ -78,7 +79,7 @@ fn parse_first_value<T: serde::de::DeserializeOwned>(json: &[u8]) -> Option<T> {
     values.next()?.ok()
 }
 
-fn get_error(api: Api, body: &str) -> ApiError {
+pub(super) fn get_error(api: Api, body: &str) -> ApiError {
     parse_input(&[body.as_bytes()], api).unwrap_err()
 }
 
@@ -289,7 +290,7 @@ fn errors_name_the_field_or_the_limit() {
         (r#"{"prompt":["a","b"]}"#, "batch of 2"),
         (r#"{"prompt":[[1],[2]]}"#, "batch of 2"),
         (r#"{"prompt":[1],"prompt":[2]}"#, "duplicate field `prompt`"),
-        (r#"{"prompt":"a","n":2}"#, "`n`"),
+        (r#"{"prompt":"a","n":17}"#, "`n` is 17"),
         (r#"{"prompt":"a","stop":[1]}"#, "`stop`"),
         (&many_stops, "at most 32 strings"),
         (r#"{"prompt":"a","temperature":-1}"#, "`temperature` is -1"),

@@ -15,7 +15,7 @@ pub(crate) struct TokenIds {
     pub hasher: PrefixHasher,
     /// Empty for the simulated engine, which needs only the hashes.
     pub ids: Vec<u32>,
-    keeps_ids: bool,
+    pub(super) keeps_ids: bool,
     /// The ids that can hold an incomplete character at the end.
     pub(super) last_ids: Vec<u32>,
 }
@@ -57,6 +57,8 @@ enum Element {
 
 /// Parses the text after the opening bracket of a non-empty array.
 pub(super) struct TokenIdParser {
+    /// The key of the array, for error messages.
+    key: &'static str,
     element: Element,
     /// The ids of the current call.
     ids: Vec<u32>,
@@ -64,8 +66,9 @@ pub(super) struct TokenIdParser {
 }
 
 impl TokenIdParser {
-    pub fn new() -> Self {
+    pub fn new(key: &'static str) -> Self {
         Self {
+            key,
             element: Element::Empty,
             ids: Vec::new(),
             earlier_id_count: 0,
@@ -121,7 +124,8 @@ impl TokenIdParser {
 
     fn reject_element(&self) -> ApiError {
         ApiError::reject_value(format!(
-            "`prompt[{}]` must be a token id, an integer from 0 to {}",
+            "`{}[{}]` must be a token id, an integer from 0 to {}",
+            self.key,
             self.earlier_id_count + self.ids.len(),
             u32::MAX
         ))

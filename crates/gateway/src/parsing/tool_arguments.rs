@@ -4,10 +4,10 @@ use kvfleet_model::ModelConfig;
 use serde::de::IgnoredAny;
 use serde_json::{Map, Value};
 
-use super::messages::Message;
-use super::numbers::{get_number_literal, wrap_number_literals};
 use super::scanner::BodyScanner;
 use crate::error::ApiError;
+use crate::json::{get_number_literal, parse_with_literals};
+use crate::tokenizer::Message;
 
 /// Templates expect `arguments` as an object. A model can write invalid JSON, which must not end the
 /// conversation, so that becomes an empty object.
@@ -25,10 +25,7 @@ pub(super) fn parse_tool_arguments(
         if let Value::String(json) = arguments {
             let json = json.as_bytes();
             *arguments = match scanner.count_embedded_json(json) {
-                Ok(()) => {
-                    let wrapped = wrap_number_literals(json);
-                    serde_json::from_slice(wrapped.as_deref().unwrap_or(json)).unwrap_or_default()
-                }
+                Ok(()) => parse_with_literals(json).unwrap_or_default(),
                 Err(_) if serde_json::from_slice::<IgnoredAny>(json).is_err() => Value::Null,
                 Err(error) => {
                     let message = format!("in the `arguments` of `tool_calls`, {}", error.message);

@@ -6,7 +6,7 @@
 use regex::Regex;
 use serde_json::Value;
 
-use crate::parsing::Message;
+use crate::tokenizer::Message;
 
 /// The start and the end of a marked token. Unicode reserves them for a program's internal use.
 /// Where a client's text has one, it is marked like a token.

@@ -7,7 +7,7 @@ use anyhow::{Context, bail};
 use smallvec::SmallVec;
 use tokenizers::{DecodeOptions, decoders};
 
-use crate::parsing::TextOptions;
+use crate::tokenizer::TextOptions;
 
 /// The ordinary tokens at the end of a prompt that can affect the answer's text: those of an
 /// incomplete character or the end of a word.

@@ -11,9 +11,9 @@ use serde_json::{Value, json};
 use tokenizers::DecodeOptions;
 
 use super::{PROMPT_CONTEXT_TOKENS, Tokenizer, TokenizerFiles};
-use crate::answer_text::AnswerText;
-use crate::parsing::TextOptions;
+use crate::answer::AnswerText;
 use crate::preparation::run_steps_while;
+use crate::tokenizer::TextOptions;
 
 mod sequences;
 

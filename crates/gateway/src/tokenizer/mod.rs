@@ -2,6 +2,7 @@
 
 mod chat;
 mod control_tokens;
+mod conversation;
 mod decoder;
 #[cfg(test)]
 mod decoder_tests;
@@ -13,6 +14,7 @@ mod normal_form;
 #[cfg(test)]
 pub(crate) mod tests;
 mod text_estimate;
+mod text_options;
 mod text_prompt;
 
 use anyhow::{Context, anyhow};
@@ -22,6 +24,7 @@ use serde_json::Value;
 pub(crate) use self::chat::ChatContext;
 use self::chat::{ChatTemplate, RenderedChat};
 use self::control_tokens::ControlTokens;
+pub(crate) use self::conversation::{Conversation, Message, PartIndex};
 pub(crate) use self::decoder::{Decoder, DecoderState, PROMPT_CONTEXT_TOKENS};
 use self::encoder::Encoder;
 pub(crate) use self::encoder::TextKind;
@@ -29,10 +32,10 @@ use self::files::TokenizerFiles;
 use self::length_bound::LengthBound;
 use self::normal_form::NormalForm;
 pub(crate) use self::text_estimate::TYPICAL_BYTES_PER_TOKEN;
+pub(crate) use self::text_options::TextOptions;
 use self::text_prompt::TextPromptBuilder;
 pub(crate) use self::text_prompt::{TextInput, TextPrompt};
 use crate::error::ApiError;
-use crate::parsing::Conversation;
 
 pub(crate) struct Tokenizer {
     chat_template: ChatTemplate,

@@ -2,23 +2,24 @@
 
 use std::convert::Infallible;
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use http::{HeaderValue, Response, header};
 use hyper::body::{Body, Frame};
 
-use super::answer::{AnswerWriter, format_error_event};
+use super::choices::Choices;
+use crate::answer::AnswerWriter;
 use crate::driver::OpenRequest;
 use crate::http::pace::get_transfer_time;
 use crate::http::record::RequestRecord;
 
-/// Ends only after `[DONE]` or the error event. It is dropped when the client disconnects, which
+/// Ends only after the last event of its API or an error. It is dropped when the client disconnects, which
 /// cancels the request, and is not polled while the client is not reading.
 pub(crate) struct EventStream {
     client_timeout: Duration,
-    request: OpenRequest,
+    choices: Choices,
     writer: AnswerWriter,
     record: RequestRecord,
     /// Swapped with the driver's buffer, so that neither side allocates for each chunk.
@@ -29,13 +30,13 @@ pub(crate) struct EventStream {
 
 pub(super) fn build_stream_response(
     client_timeout: Duration,
-    request: OpenRequest,
+    choices: Choices,
     writer: AnswerWriter,
     record: RequestRecord,
 ) -> Response<EventStream> {
     let stream = EventStream {
         client_timeout,
-        request,
+        choices,
         writer,
         record,
         tokens: Vec::new(),
@@ -55,17 +56,21 @@ pub(super) fn build_stream_response(
 }
 
 impl EventStream {
-    pub fn get_request(&self) -> &OpenRequest {
-        &self.request
+    /// Returns `None` for a stream of several choices.
+    pub fn get_sole_request(&self) -> Option<&OpenRequest> {
+        match &self.choices.requests[..] {
+            [request] => Some(request),
+            _ => None,
+        }
     }
 
     pub fn is_finished(&self) -> bool {
         self.is_finished
     }
 
-    /// Appends the chunk of `tokens` that bypass the request's buffer. It must not be the first.
+    /// Appends the chunk of `tokens` that bypass the sole request's buffer. It must not be the first.
     pub fn write_chunk(&mut self, tokens: &[u32], output: &mut Vec<u8>) {
-        (self.writer).write_chunk(tokens, None, output);
+        self.writer.write_tokens(0, tokens, None, output);
     }
 
     /// Returns the time that the client has to make room for the next chunk. Progress within an
@@ -76,28 +81,40 @@ impl EventStream {
 
     /// Must not be called once `is_finished`.
     pub fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<Bytes> {
-        self.tokens.clear();
-        let outcome = ready!(self.request.poll_progress(context, |progress| {
-            std::mem::swap(&mut self.tokens, &mut progress.tokens);
-            // Tokens that precede a failure are delivered first, for a client that resumes.
-            progress
-                .outcome
-                .take_if(|outcome| outcome.is_ok() || self.tokens.is_empty())
-        }));
-        self.is_finished = outcome.is_some();
-        let data = match outcome.transpose() {
-            Ok(completion) => {
-                let events = self.writer.write_events(&self.tokens, completion);
-                if let Some(completion) = completion {
-                    self.record.record_completion(completion, self.writer.usage);
+        let mut output = Vec::new();
+        for (index, request) in self.choices.requests.iter().enumerate() {
+            self.tokens.clear();
+            let Poll::Ready(outcome) = request.poll_progress(context, |progress| {
+                std::mem::swap(&mut self.tokens, &mut progress.tokens);
+                // Tokens that precede a failure are delivered first, for a client that resumes.
+                progress
+                    .outcome
+                    .take_if(|outcome| outcome.is_ok() || self.tokens.is_empty())
+            }) else {
+                continue;
+            };
+            match outcome.transpose() {
+                Ok(completion) => {
+                    self.writer
+                        .write_tokens(index, &self.tokens, completion, &mut output);
+                    if let Some(completion) = completion {
+                        self.record
+                            .record_completion(completion.finish_reason, self.writer.usage);
+                        self.is_finished = self.writer.usage.is_final();
+                    }
                 }
-                events
+                Err(error) => {
+                    self.record.record_error(&error);
+                    self.writer.write_error(&error, &mut output);
+                    self.is_finished = true;
+                    break;
+                }
             }
-            Err(error) => {
-                self.record.record_error(&error);
-                format_error_event(&error).into()
-            }
-        };
+        }
+        if output.is_empty() {
+            return Poll::Pending;
+        }
+        let data = self.writer.finish_output(output);
         self.max_chunk_bytes = self.max_chunk_bytes.max(data.len());
         Poll::Ready(data)
     }

@@ -7,17 +7,88 @@ use std::time::Duration;
 use http::StatusCode;
 use http_body_util::BodyExt;
 use hyper::body::Body;
-use kvfleet_config::{Config, GatewayConfig};
+use kvfleet_config::GatewayConfig;
 use kvfleet_protocol::TenantId;
 use tokio::time::{Instant, sleep_until};
 
 use super::inline_budget::record_inline_step;
 use super::memory::{BodyMemory, LARGE_BODY_BYTES, MemoryCharge};
+use super::{CompletionHandler, RequestHead};
+use crate::api::Operation;
 use crate::error::ApiError;
-use crate::http::body::RequestBody;
+use crate::http::body::{RequestBody, discard_body};
 use crate::http::pace::{MIN_BYTES_PER_SECOND, extend_deadline};
+use crate::http::socket::SocketActivity;
 use crate::parsing::{BodyScanner, ScannedBody};
-use crate::tokenizer::Decoder;
+
+/// While its tenant has a backlog in the CPU pool, a longer text is refused without being decoded.
+const CONGESTED_TEXT_BYTES: usize = 1 << 10;
+/// Decoding its own body ages a request to at most this, which leaves time for a plan before the cutoff.
+const MAX_DECODING_AGE: Duration = Duration::from_millis(15);
+
+pub(super) struct Upload {
+    pub body: ScannedBody,
+    pub charge: MemoryCharge,
+    /// The start of the time to the refusal cutoff.
+    pub arrived_at: std::time::Instant,
+    /// When the gateway had read the body.
+    pub read_at: std::time::Instant,
+}
+
+impl CompletionHandler {
+    /// Sets `last_byte_at` even if it fails.
+    pub(super) async fn receive_body(
+        &self,
+        head: &RequestHead,
+        mut incoming: RequestBody,
+        socket: &SocketActivity,
+        last_byte_at: &mut std::time::Instant,
+    ) -> Result<Upload, ApiError> {
+        let (config, memory) = (&self.config.gateway, &self.body_memory);
+        let mut charge = memory.create_charge(&head.tenant);
+        // Judged once, so that a slow upload is not exposed to every moment of congestion.
+        let backlog_result = self.check_backlog(TenantId::from_name(&head.tenant));
+        let check_text = |byte_count| match byte_count > CONGESTED_TEXT_BYTES {
+            true => backlog_result.clone(),
+            false => Ok(()),
+        };
+        let expected_bytes = (incoming.size_hint().lower() as usize).min(LARGE_BODY_BYTES);
+        let scanner = BodyScanner::new(&self.config.model, expected_bytes);
+        let scanner = match head.operation {
+            Operation::Detokenize => scanner.for_detokenizing(),
+            _ => scanner.with_decoder(&self.tokenizer.decoder),
+        };
+        let charged_tenant = incoming.share.as_ref().map(|share| share.tenant);
+        let reading = read_body(
+            &mut incoming,
+            config,
+            scanner,
+            memory,
+            &mut charge,
+            check_text,
+        );
+        let (body, decoding_time) = measure_poll_time(charged_tenant, reading).await;
+        *last_byte_at = incoming.arrived_at;
+        discard_body(incoming, config).await;
+        let now = std::time::Instant::now();
+
+        // Over HTTP/1.1, the socket's wait omits the time for decoding the last frame.
+        let age = now - *last_byte_at;
+        let wait = socket.get_wait(now).min(age);
+        Ok(Upload {
+            body: body?,
+            charge,
+            arrived_at: now - wait + compute_cutoff_extension(wait, decoding_time),
+            read_at: now,
+        })
+    }
+}
+
+/// Returns the part of a request's `age` that does not count toward its cutoff. The end of a large
+/// body waits in the socket while its start is decoded, even on an idle gateway.
+fn compute_cutoff_extension(age: Duration, decoding_time: Duration) -> Duration {
+    age.saturating_sub(MAX_DECODING_AGE).min(decoding_time)
+}
 
 pub(in crate::http) fn check_body_size(
     config: &GatewayConfig,
@@ -33,18 +104,14 @@ pub(in crate::http) fn check_body_size(
 }
 
 /// `check_text` receives the length of the long strings so far. An error from it ends the reading.
-pub(super) async fn read_body(
+async fn read_body(
     incoming: &mut RequestBody,
-    config: &Config,
-    decoder: &Decoder,
+    config: &GatewayConfig,
+    mut scanner: BodyScanner<'_>,
     memory: &BodyMemory,
     charge: &mut MemoryCharge,
     check_text: impl Fn(usize) -> Result<(), ApiError>,
 ) -> Result<ScannedBody, ApiError> {
-    let (model, config) = (&config.model, &config.gateway);
-    let declared_bytes = incoming.size_hint().lower();
-    let mut scanner = BodyScanner::new(model, (declared_bytes as usize).min(LARGE_BODY_BYTES))
-        .with_decoder(decoder);
     let mut byte_count = 0;
     memory.grow_charge(charge, incoming.get_decoder_bytes())?;
     let mut deadline = Instant::now() + config.client_timeout;
@@ -86,7 +153,7 @@ pub(super) async fn read_body(
 
 /// Returns the output of `future`, and the time for which it ran without waiting. That time counts
 /// against the budget of `tenant`.
-pub(super) async fn measure_poll_time<F: Future>(
+async fn measure_poll_time<F: Future>(
     tenant: Option<TenantId>,
     future: F,
 ) -> (F::Output, Duration) {

@@ -10,6 +10,7 @@ use http::StatusCode;
 use kvfleet_protocol::RequestId;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use crate::api::Api;
 use crate::error::ApiError;
 use crate::http::socket::BUFFER_BYTES;
 
@@ -42,7 +43,8 @@ pub(super) fn format_head_error(status: StatusCode, id: RequestId) -> String {
             ApiError::reject(status, "headers_too_large", message)
         }
     };
-    let (body, date) = (error.to_json(), httpdate::fmt_http_date(SystemTime::now()));
+    let body = Api::default().format_error(&error).to_string();
+    let date = httpdate::fmt_http_date(SystemTime::now());
     format!(
         "HTTP/1.1 {status}\r\ncontent-type: application/json\r\nx-request-id: {id}\r\n\
          connection: close\r\ncontent-length: {}\r\ndate: {date}\r\n\r\n{body}",

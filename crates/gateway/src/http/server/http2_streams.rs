@@ -160,7 +160,11 @@ impl StreamTable {
         let guard = StreamGuard { table: self, slot };
         let mailbox = self.mailbox.clone();
         let address = MailboxAddress { mailbox, slot };
-        guard.access_stream(|stream| stream.events.get_request().redirect_updates(address));
+        guard.access_stream(|stream| {
+            if let Some(request) = stream.events.get_sole_request() {
+                request.redirect_updates(address);
+            }
+        });
         loop {
             let read_timeout = guard.access_stream(|stream| {
                 // The poll below revokes it at once if tokens are waiting.
@@ -207,15 +211,18 @@ impl StreamTable {
         for update in &mut batch.updates {
             let tokens;
             (tokens, remaining_tokens) = remaining_tokens.split_at(update.token_count);
-            let Some(stream) = (streams.get_mut(update.slot))
-                .filter(|stream| stream.events.get_request().id == update.id)
+            let Some(stream) = streams.get_mut(update.slot) else {
+                continue;
+            };
+            let Some(request) =
+                (stream.events.get_sole_request()).filter(|request| request.id == update.id)
             else {
                 continue;
             };
             if stream.credit_bytes == 0 || update.outcome.is_some() {
                 stream.credit_bytes = 0;
                 let outcome = update.outcome.take().map(|outcome| *outcome);
-                stream.events.get_request().append_update(tokens, outcome);
+                request.append_update(tokens, outcome);
             } else {
                 chunk.clear();
                 stream.events.write_chunk(tokens, &mut chunk);

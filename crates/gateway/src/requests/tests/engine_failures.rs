@@ -77,7 +77,8 @@ fn a_rejection_ends_the_request_with_a_400_that_has_the_cause() {
     let error = crate::error::ApiError::from(failure.clone());
     assert_eq!(error.status, 400);
     assert!(error.message.ends_with("too many stop ids"));
-    assert!(error.to_json().contains(r#""retryable":false"#));
+    let body = crate::api::Api::Chat.format_error(&error);
+    assert_eq!(body["error"]["retryable"], false);
 }
 
 #[test]

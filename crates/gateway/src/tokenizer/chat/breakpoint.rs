@@ -3,7 +3,7 @@
 
 use serde_json::Value;
 
-use crate::parsing::{Message, PartIndex};
+use crate::tokenizer::{Message, PartIndex};
 
 /// Unicode reserves it for a program's internal use, so no template writes it.
 const TAG: char = '\u{FDD3}';

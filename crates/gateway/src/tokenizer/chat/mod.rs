@@ -24,8 +24,9 @@ use self::python_strings::is_whitespace;
 use self::token_boundaries::TokenBoundaries;
 use super::control_tokens::{ControlTokens, MAX_MARKED_COUNT};
 use super::files::TokenizerFiles;
+use super::{Conversation, Message};
 use crate::error::ApiError;
-use crate::parsing::{Conversation, Message, wrap_number_literals};
+use crate::json::parse_with_literals;
 
 /// Appended to a message that is to be continued, to find its end in the rendered text. A template
 /// that trims messages removes the space.
@@ -126,8 +127,6 @@ impl ChatTemplate {
         let boundaries = Arc::new(boundaries);
         python_operators::add_filters(&mut environment, &boundaries);
         python_strings::add_filters(&mut environment, &boundaries);
-        let variables = config.template_variables.as_bytes();
-        let wrapped_variables = wrap_number_literals(variables);
         Ok(Self {
             environments: FUEL_LIMITS.map(|fuel| {
                 environment.set_fuel(Some(fuel));
@@ -136,10 +135,8 @@ impl ChatTemplate {
             boundaries,
             default_template,
             tool_template,
-            default_variables: serde_json::from_slice(
-                wrapped_variables.as_deref().unwrap_or(variables),
-            )
-            .context("api.template_variables is not a JSON object")?,
+            default_variables: parse_with_literals(config.template_variables.as_bytes())
+                .context("api.template_variables is not a JSON object")?,
         })
     }
 

@@ -7,7 +7,7 @@ use minijinja::Value;
 use minijinja::value::{Object, ObjectRepr};
 use serde_json::Value as Json;
 
-use crate::parsing::get_number_literal;
+use crate::json::get_number_literal;
 
 /// The digits of an integer beyond 128 bits. A template can print it; arithmetic is an error.
 #[derive(Debug)]

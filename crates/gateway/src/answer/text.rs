@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::parsing::TextOptions;
-use crate::tokenizer::{DecoderState, PROMPT_CONTEXT_TOKENS, Tokenizer};
+use crate::tokenizer::{DecoderState, PROMPT_CONTEXT_TOKENS, TextOptions, Tokenizer};
 
 /// Which of the client's conditions ended an answer.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -7,6 +7,7 @@
 use std::sync::LazyLock;
 
 use regex::bytes::{Captures, Regex};
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 /// The one key of such an object. Random, so that no client can write it.
@@ -51,13 +52,17 @@ pub(crate) fn wrap_number_literals(json: &[u8]) -> Option<Vec<u8>> {
     (wrapped.len() > json.len()).then(|| wrapped.into_owned())
 }
 
+pub(crate) fn parse_with_literals<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
+    serde_json::from_slice(wrap_number_literals(json).as_deref().unwrap_or(json))
+}
+
 pub(crate) fn get_number_literal(value: &Value) -> Option<&str> {
     let map = value.as_object().filter(|map| map.len() == 1)?;
     map.get(&*LITERAL_KEY)?.as_str()
 }
 
 /// Returns the JSON of `value`, with each wrapped number as the client wrote it.
-pub(super) fn serialize_with_literals(value: &Value) -> String {
+pub(crate) fn serialize_with_literals(value: &Value) -> String {
     static WRAPPED_NUMBER: LazyLock<regex::Regex> = LazyLock::new(|| {
         regex::Regex::new(&format!(r#"\{{"{}":"([^"]*)"\}}"#, *LITERAL_KEY))
             .expect("the pattern is valid")

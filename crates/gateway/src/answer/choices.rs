@@ -1,0 +1,224 @@
+//! The format of completions and chats. Their chunks are the most frequent output of a gateway, so
+//! they are joined from prepared fragments instead of being serialized.
+
+use std::sync::Arc;
+
+use kvfleet_model::ModelConfig;
+use kvfleet_protocol::RequestId;
+use serde_json::{Map, Value};
+
+use super::events::{AnswerEvent, Content, Usage, get_finish_reason_name};
+use super::{AnswerFormat, end_event, get_unix_time, write_error_event};
+use crate::api::Api;
+use crate::error::ApiError;
+use crate::json::{write_field, write_integer, write_token_ids, write_value};
+use crate::parsing::RequestOptions;
+use crate::preparation::PreparedRequest;
+
+pub(super) struct ChoicesFormat {
+    options: Arc<RequestOptions>,
+    /// The start of the body or of every chunk, up to the opening of `choices`.
+    envelope: Vec<u8>,
+    /// Is written once.
+    prompt_token_ids: Option<Vec<u8>>,
+    /// The chunks of held events, each with the index of its choice.
+    held_chunks: Vec<(usize, Vec<u8>)>,
+}
+
+impl ChoicesFormat {
+    pub fn new(id: RequestId, model: &ModelConfig, request: PreparedRequest) -> Self {
+        let is_streaming = request.options.is_streaming;
+        let (id_prefix, object) = match (request.options.api, is_streaming) {
+            (Api::Completions, _) => ("cmpl", "text_completion"),
+            (_, false) => ("chatcmpl", "chat.completion"),
+            (_, true) => ("chatcmpl", "chat.completion.chunk"),
+        };
+        let envelope = format!(
+            r#"{}{{"id":"{id_prefix}-{id}","object":"{object}","created":{},"model":{},"choices":["#,
+            if is_streaming { "data: " } else { "" },
+            get_unix_time(),
+            Value::from(model.name.as_str()),
+        );
+        Self {
+            options: request.options,
+            envelope: envelope.into_bytes(),
+            prompt_token_ids: request.prompt_token_ids,
+            held_chunks: Vec::new(),
+        }
+    }
+
+    fn write_chunk(&mut self, event: AnswerEvent<'_>, usage: &Usage, output: &mut Vec<u8>) {
+        let (choice_index, is_held) = (event.choice_index, event.is_held);
+        let is_released = |(index, _): &mut (usize, _)| !is_held && *index == choice_index;
+        for (_, chunk) in self.held_chunks.extract_if(.., is_released) {
+            output.extend(chunk);
+        }
+        let start = output.len();
+        output.extend_from_slice(&self.envelope);
+        self.write_choice(event, output);
+        self.end_choices(self.options.has_continuous_usage.then_some(usage), output);
+        end_event(output);
+        if is_held {
+            self.held_chunks
+                .push((choice_index, output.split_off(start)));
+        }
+        if usage.is_final() {
+            if self.options.includes_usage {
+                output.extend_from_slice(&self.envelope);
+                self.end_choices(Some(usage), output);
+                end_event(output);
+            }
+            output.extend_from_slice(b"data: [DONE]\n\n");
+        }
+    }
+
+    fn write_choice(&mut self, mut event: AnswerEvent<'_>, output: &mut Vec<u8>) {
+        output.extend_from_slice(br#"{"index":"#);
+        write_integer(event.choice_index as u32, output);
+        match event.content {
+            Content::Text(text) => self.write_text_fields(text, &event, output),
+            Content::Fields(ref mut fields) => {
+                self.write_engine_fields(fields, event.is_first, output)
+            }
+        }
+        if let Some(token_ids) = event.token_ids {
+            output.extend_from_slice(br#","token_ids":"#);
+            write_token_ids(token_ids.iter().copied(), output);
+        }
+        // vLLM puts the prompt's ids inside the choice for completions, and after the choices for chats.
+        if self.options.api == Api::Completions {
+            self.write_prompt_token_ids(output);
+        }
+        output.push(b'}');
+    }
+
+    /// Leaves the enclosing object open.
+    fn end_choices(&mut self, usage: Option<&Usage>, output: &mut Vec<u8>) {
+        output.push(b']');
+        self.write_prompt_token_ids(output);
+        if let Some(usage) = usage {
+            write_usage(usage, output);
+        }
+    }
+
+    fn write_prompt_token_ids(&mut self, output: &mut Vec<u8>) {
+        /// Room for the rest of the object, so that the buffer does not double.
+        const TRAILER_BYTES: usize = 1024;
+        if let Some(json) = self.prompt_token_ids.take() {
+            output.reserve(json.len() + TRAILER_BYTES);
+            output.extend_from_slice(br#","prompt_token_ids":"#);
+            output.extend(json);
+        }
+    }
+
+    fn write_engine_fields(
+        &self,
+        fields: &mut Map<String, Value>,
+        is_first: bool,
+        output: &mut Vec<u8>,
+    ) {
+        fields.entry("finish_reason").or_insert(Value::Null);
+        if let Some(Value::Object(message)) = fields.get_mut("message") {
+            message.insert("role".into(), self.get_role().into());
+        }
+        if is_first && let Some(Value::Object(delta)) = fields.get_mut("delta") {
+            delta.shift_insert(0, "role".into(), self.get_role().into());
+            if delta.get("content").is_none_or(Value::is_null) {
+                delta.insert("content".into(), "".into());
+            }
+        }
+        for (key, value) in fields {
+            write_field(key, value, output);
+        }
+    }
+
+    fn write_text_fields(&self, text: &str, event: &AnswerEvent<'_>, output: &mut Vec<u8>) {
+        let (text_start, text_end) = match (self.options.api, self.options.is_streaming) {
+            (Api::Completions, _) => (r#","text":"#, ""),
+            (_, true) if !event.is_first => (r#","delta":{"content":"#, "}"),
+            (_, is_streaming) => {
+                output.extend_from_slice(match is_streaming {
+                    true => br#","delta":{"role":"#,
+                    false => br#","message":{"role":"#,
+                });
+                write_value(self.get_role(), output);
+                (r#","content":"#, "}")
+            }
+        };
+        output.extend_from_slice(text_start.as_bytes());
+        write_value(text, output);
+        output.extend_from_slice(text_end.as_bytes());
+        output.extend_from_slice(br#","logprobs":null,"finish_reason":"#);
+        let end = event.end.as_ref();
+        write_value(
+            end.map(|end| get_finish_reason_name(end.completion.finish_reason)),
+            output,
+        );
+        if let Some(reason) = end.and_then(|end| end.stop_reason.as_ref()) {
+            write_field("stop_reason", reason, output);
+        }
+    }
+
+    fn get_role(&self) -> &str {
+        self.options
+            .continued_role
+            .as_deref()
+            .unwrap_or("assistant")
+    }
+}
+
+impl AnswerFormat for ChoicesFormat {
+    fn write_event(&mut self, event: AnswerEvent<'_>, usage: &Usage, output: &mut Vec<u8>) {
+        if self.options.is_streaming {
+            return self.write_chunk(event, usage, output);
+        }
+        output.extend_from_slice(match event.choice_index {
+            0 => &self.envelope,
+            _ => b",",
+        });
+        self.write_choice(event, output);
+        if usage.is_final() {
+            self.end_choices(Some(usage), output);
+            output.push(b'}');
+        }
+    }
+
+    fn write_error(&mut self, error: &ApiError, output: &mut Vec<u8>) {
+        write_error_event(error, &self.options.api.format_error(error), output);
+    }
+
+    fn count_retained_bytes(&self) -> usize {
+        self.prompt_token_ids.as_ref().map_or(0, Vec::len)
+    }
+}
+
+fn write_usage(usage: &Usage, output: &mut Vec<u8>) {
+    for (key, value) in [
+        (r#","usage":{"prompt_tokens":"#, usage.prompt_tokens),
+        (r#","completion_tokens":"#, usage.completion_tokens),
+        (
+            r#","total_tokens":"#,
+            usage.prompt_tokens + usage.completion_tokens,
+        ),
+    ] {
+        output.extend_from_slice(key.as_bytes());
+        write_integer(value, output);
+    }
+    for (key, value) in [
+        (
+            r#","completion_tokens_details":{"reasoning_tokens":"#,
+            usage.reasoning_tokens,
+        ),
+        (
+            r#","prompt_tokens_details":{"cached_tokens":"#,
+            usage.is_final().then_some(usage.cached_tokens),
+        ),
+    ] {
+        if let Some(value) = value {
+            output.extend_from_slice(key.as_bytes());
+            write_integer(value, output);
+            output.push(b'}');
+        }
+    }
+    output.push(b'}');
+}

@@ -1,0 +1,215 @@
+//! The events of an answer, from which every API's response is written.
+
+use std::sync::Arc;
+
+use kvfleet_model::{EngineKind, ModelConfig};
+use kvfleet_protocol::FinishReason;
+use serde_json::{Map, Value};
+
+use super::deltas::DeltaQueue;
+use super::text::{AnswerText, StopReason};
+use crate::parsing::RequestOptions;
+use crate::tokenizer::Tokenizer;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Completion {
+    pub finish_reason: FinishReason,
+    pub cached_tokens: u32,
+    /// The last token met a stop condition of the client.
+    pub is_stopped_by_client: bool,
+}
+
+pub(crate) fn get_finish_reason_name(finish_reason: FinishReason) -> &'static str {
+    match finish_reason {
+        FinishReason::Stop => "stop",
+        FinishReason::Length => "length",
+    }
+}
+
+/// What the next tokens add to one choice.
+pub(super) struct AnswerEvent<'a> {
+    pub choice_index: usize,
+    /// It is the first of its choice.
+    pub is_first: bool,
+    pub content: Content<'a>,
+    /// The ids of `content`, if the client asked for them and may see them.
+    pub token_ids: Option<&'a [u32]>,
+    /// Its token may be part of a stop string, so another request could not continue the answer after it.
+    pub is_held: bool,
+    pub end: Option<ChoiceEnd>,
+}
+
+pub(super) enum Content<'a> {
+    /// From the gateway's tokenizer.
+    Text(&'a str),
+    /// The fields of an OpenAI choice, from an engine.
+    Fields(Map<String, Value>),
+}
+
+pub(super) struct ChoiceEnd {
+    pub completion: Completion,
+    /// The string or the token id that ended the choice, unless that is the primary end token.
+    pub stop_reason: Option<Value>,
+    reasoning_tokens: Option<u32>,
+}
+
+/// The totals of a response so far.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Usage {
+    pub prompt_tokens: u32,
+    pub completion_tokens: u32,
+    /// The prompt tokens that were computed for none of the finished choices.
+    pub cached_tokens: u32,
+    /// Present if the engine has a reasoning parser.
+    pub reasoning_tokens: Option<u32>,
+    open_choice_count: usize,
+}
+
+impl Usage {
+    pub(super) fn new(prompt_tokens: u32, choice_count: usize) -> Self {
+        Self {
+            prompt_tokens,
+            completion_tokens: 0,
+            cached_tokens: prompt_tokens,
+            reasoning_tokens: None,
+            open_choice_count: choice_count,
+        }
+    }
+
+    /// Returns whether every choice has ended.
+    pub fn is_final(&self) -> bool {
+        self.open_choice_count == 0
+    }
+
+    pub(super) fn count_event(&mut self, token_count: usize, event: &AnswerEvent<'_>) {
+        self.completion_tokens += token_count as u32;
+        if let Some(end) = &event.end {
+            self.open_choice_count -= 1;
+            self.cached_tokens = self.cached_tokens.min(end.completion.cached_tokens);
+            if let Some(count) = end.reasoning_tokens {
+                *self.reasoning_tokens.get_or_insert(0) += count;
+            }
+        }
+    }
+}
+
+/// Turns the tokens of one choice into its events.
+pub(super) struct EventDecoder {
+    choice_index: usize,
+    has_started: bool,
+    returns_token_ids: bool,
+    primary_eos_token_id: Option<u32>,
+    /// When the engine stops by itself, its last token marks the end and is not text.
+    ends_with_eos_token: bool,
+    text: AnswerText,
+    /// Replaces `text` if the engine formats the answer.
+    deltas: Option<Arc<DeltaQueue>>,
+    /// The text of the last event.
+    event_text: String,
+    /// The ids of the last event, and then those that wait for their text.
+    token_ids: Vec<u32>,
+    event_id_count: usize,
+}
+
+impl EventDecoder {
+    pub fn new(
+        choice_index: usize,
+        tokenizer: Arc<Tokenizer>,
+        model: &ModelConfig,
+        options: &RequestOptions,
+        deltas: Option<Arc<DeltaQueue>>,
+    ) -> Self {
+        Self {
+            choice_index,
+            has_started: false,
+            returns_token_ids: options.returns_token_ids,
+            primary_eos_token_id: options.primary_eos_token_id,
+            ends_with_eos_token: model.engine != EngineKind::Simulated
+                && !options.text.includes_stop_text,
+            text: AnswerText::new(tokenizer, options.text.clone()),
+            deltas,
+            event_text: String::new(),
+            token_ids: Vec::new(),
+            event_id_count: 0,
+        }
+    }
+
+    pub fn is_engine_formatted(&self) -> bool {
+        self.deltas.is_some()
+    }
+
+    pub fn decode_tokens<'a>(
+        &'a mut self,
+        tokens: &'a [u32],
+        completion: Option<Completion>,
+    ) -> AnswerEvent<'a> {
+        let is_first = !std::mem::replace(&mut self.has_started, true);
+        let Some(deltas) = &self.deltas else {
+            self.decode_text(tokens, completion);
+            return AnswerEvent {
+                choice_index: self.choice_index,
+                is_first,
+                content: Content::Text(&self.event_text),
+                token_ids: self
+                    .returns_token_ids
+                    .then(|| &self.token_ids[..self.event_id_count]),
+                is_held: false,
+                end: completion.map(|completion| ChoiceEnd {
+                    completion,
+                    stop_reason: self.find_stop_reason(tokens, completion),
+                    reasoning_tokens: None,
+                }),
+            };
+        };
+        let mut fields = deltas.take_fields(tokens.len());
+        let reasoning_tokens = fields.remove("reasoning_tokens");
+        AnswerEvent {
+            choice_index: self.choice_index,
+            is_first,
+            // The engine sets the field to null if the ids would reveal excluded reasoning.
+            token_ids: (self.returns_token_ids && !fields.contains_key("token_ids"))
+                .then_some(tokens),
+            is_held: fields.remove("is_held").is_some(),
+            end: completion.map(|completion| ChoiceEnd {
+                completion,
+                stop_reason: fields.get("stop_reason").cloned(),
+                reasoning_tokens: reasoning_tokens
+                    .and_then(|count| serde_json::from_value(count).ok()),
+            }),
+            content: Content::Fields(fields),
+        }
+    }
+
+    /// Sets the text and the ids of the next event.
+    fn decode_text(&mut self, tokens: &[u32], completion: Option<Completion>) {
+        let has_eos_token = self.ends_with_eos_token
+            && completion.is_some_and(|end| {
+                end.finish_reason == FinishReason::Stop && !end.is_stopped_by_client
+            });
+        self.text
+            .append_tokens(&tokens[..tokens.len().saturating_sub(has_eos_token.into())]);
+        let store_text = |text: &str| text.clone_into(&mut self.event_text);
+        let mut held_count = 0;
+        match self.returns_token_ids && completion.is_none() {
+            true => held_count = self.text.take_continuable_text(store_text),
+            false => self.text.take_text(completion.is_some(), store_text),
+        }
+        if self.returns_token_ids {
+            self.token_ids.drain(..self.event_id_count);
+            self.token_ids.extend_from_slice(tokens);
+            self.event_id_count = self.token_ids.len() - held_count;
+        }
+    }
+
+    fn find_stop_reason(&self, tokens: &[u32], completion: Completion) -> Option<Value> {
+        let token = match self.text.get_stop_reason() {
+            Some(StopReason::String(stop)) => return Some(stop.as_str().into()),
+            Some(&StopReason::TokenId(token)) => token,
+            None if completion.finish_reason == FinishReason::Stop => {
+                self.primary_eos_token_id.and(tokens.last().copied())?
+            }
+            None => return None,
+        };
+        (Some(token) != self.primary_eos_token_id).then(|| token.into())
+    }
+}

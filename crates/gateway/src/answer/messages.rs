@@ -1,0 +1,154 @@
+//! The format of Anthropic's Messages API.
+
+use kvfleet_model::ModelConfig;
+use kvfleet_protocol::{FinishReason, RequestId};
+use serde_json::{Map, Value, json};
+
+use super::events::{AnswerEvent, ChoiceEnd, Usage};
+use super::items::{Item, ItemChange, ItemKind, ItemList};
+use super::{AnswerFormat, end_event, start_named_event, write_error_event};
+use crate::api::Api;
+use crate::error::ApiError;
+use crate::json::{parse_with_literals, serialize_with_literals, write_field};
+
+pub(super) struct MessagesFormat {
+    id: RequestId,
+    model_name: String,
+    is_streaming: bool,
+    blocks: ItemList,
+}
+
+impl MessagesFormat {
+    pub fn new(id: RequestId, model: &ModelConfig, is_streaming: bool) -> Self {
+        Self {
+            id,
+            model_name: model.name.clone(),
+            is_streaming,
+            blocks: ItemList::default(),
+        }
+    }
+
+    fn build_message(&self, end: Option<&ChoiceEnd>, usage: Value) -> Value {
+        let (stop_reason, stop_sequence) = end.map(|end| self.find_stop_reason(end)).unzip();
+        json!({
+            "id": format!("msg_{}", self.id),
+            "type": "message",
+            "role": "assistant",
+            "model": self.model_name,
+            "content": Value::from_iter(self.blocks.items.iter().map(build_block)),
+            "stop_reason": stop_reason,
+            "stop_sequence": stop_sequence,
+            "usage": usage,
+        })
+    }
+
+    /// Also returns the stop sequence. A client runs the calls only after `tool_use`, so that is not
+    /// the reason if a stop sequence has cut one.
+    fn find_stop_reason<'a>(&self, end: &'a ChoiceEnd) -> (&'static str, Option<&'a str>) {
+        let last_call = self.blocks.list_tool_calls().last();
+        match end.stop_reason.as_ref().and_then(Value::as_str) {
+            _ if end.completion.finish_reason == FinishReason::Length => ("max_tokens", None),
+            Some(sequence) if last_call.and_then(parse_input).is_none() => {
+                ("stop_sequence", Some(sequence))
+            }
+            _ if last_call.is_some() => ("tool_use", None),
+            _ => ("end_turn", None),
+        }
+    }
+}
+
+impl AnswerFormat for MessagesFormat {
+    fn write_event(&mut self, event: AnswerEvent<'_>, usage: &Usage, output: &mut Vec<u8>) {
+        if !self.is_streaming {
+            self.blocks.append_content(&event.content, &mut |_, _| ());
+            let message = self.build_message(event.end.as_ref(), build_usage(usage));
+            return output.extend_from_slice(serialize_with_literals(&message).as_bytes());
+        }
+        if event.is_first {
+            // The cached part is known only at the end, where `message_delta` replaces these counts.
+            let usage = json!({"input_tokens": usage.prompt_tokens, "output_tokens": 0});
+            write_event(
+                "message_start",
+                [("message", self.build_message(None, usage))],
+                output,
+            );
+        }
+        self.blocks
+            .append_content(&event.content, &mut |block, change| {
+                write_block_event(block, change, output)
+            });
+        if let Some(end) = &event.end {
+            if let Some(block) = self.blocks.items.last() {
+                write_block_event(block, ItemChange::Ended, output);
+            }
+            let (stop_reason, stop_sequence) = self.find_stop_reason(end);
+            let delta = json!({"stop_reason": stop_reason, "stop_sequence": stop_sequence});
+            write_event(
+                "message_delta",
+                [("delta", delta), ("usage", build_usage(usage))],
+                output,
+            );
+            write_event("message_stop", [], output);
+        }
+    }
+
+    fn write_error(&mut self, error: &ApiError, output: &mut Vec<u8>) {
+        write_error_event(error, &Api::Messages.format_error(error), output);
+    }
+}
+
+fn write_event<const N: usize>(name: &str, fields: [(&str, Value); N], output: &mut Vec<u8>) {
+    start_named_event(name, output);
+    for (key, value) in fields {
+        write_field(key, value, output);
+    }
+    end_event(output);
+}
+
+fn write_block_event(block: &Item, change: ItemChange<'_>, output: &mut Vec<u8>) {
+    let index = ("index", block.index.into());
+    match change {
+        ItemChange::Started => write_event(
+            "content_block_start",
+            [index, ("content_block", build_block(block))],
+            output,
+        ),
+        ItemChange::Appended(text) => {
+            let delta = match block.kind {
+                ItemKind::Reasoning => json!({"type": "thinking_delta", "thinking": text}),
+                ItemKind::Text => json!({"type": "text_delta", "text": text}),
+                ItemKind::ToolCall { .. } => {
+                    json!({"type": "input_json_delta", "partial_json": text})
+                }
+            };
+            write_event("content_block_delta", [index, ("delta", delta)], output);
+        }
+        ItemChange::Ended => write_event("content_block_stop", [index], output),
+    }
+}
+
+fn build_block(block: &Item) -> Value {
+    match &block.kind {
+        ItemKind::Reasoning => json!({"type": "thinking", "thinking": block.text, "signature": ""}),
+        ItemKind::Text => json!({"type": "text", "text": block.text}),
+        ItemKind::ToolCall { id, name, .. } => {
+            let input = parse_input(block).unwrap_or_default();
+            json!({"type": "tool_use", "id": id, "name": name, "input": input})
+        }
+    }
+}
+
+/// Returns `None` unless the call's arguments are a whole object.
+fn parse_input(call: &Item) -> Option<Map<String, Value>> {
+    parse_with_literals(call.text.as_bytes()).ok()
+}
+
+/// Anthropic's three counts of input tokens add up to the prompt.
+fn build_usage(usage: &Usage) -> Value {
+    json!({
+        "input_tokens": usage.prompt_tokens - usage.cached_tokens,
+        "cache_creation_input_tokens": 0,
+        "cache_read_input_tokens": usage.cached_tokens,
+        "output_tokens": usage.completion_tokens,
+    })
+}

@@ -1,0 +1,194 @@
+//! From the tokens of an answer to the body of its response.
+//!
+//! An [`EventDecoder`] for each choice turns tokens into [`AnswerEvent`]s, which are the same for
+//! every API. An [`AnswerFormat`] writes them: `choices` for completions and chats, `responses` and
+//! `messages` for the APIs of those names.
+
+mod choices;
+mod deltas;
+mod events;
+mod items;
+mod messages;
+mod responses;
+#[cfg(test)]
+mod tests;
+mod text;
+
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use kvfleet_model::ModelConfig;
+use kvfleet_protocol::RequestId;
+use kvfleet_transport::QuotaCharge;
+use serde_json::Value;
+use smallvec::SmallVec;
+
+use self::choices::ChoicesFormat;
+pub(crate) use self::deltas::DeltaQueue;
+use self::events::{AnswerEvent, EventDecoder};
+pub(crate) use self::events::{Completion, Usage, get_finish_reason_name};
+use self::messages::MessagesFormat;
+use self::responses::ResponsesFormat;
+pub(crate) use self::text::AnswerText;
+use crate::api::Api;
+use crate::error::ApiError;
+use crate::preparation::PreparedRequest;
+use crate::tokenizer::Tokenizer;
+
+/// The wire format of one response. Unless it is streamed, each choice has one event, in order.
+trait AnswerFormat: Send {
+    /// `usage` includes `event`.
+    fn write_event(&mut self, event: AnswerEvent<'_>, usage: &Usage, output: &mut Vec<u8>);
+
+    /// Ends a stream.
+    fn write_error(&mut self, error: &ApiError, output: &mut Vec<u8>);
+
+    /// Returns the memory for the parts of the request that have yet to be written.
+    fn count_retained_bytes(&self) -> usize {
+        0
+    }
+}
+
+/// Writes one response, whole or as chunks.
+pub(crate) struct AnswerWriter {
+    pub is_streaming: bool,
+    pub max_tokens: u32,
+    pub usage: Usage,
+    decoders: SmallVec<[EventDecoder; 1]>,
+    format: Box<dyn AnswerFormat>,
+    /// For [`AnswerFormat::count_retained_bytes`].
+    charge: Option<QuotaCharge>,
+}
+
+impl AnswerWriter {
+    /// `delta_queues` has an item for each choice.
+    pub fn new(
+        id: RequestId,
+        tokenizer: &Arc<Tokenizer>,
+        model: &ModelConfig,
+        request: PreparedRequest,
+        mut charge: QuotaCharge,
+        delta_queues: impl Iterator<Item = Option<Arc<DeltaQueue>>>,
+    ) -> Self {
+        let (options, max_tokens) = (request.options.clone(), request.limits.max_tokens);
+        let decoders: SmallVec<_> = (delta_queues.enumerate())
+            .map(|(index, deltas)| {
+                EventDecoder::new(index, tokenizer.clone(), model, &options, deltas)
+            })
+            .collect();
+        let usage = Usage::new(
+            request.prompt.get_token_count(model.block_tokens),
+            decoders.len(),
+        );
+        let format: Box<dyn AnswerFormat> = match options.api {
+            Api::Completions | Api::Chat => Box::new(ChoicesFormat::new(id, model, request)),
+            Api::Responses => Box::new(ResponsesFormat::new(id, model, options.clone())),
+            Api::Messages => Box::new(MessagesFormat::new(id, model, options.is_streaming)),
+        };
+        charge.resize(format.count_retained_bytes());
+        Self {
+            is_streaming: options.is_streaming,
+            max_tokens,
+            usage,
+            decoders,
+            format,
+            charge: (charge.get_amount() > 0).then_some(charge),
+        }
+    }
+
+    /// Appends the output for the next `tokens` of a choice.
+    pub fn write_tokens(
+        &mut self,
+        choice_index: usize,
+        mut tokens: &[u32],
+        completion: Option<Completion>,
+        output: &mut Vec<u8>,
+    ) {
+        const ENVELOPE_BYTES: usize = 256;
+        const BYTES_PER_TOKEN: usize = 16;
+        output.reserve(ENVELOPE_BYTES + BYTES_PER_TOKEN * tokens.len());
+        let (decoder, start) = (&mut self.decoders[choice_index], output.len());
+        // The deltas of a stream cannot be joined without knowing their meaning.
+        let max_event_tokens = match self.is_streaming && decoder.is_engine_formatted() {
+            true => 1,
+            false => usize::MAX,
+        };
+        loop {
+            let event_tokens;
+            (event_tokens, tokens) = tokens.split_at(tokens.len().min(max_event_tokens));
+            let event =
+                decoder.decode_tokens(event_tokens, completion.filter(|_| tokens.is_empty()));
+            self.usage.count_event(event_tokens.len(), &event);
+            self.format.write_event(event, &self.usage, output);
+            if tokens.is_empty() {
+                break;
+            }
+        }
+        if output.len() == start {
+            // A comment, because an empty HTTP chunk would end the response.
+            output.extend_from_slice(b":\n\n");
+        }
+    }
+
+    /// Appends the events that end a failed stream.
+    pub fn write_error(&mut self, error: &ApiError, output: &mut Vec<u8>) {
+        self.format.write_error(error, output);
+    }
+
+    /// The output with the last retained part of the request stays charged until the client has read it.
+    pub fn finish_output(&mut self, output: Vec<u8>) -> Bytes {
+        let is_released =
+            |_: &mut _| self.usage.is_final() || self.format.count_retained_bytes() == 0;
+        match self.charge.take_if(is_released) {
+            Some(charge) => charge_output(output, charge),
+            // With spare capacity, `Bytes` would allocate a second time. mimalloc shrinks in place.
+            None => output.into_boxed_slice().into(),
+        }
+    }
+}
+
+/// Keeps `charge` until the client has read `output`.
+pub(crate) fn charge_output(output: Vec<u8>, charge: QuotaCharge) -> Bytes {
+    Bytes::from_owner(ChargedOutput {
+        output,
+        _charge: charge,
+    })
+}
+
+struct ChargedOutput {
+    output: Vec<u8>,
+    _charge: QuotaCharge,
+}
+
+impl AsRef<[u8]> for ChargedOutput {
+    fn as_ref(&self) -> &[u8] {
+        &self.output
+    }
+}
+
+/// Some clients read the message from the comment line, others from `data`.
+fn write_error_event(error: &ApiError, data: &Value, output: &mut Vec<u8>) {
+    let comment = error.message.replace(['\r', '\n'], " ");
+    let event = format!("event: error\n: {comment}\ndata: {data}\n\n");
+    output.extend_from_slice(event.as_bytes());
+}
+
+/// Appends the start of an event whose data repeats its `name` as `type`. Leaves that object open.
+fn start_named_event(name: &str, output: &mut Vec<u8>) {
+    for text in ["event: ", name, "\ndata: {\"type\":\"", name, "\""] {
+        output.extend_from_slice(text.as_bytes());
+    }
+}
+
+/// Closes the object of an event's data, and ends the event.
+fn end_event(output: &mut Vec<u8>) {
+    output.extend_from_slice(b"}\n\n");
+}
+
+pub(crate) fn get_unix_time() -> u64 {
+    SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or_default()
+        .as_secs()
+}

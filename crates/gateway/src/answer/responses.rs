@@ -1,0 +1,264 @@
+//! The format of OpenAI's Responses API.
+
+use std::sync::Arc;
+
+use kvfleet_model::ModelConfig;
+use kvfleet_protocol::{FinishReason, RequestId};
+use serde_json::{Value, json};
+
+use super::events::{AnswerEvent, Usage};
+use super::items::{Item, ItemChange, ItemKind, ItemList};
+use super::{AnswerFormat, end_event, get_unix_time, start_named_event, write_error_event};
+use crate::api::Api;
+use crate::error::ApiError;
+use crate::json::{write_field, write_value};
+use crate::parsing::RequestOptions;
+
+const IN_PROGRESS: &str = "in_progress";
+const COMPLETED: &str = "completed";
+const INCOMPLETE: &str = "incomplete";
+const FAILED: &str = "failed";
+/// The events that start a stream. Like its last event, each has the whole response object.
+const START_EVENTS: [&str; 2] = ["created", IN_PROGRESS];
+
+pub(super) struct ResponsesFormat {
+    options: Arc<RequestOptions>,
+    model_name: String,
+    created_at: u64,
+    items: ItemList,
+    events: EventWriter,
+}
+
+impl ResponsesFormat {
+    pub fn new(id: RequestId, model: &ModelConfig, options: Arc<RequestOptions>) -> Self {
+        Self {
+            options,
+            model_name: model.name.clone(),
+            created_at: get_unix_time(),
+            items: ItemList::default(),
+            events: EventWriter { id, event_count: 0 },
+        }
+    }
+
+    /// Returns the response object without the fields that repeat the request.
+    fn build_response(&self, status: &str, usage: Option<&Usage>) -> Value {
+        let items = self.items.items.iter().map(|item| {
+            let is_cut = status != COMPLETED && item.index + 1 == self.items.items.len();
+            self.events
+                .build_item(item, if is_cut { INCOMPLETE } else { COMPLETED })
+        });
+        let details = (status == INCOMPLETE).then(|| json!({"reason": "max_output_tokens"}));
+        json!({
+            "id": format!("resp_{}", self.events.id),
+            "object": "response",
+            "created_at": self.created_at,
+            "completed_at": (status == COMPLETED).then(get_unix_time),
+            "model": self.model_name,
+            "status": status,
+            "error": null,
+            "incomplete_details": details,
+            "output": Value::from_iter(items),
+            "usage": usage.map(build_usage),
+            "background": false,
+            "previous_response_id": null,
+            "store": false,
+        })
+    }
+
+    fn write_response(&self, response: &Value, output: &mut Vec<u8>) {
+        write_value(response, output);
+        // Joins the two objects, neither of which is empty.
+        output.pop();
+        output.push(b',');
+        output.extend_from_slice(&self.options.echoed_fields.as_bytes()[1..]);
+    }
+
+    fn write_response_event(&mut self, name: &str, response: &Value, output: &mut Vec<u8>) {
+        self.events.start_event(&format!("response.{name}"), output);
+        output.extend_from_slice(br#","response":"#);
+        self.write_response(response, output);
+        end_event(output);
+    }
+}
+
+impl AnswerFormat for ResponsesFormat {
+    fn write_event(&mut self, event: AnswerEvent<'_>, usage: &Usage, output: &mut Vec<u8>) {
+        let status = match event.end.as_ref().map(|end| end.completion.finish_reason) {
+            None => IN_PROGRESS,
+            Some(FinishReason::Stop) => COMPLETED,
+            Some(FinishReason::Length) => INCOMPLETE,
+        };
+        if !self.options.is_streaming {
+            self.items.append_content(&event.content, &mut |_, _| ());
+            return self.write_response(&self.build_response(status, Some(usage)), output);
+        }
+        if event.is_first {
+            let response = self.build_response(IN_PROGRESS, None);
+            for name in START_EVENTS {
+                self.write_response_event(name, &response, output);
+            }
+        }
+        let events = &mut self.events;
+        self.items
+            .append_content(&event.content, &mut |item, change| match change {
+                ItemChange::Started => events.write_item_start(item, output),
+                ItemChange::Appended(text) => events.write_item_delta(item, text, output),
+                ItemChange::Ended => events.write_item_end(item, COMPLETED, output),
+            });
+        if usage.is_final() {
+            if let Some(item) = self.items.items.last() {
+                events.write_item_end(item, status, output);
+            }
+            self.write_response_event(status, &self.build_response(status, Some(usage)), output);
+        }
+    }
+
+    /// OpenAI's client raises only for an event with the key `error`. Others wait for `response.failed`.
+    fn write_error(&mut self, error: &ApiError, output: &mut Vec<u8>) {
+        let data = json!({
+            "type": "error",
+            "sequence_number": self.events.take_sequence_number(),
+            "code": error.code,
+            "message": error.message,
+            "param": null,
+            "error": Api::Responses.format_error(error)["error"],
+        });
+        write_error_event(error, &data, output);
+        let mut response = self.build_response(FAILED, None);
+        response["error"] = json!({"code": "server_error", "message": error.message});
+        self.write_response_event(FAILED, &response, output);
+    }
+
+    fn count_retained_bytes(&self) -> usize {
+        self.options.echoed_fields.len() * (1 + START_EVENTS.len())
+    }
+}
+
+/// Numbers the events of a stream, and writes those of its items.
+struct EventWriter {
+    id: RequestId,
+    event_count: u64,
+}
+
+impl EventWriter {
+    fn take_sequence_number(&mut self) -> u64 {
+        self.event_count += 1;
+        self.event_count - 1
+    }
+
+    fn start_event(&mut self, name: &str, output: &mut Vec<u8>) {
+        start_named_event(name, output);
+        write_field("sequence_number", self.take_sequence_number(), output);
+    }
+
+    fn write_item_start(&mut self, item: &Item, output: &mut Vec<u8>) {
+        self.write_item_event("response.output_item.added", item, IN_PROGRESS, output);
+        self.write_part_event("response.content_part.added", item, output);
+    }
+
+    fn write_item_delta(&mut self, item: &Item, text: &str, output: &mut Vec<u8>) {
+        let name = match item.kind {
+            ItemKind::Reasoning => "response.reasoning_text.delta",
+            ItemKind::Text => "response.output_text.delta",
+            ItemKind::ToolCall { .. } => "response.function_call_arguments.delta",
+        };
+        self.write_text_event(name, item, ("delta", text), output);
+    }
+
+    fn write_item_end(&mut self, item: &Item, status: &str, output: &mut Vec<u8>) {
+        let (name, key) = match item.kind {
+            ItemKind::Reasoning => ("response.reasoning_text.done", "text"),
+            ItemKind::Text => ("response.output_text.done", "text"),
+            ItemKind::ToolCall { .. } => ("response.function_call_arguments.done", "arguments"),
+        };
+        self.write_text_event(name, item, (key, &item.text), output);
+        self.write_part_event("response.content_part.done", item, output);
+        self.write_item_event("response.output_item.done", item, status, output);
+    }
+
+    fn write_item_event(&mut self, name: &str, item: &Item, status: &str, output: &mut Vec<u8>) {
+        self.start_event(name, output);
+        write_field("output_index", item.index, output);
+        write_field("item", self.build_item(item, status), output);
+        end_event(output);
+    }
+
+    fn write_part_event(&mut self, name: &str, item: &Item, output: &mut Vec<u8>) {
+        if let Some(part) = build_part(item) {
+            self.start_content_event(name, item, output);
+            write_field("part", part, output);
+            end_event(output);
+        }
+    }
+
+    fn write_text_event(
+        &mut self,
+        name: &str,
+        item: &Item,
+        (key, text): (&str, &str),
+        output: &mut Vec<u8>,
+    ) {
+        self.start_content_event(name, item, output);
+        write_field(key, text, output);
+        match &item.kind {
+            ItemKind::Reasoning => {}
+            ItemKind::Text => output.extend_from_slice(br#","logprobs":[]"#),
+            ItemKind::ToolCall { name, .. } => write_field("name", name, output),
+        }
+        end_event(output);
+    }
+
+    fn start_content_event(&mut self, name: &str, item: &Item, output: &mut Vec<u8>) {
+        self.start_event(name, output);
+        write_field("item_id", self.format_item_id(item), output);
+        write_field("output_index", item.index, output);
+        if !matches!(item.kind, ItemKind::ToolCall { .. }) {
+            write_field("content_index", 0, output);
+        }
+    }
+
+    fn format_item_id(&self, item: &Item) -> String {
+        let prefix = match item.kind {
+            ItemKind::Reasoning => "rs",
+            ItemKind::Text => "msg",
+            ItemKind::ToolCall { .. } => "fc",
+        };
+        format!("{prefix}_{}_{}", self.id, item.index)
+    }
+
+    fn build_item(&self, item: &Item, status: &str) -> Value {
+        let content = Value::from_iter(build_part(item).filter(|_| status != IN_PROGRESS));
+        let mut value = match &item.kind {
+            ItemKind::Reasoning => json!({"type": "reasoning", "summary": [], "content": content}),
+            ItemKind::Text => json!({"type": "message", "role": "assistant", "content": content}),
+            ItemKind::ToolCall { id, name, .. } => {
+                json!({"type": "function_call", "call_id": id, "name": name, "arguments": item.text})
+            }
+        };
+        value["id"] = self.format_item_id(item).into();
+        value["status"] = status.into();
+        value
+    }
+}
+
+/// A tool call has no content part, and every other item has one.
+fn build_part(item: &Item) -> Option<Value> {
+    let text = &item.text;
+    match item.kind {
+        ItemKind::Reasoning => Some(json!({"type": "reasoning_text", "text": text})),
+        ItemKind::Text => {
+            Some(json!({"type": "output_text", "text": text, "annotations": [], "logprobs": []}))
+        }
+        ItemKind::ToolCall { .. } => None,
+    }
+}
+
+fn build_usage(usage: &Usage) -> Value {
+    json!({
+        "input_tokens": usage.prompt_tokens,
+        "input_tokens_details": {"cached_tokens": usage.cached_tokens, "cache_write_tokens": 0},
+        "output_tokens": usage.completion_tokens,
+        "output_tokens_details": {"reasoning_tokens": usage.reasoning_tokens.unwrap_or(0)},
+        "total_tokens": usage.prompt_tokens + usage.completion_tokens,
+    })
+}

@@ -1,0 +1,110 @@
+//! The APIs that a gateway serves. `parsing` turns a request of each into the same options and prompt,
+//! and `answer` writes the same events in the format of each.
+
+use http::StatusCode;
+use kvfleet_config::Config;
+use kvfleet_model::ModelConfig;
+use serde_json::{Value, json};
+
+use crate::error::{ApiError, CONTEXT_LENGTH_CODE, ErrorKind};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Api {
+    #[default]
+    Completions,
+    Chat,
+    /// OpenAI's Responses API.
+    Responses,
+    /// Anthropic's Messages API.
+    Messages,
+}
+
+/// What to do with the prompt of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Operation {
+    Generate,
+    CountTokens,
+    /// The body is that of a chat if it has `messages`, and else that of a completion.
+    Tokenize,
+    Detokenize,
+}
+
+/// Returns the model that serves `name`. Every model name of a client is resolved here.
+pub(crate) fn resolve_model<'a>(
+    config: &'a Config,
+    name: Option<&str>,
+) -> Result<&'a ModelConfig, ApiError> {
+    let model = &config.model;
+    match name {
+        Some(name) if name != model.name => Err(ApiError::reject(
+            StatusCode::NOT_FOUND,
+            "model_not_found",
+            format!(
+                "model {name:?} does not exist; this cluster serves {:?}",
+                model.name
+            ),
+        )),
+        _ => Ok(model),
+    }
+}
+
+impl Api {
+    /// Returns the chat fields that this API names otherwise, each as an error message quotes its start.
+    fn list_renamed_fields(self) -> &'static [(&'static str, &'static str)] {
+        match self {
+            Self::Completions | Self::Chat => &[],
+            Self::Responses => &[
+                ("`messages`", "`input`"),
+                ("`max_tokens`", "`max_output_tokens`"),
+                ("`response_format.json_schema", "`text.format"),
+                ("`response_format", "`text.format"),
+                ("`verbosity`", "`text.verbosity`"),
+            ],
+            Self::Messages => &[
+                ("`stop`", "`stop_sequences`"),
+                ("`response_format.json_schema", "`output_config.format"),
+                ("`response_format", "`output_config.format"),
+            ],
+        }
+    }
+
+    /// Returns the body of an error response.
+    pub fn format_error(self, error: &ApiError) -> Value {
+        let message = (self.list_renamed_fields().iter())
+            .fold(error.message.clone(), |message, (old, new)| {
+                message.replace(old, new)
+            });
+        let mut body = json!({"error": {
+            "message": message,
+            "type": match error.kind {
+                ErrorKind::Invalid => "invalid_request_error",
+                ErrorKind::Refused => "request_refused",
+                ErrorKind::Failed => "request_failed",
+            },
+            "code": error.code,
+            "retryable": error.kind != ErrorKind::Invalid,
+        }});
+        if self == Self::Messages {
+            body["type"] = "error".into();
+            body["error"]["type"] = get_anthropic_error_type(error.status).into();
+            if error.code == CONTEXT_LENGTH_CODE {
+                // Anthropic's clients recognize this error by its wording.
+                body["error"]["message"] = format!("prompt is too long: {message}").into();
+            }
+        }
+        body
+    }
+}
+
+fn get_anthropic_error_type(status: StatusCode) -> &'static str {
+    match status {
+        StatusCode::UNAUTHORIZED => "authentication_error",
+        StatusCode::NOT_FOUND => "not_found_error",
+        StatusCode::PAYLOAD_TOO_LARGE => "request_too_large",
+        StatusCode::TOO_MANY_REQUESTS => "rate_limit_error",
+        StatusCode::SERVICE_UNAVAILABLE => "overloaded_error",
+        StatusCode::GATEWAY_TIMEOUT => "timeout_error",
+        _ if status.is_client_error() => "invalid_request_error",
+        _ => "api_error",
+    }
+}

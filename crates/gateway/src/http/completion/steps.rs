@@ -1,0 +1,178 @@
+//! Runs the steps of a request's preparation: short ones on the HTTP thread, the rest on the CPU pool.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use kvfleet_protocol::TenantId;
+use tokio::sync::{oneshot, watch};
+
+use super::inline_budget::{has_inline_budget, record_inline_step};
+use super::upload::Upload;
+use super::{CompletionHandler, MemoryCharge, RequestHead};
+use crate::api::Operation;
+use crate::cpu_pool::Job;
+use crate::error::ApiError;
+use crate::preparation::{Estimate, PreparedRequest, Preparer, Stage};
+
+/// A request that waited this long for its HTTP thread shows that the gateway is busy.
+const BUSY_WAIT: Duration = Duration::from_millis(2);
+/// A tenant beyond its share of an HTTP thread still has steps of this size run there.
+const ALWAYS_INLINE_BYTES: usize = 4 << 10;
+/// Six digits and a comma, in `prompt_token_ids`.
+const JSON_BYTES_PER_ID: usize = 7;
+/// The same for text whose every byte is a token, with an id of three digits. Prose takes 1.2.
+const JSON_BYTES_PER_TEXT_BYTE: usize = 4;
+/// A prompt of this many tokens can be counted even if it exceeds the context limit.
+const MAX_COUNTED_TOKENS: u32 = 1 << 21;
+
+/// A prepared request, and the charge for the memory that it holds.
+type Preparation = Result<(PreparedRequest, MemoryCharge), ApiError>;
+
+pub(super) enum Progress {
+    Finished(PreparedRequest, MemoryCharge),
+    Queued(JobHandle),
+}
+
+pub(super) struct JobHandle {
+    pub result: oneshot::Receiver<Preparation>,
+    pub estimates: watch::Receiver<Option<Estimate>>,
+}
+
+impl CompletionHandler {
+    pub(super) fn start_preparation(
+        self: &Arc<Self>,
+        head: &RequestHead,
+        upload: Upload,
+    ) -> Result<Progress, ApiError> {
+        let (tenant, mut charge) = (TenantId::from_name(&head.tenant), upload.charge);
+        let mut stage = Stage::Parse(upload.body);
+        let is_busy = upload.arrived_at.elapsed() > BUSY_WAIT || self.cpu_pool.has_waiting_jobs();
+        while stage.is_short(is_busy) {
+            let started_at = Instant::now();
+            if stage.get_remaining_bytes() > ALWAYS_INLINE_BYTES
+                && !has_inline_budget(started_at, tenant)
+                && self.body_memory.has_several_tenants()
+            {
+                break;
+            }
+            let progress = self.run_charged_step(head, stage, &mut charge);
+            record_inline_step(started_at, tenant, started_at.elapsed());
+            match progress? {
+                ControlFlow::Break(prepared) => return Ok(Progress::Finished(prepared, charge)),
+                ControlFlow::Continue(next_stage) => stage = next_stage,
+            }
+        }
+        self.check_backlog(tenant)?;
+        let (result_sender, result) = oneshot::channel();
+        let (estimate_sender, estimates) = watch::channel(stage.get_estimate());
+        let job = PreparationJob {
+            handler: self.clone(),
+            head: head.clone(),
+            stage,
+            charge,
+            estimate_sender,
+            result_sender,
+        };
+        self.cpu_pool.submit(tenant, Box::new(job));
+        Ok(Progress::Queued(JobHandle { result, estimates }))
+    }
+
+    pub(super) fn check_backlog(&self, tenant: TenantId) -> Result<(), ApiError> {
+        self.cpu_pool
+            .check_backlog(tenant)
+            .map_err(|backlog| match backlog.is_over_share {
+                true => ApiError::refuse_over_share("the gateway's CPU time"),
+                false => ApiError::refuse_for_cpu(),
+            })
+    }
+
+    /// Runs one step, and charges the memory that it adds. Only the parsing step can refuse for
+    /// memory, because the request may be admitted on an estimate after it.
+    fn run_charged_step(
+        &self,
+        head: &RequestHead,
+        stage: Stage,
+        charge: &mut MemoryCharge,
+    ) -> Result<ControlFlow<PreparedRequest, Stage>, ApiError> {
+        let preparer = self.create_preparer(head);
+        let progress = preparer.run_step(stage)?;
+        match &progress {
+            ControlFlow::Continue(Stage::Render(request)) if request.options.returns_token_ids => {
+                let id_bytes = (request.body.get_total_bytes() * JSON_BYTES_PER_TEXT_BYTE)
+                    .min(preparer.context_limit as usize * JSON_BYTES_PER_ID);
+                let byte_count = charge.get_amount() + id_bytes;
+                self.body_memory.grow_charge(charge, byte_count)?;
+            }
+            ControlFlow::Continue(Stage::Tokenize(_, text)) => {
+                charge.resize(charge.get_amount().max(text.get_total_bytes()));
+            }
+            _ => {}
+        }
+        Ok(progress)
+    }
+
+    fn create_preparer<'a>(&'a self, head: &'a RequestHead) -> Preparer<'a> {
+        Preparer {
+            api: head.api,
+            operation: head.operation,
+            tenant: &head.tenant,
+            config: &self.config,
+            context_limit: match head.operation {
+                Operation::Generate => self.get_context_limit(),
+                _ => self.config.model.context_limit.max(MAX_COUNTED_TOKENS + 1),
+            },
+            tokenizer: &self.tokenizer,
+            deletion_batch_count: head.deletion_batch_count,
+        }
+    }
+}
+
+/// The rest of a request's preparation, on the CPU pool. Dropping the result's receiver ends it.
+struct PreparationJob {
+    handler: Arc<CompletionHandler>,
+    head: RequestHead,
+    stage: Stage,
+    charge: MemoryCharge,
+    estimate_sender: watch::Sender<Option<Estimate>>,
+    result_sender: oneshot::Sender<Preparation>,
+}
+
+impl Job for PreparationJob {
+    fn get_remaining_bytes(&self) -> usize {
+        self.stage.get_remaining_bytes()
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.stage.is_urgent()
+    }
+
+    fn is_long(&self) -> bool {
+        self.stage.is_long() && !self.result_sender.is_closed()
+    }
+
+    fn run_step(mut self: Box<Self>) -> Option<Box<dyn Job>> {
+        if self.result_sender.is_closed() {
+            return None;
+        }
+        let result = match (self.handler).run_charged_step(&self.head, self.stage, &mut self.charge)
+        {
+            Ok(ControlFlow::Continue(stage)) => {
+                self.estimate_sender.send_replace(stage.get_estimate());
+                self.stage = stage;
+                return Some(self);
+            }
+            Ok(ControlFlow::Break(prepared)) => Ok((prepared, self.charge)),
+            Err(error) => Err(error),
+        };
+        let _ = self.result_sender.send(result);
+        None
+    }
+}
+
+/// The sender is dropped only when the pool stops.
+pub(super) fn unwrap_job_result<T>(
+    result: Result<Result<T, ApiError>, oneshot::error::RecvError>,
+) -> Result<T, ApiError> {
+    result.unwrap_or_else(|_| Err(ApiError::refuse_for_cpu()))
+}

@@ -1,0 +1,298 @@
+//! Requests of OpenAI's Responses API.
+
+use serde::Deserialize;
+use serde_json::{Map, Value, json};
+
+use super::{
+    AdaptedRequest, Role, SourceConversation, Turn, deserialize_list, deserialize_value,
+    parse_object, wrap_function,
+};
+use crate::error::ApiError;
+use crate::parsing::cache_options::{BREAKPOINT_KEY, validate_breakpoint};
+use crate::parsing::fields::{FieldTable, Fields, UNSUPPORTED_CAUSE, reject_fields};
+
+const STATEFUL_FIELDS: FieldTable = &[
+    ("background", &["false"]),
+    ("conversation", &[]),
+    ("previous_response_id", &[]),
+    ("prompt", &[]),
+];
+const UNSUPPORTED_FIELDS: FieldTable = &[("messages", &["[]"]), ("personality", &[])];
+const UNSUPPORTED_REASONING_FIELDS: FieldTable = &[
+    ("context", &["\"auto\""]),
+    ("experimental", &["{}"]),
+    ("mode", &["\"standard\""]),
+];
+/// Every other value of `include` concerns an output that is never produced.
+const LOGPROBS_INCLUDE: &str = "message.output_text.logprobs";
+
+#[derive(Deserialize)]
+struct Request {
+    #[serde(default)]
+    input: Value,
+    instructions: Option<String>,
+    max_output_tokens: Option<u32>,
+    include: Option<Vec<String>>,
+    reasoning: Option<Reasoning>,
+    text: Option<TextConfig>,
+    tools: Option<Vec<Tool>>,
+    #[serde(flatten)]
+    other_fields: Map<String, Value>,
+}
+
+#[derive(Deserialize)]
+#[serde(expecting = "an object")]
+struct Reasoning {
+    effort: Option<String>,
+    #[serde(flatten)]
+    other_fields: Map<String, Value>,
+}
+
+#[derive(Deserialize)]
+#[serde(expecting = "an object")]
+struct TextConfig {
+    format: Option<Map<String, Value>>,
+    verbosity: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case", expecting = "an object")]
+enum Tool {
+    Function {
+        name: String,
+        #[serde(flatten)]
+        other_fields: Map<String, Value>,
+    },
+}
+
+impl Tool {
+    fn into_chat_tool(self) -> Value {
+        let Self::Function {
+            name,
+            mut other_fields,
+        } = self;
+        other_fields.insert("name".into(), name.into());
+        wrap_function(other_fields.into())
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case", expecting = "an object")]
+enum Item {
+    Message {
+        role: Role,
+        content: Value,
+        status: Option<String>,
+    },
+    Reasoning {
+        content: Option<Vec<ReasoningPart>>,
+        summary: Option<Vec<ReasoningPart>>,
+        encrypted_content: Option<String>,
+    },
+    FunctionCall {
+        call_id: String,
+        name: String,
+        arguments: String,
+    },
+    FunctionCallOutput {
+        call_id: String,
+        output: Value,
+    },
+}
+
+#[derive(Deserialize)]
+struct ReasoningPart {
+    text: String,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "type", expecting = "an object")]
+enum Part {
+    #[serde(
+        rename = "input_text",
+        alias = "output_text",
+        alias = "text",
+        alias = "refusal"
+    )]
+    Text {
+        #[serde(alias = "refusal")]
+        text: String,
+        prompt_cache_breakpoint: Option<Value>,
+    },
+}
+
+pub(in crate::parsing) fn adapt_request(structure: &[u8]) -> Result<AdaptedRequest, ApiError> {
+    let body = parse_object(structure)?;
+    let cause = "responses are not stored, so send the whole conversation as `input`";
+    reject_fields(&body, STATEFUL_FIELDS, cause)?;
+    reject_fields(&body, UNSUPPORTED_FIELDS, UNSUPPORTED_CAUSE)?;
+    let echoed_fields = Some(select_echoed_fields(&body));
+    let request: Request = deserialize_value("", body)?;
+    if (request.include.iter().flatten()).any(|name| name == LOGPROBS_INCLUDE) {
+        return Err(ApiError::reject_unsupported(format!(
+            "`include` has {LOGPROBS_INCLUDE:?}, but log probabilities need /v1/chat/completions"
+        )));
+    }
+    let mut fields: Fields = deserialize_value("", request.other_fields)?;
+    fields.max_tokens = request.max_output_tokens.or(fields.max_tokens);
+    fields.tools = (request.tools.filter(|tools| !tools.is_empty()))
+        .map(|tools| tools.into_iter().map(Tool::into_chat_tool).collect());
+    if let Some(choice @ Value::Object(_)) = fields.other_fields.get_mut("tool_choice") {
+        *choice = deserialize_value::<Tool>("tool_choice", choice.take())?.into_chat_tool();
+    }
+    if let Some(reasoning) = request.reasoning {
+        let cause = "`reasoning` supports no other value";
+        reject_fields(&reasoning.other_fields, UNSUPPORTED_REASONING_FIELDS, cause)?;
+        fields.reasoning_effort = reasoning.effort;
+    }
+    if let Some(text) = request.text {
+        fields.set_other_field("verbosity", text.verbosity);
+        fields.set_other_field("response_format", text.format.map(convert_format));
+    }
+    let conversation = SourceConversation {
+        system: request.instructions.filter(|text| !text.is_empty()).into(),
+        turns: request.input,
+        convert: convert_input,
+    };
+    Ok(AdaptedRequest {
+        fields,
+        conversation: Some(conversation),
+        echoed_fields,
+    })
+}
+
+fn select_echoed_fields(body: &Map<String, Value>) -> Value {
+    let mut fields = json!({
+        "instructions": null,
+        "max_output_tokens": null,
+        "metadata": {},
+        "parallel_tool_calls": true,
+        "prompt_cache_key": null,
+        "prompt_cache_retention": null,
+        "reasoning": null,
+        "temperature": null,
+        "text": {"format": {"type": "text"}},
+        "tool_choice": "auto",
+        "tools": [],
+        "top_p": null,
+        "truncation": "disabled",
+    });
+    for (key, field) in fields.as_object_mut().into_iter().flatten() {
+        if let Some(value) = body.get(key).filter(|value| !value.is_null()) {
+            field.clone_from(value);
+        }
+    }
+    fields
+}
+
+/// A chat nests the keys of a schema's format in an object.
+fn convert_format(mut format: Map<String, Value>) -> Value {
+    if format.get("type").is_none_or(|name| name != "json_schema") {
+        return format.into();
+    }
+    format.shift_remove("type");
+    json!({"type": "json_schema", "json_schema": format})
+}
+
+fn convert_input(
+    instructions: Value,
+    mut input: Value,
+    fields: &mut Fields,
+) -> Result<(), ApiError> {
+    for item in input
+        .as_array_mut()
+        .into_iter()
+        .flatten()
+        .filter_map(Value::as_object_mut)
+    {
+        item.entry("type").or_insert("message".into());
+    }
+    let items = deserialize_list("input", input, |text| Item::Message {
+        role: Role::User,
+        content: text.into(),
+        status: None,
+    })?;
+    let is_unfinished = matches!(
+        items.last(),
+        Some(Item::Message { status: Some(status), .. }) if status != "completed"
+    );
+    let mut turns = Vec::new();
+    if !instructions.is_null() {
+        turns.push(Turn::new(Role::System, vec![instructions]));
+    }
+    for (index, item) in items.into_iter().enumerate() {
+        append_item(&mut turns, index, item)?;
+    }
+    if is_unfinished && turns.last().is_some_and(Turn::is_continuable) {
+        fields.continue_final_message.get_or_insert(true);
+    }
+    fields.messages = Some(turns.into_iter().map(Turn::into_message).collect());
+    Ok(())
+}
+
+/// The reasoning, text and calls of one answer are separate items, but one message of a chat.
+fn append_item(turns: &mut Vec<Turn>, index: usize, item: Item) -> Result<(), ApiError> {
+    let mut take_assistant_turn = |can_join: fn(&Turn) -> bool| {
+        (turns.pop_if(|turn| turn.is_assistant() && can_join(turn)))
+            .unwrap_or_else(|| Turn::new(Role::Assistant, Vec::new()))
+    };
+    let mut turn;
+    match item {
+        Item::Message { role, content, .. } => {
+            turn = match role {
+                Role::Assistant => take_assistant_turn(|turn| !turn.is_continuable()),
+                _ => Turn::new(role, Vec::new()),
+            };
+            turn.parts
+                .extend(convert_parts(&format!("input[{index}].content"), content)?);
+        }
+        Item::Reasoning {
+            content,
+            summary,
+            encrypted_content,
+        } => {
+            if encrypted_content.is_some_and(|content| !content.is_empty()) {
+                return Err(ApiError::reject_unsupported(format!(
+                    "`input[{index}].encrypted_content` must be omitted: it comes from another server"
+                )));
+            }
+            let parts = content.filter(|parts| !parts.is_empty()).or(summary);
+            turn = take_assistant_turn(|turn| turn.reasoning.is_none());
+            turn.reasoning = Some(parts.into_iter().flatten().map(|part| part.text).collect());
+        }
+        Item::FunctionCall {
+            call_id,
+            name,
+            arguments,
+        } => {
+            turn = take_assistant_turn(|_| true);
+            turn.add_tool_call(call_id, name, arguments.into());
+        }
+        Item::FunctionCallOutput { call_id, output } => {
+            let parts = convert_parts(&format!("input[{index}].output"), output)?;
+            turn = Turn::from_tool_result(call_id, parts);
+        }
+    }
+    turns.push(turn);
+    Ok(())
+}
+
+fn convert_parts(path: &str, content: Value) -> Result<Vec<Value>, ApiError> {
+    let parts = deserialize_list(path, content, |text| Part::Text {
+        text,
+        prompt_cache_breakpoint: None,
+    })?;
+    let convert_part = |(index, part)| {
+        let Part::Text {
+            text,
+            prompt_cache_breakpoint,
+        } = part;
+        let mut part = Value::from_iter([("type", "text".to_owned()), ("text", text)]);
+        if let Some(breakpoint) = prompt_cache_breakpoint {
+            validate_breakpoint(format_args!("{path}[{index}]"), &breakpoint)?;
+            part[BREAKPOINT_KEY] = breakpoint;
+        }
+        Ok(part)
+    };
+    parts.into_iter().enumerate().map(convert_part).collect()
+}

@@ -1,0 +1,238 @@
+"""The gateway's Responses, Messages and tokenizer routes, compared with those of its engine."""
+
+import asyncio
+from typing import Literal
+
+import agents
+import anthropic
+import openai
+import pydantic
+import pytest
+from harness import MODEL, post_json, start_vllm_cluster
+from test_vllm_cluster import create_reasoning_tokenizer, get_plain_url
+from tool_calls import WEATHER_TOOL
+
+CHAT_TEMPLATE = (
+    "{% if tools %}<|im_start|>system\n{{ tools | tojson }}<|im_end|>\n{% endif %}"
+    "{% for message in messages %}<|im_start|>{{ message.role }}\n"
+    "{{ message.reasoning }}{{ message.content or '' }}"
+    "{% for call in message.tool_calls %}{{ call.function.arguments | tojson }}{% endfor %}"
+    "<|im_end|>\n{% endfor %}<|im_start|>assistant\n"
+    "{{ '<think>' if enable_thinking else '</think>' }}"
+)
+QUESTION = {"role": "user", "content": "Is Paris sunny?"}
+FUNCTION = WEATHER_TOOL["function"]
+NAME = FUNCTION["name"]
+
+
+class Forecast(pydantic.BaseModel):
+    sky: Literal["sunny", "cloudy"]
+
+
+FORMAT = {"type": "json_schema", "schema": Forecast.model_json_schema()}
+
+
+@pytest.fixture(scope="module")
+def urls(tmp_path_factory):
+    """Yield the URLs of the gateway and of an engine."""
+    directory = tmp_path_factory.mktemp("vllm")
+    with start_vllm_cluster(
+        directory,
+        *("--prefill=1", "--decode=1", "--schedulers=1", "--dram-capacity=400MB"),
+        *("--set=requests.first_token_target=60s", "--set=requests.base_timeout=5m"),
+        cache_blocks=32,
+        engine_flags=[
+            "--max-model-len=1024",
+            f"--tokenizer={create_reasoning_tokenizer(directory)}",
+            f"--chat-template={CHAT_TEMPLATE}",
+            "--enable-auto-tool-choice",
+            "--tool-call-parser=hermes",
+            "--reasoning-parser=qwen3",
+        ],
+    ) as cluster:
+        yield cluster.get_url(), get_plain_url(cluster)
+
+
+def summarize_response(url, is_streaming, options):
+    client = openai.OpenAI(base_url=f"{url}/v1", api_key="unused")
+    options = {"input": [QUESTION], "temperature": 0, "max_output_tokens": 64} | options
+    if is_streaming:
+        with client.responses.stream(model=MODEL, **options) as stream:
+            response = list(stream)[-1].response
+    else:
+        response = client.responses.create(model=MODEL, **options)
+    return {
+        "items": [
+            (item.type, getattr(item, "arguments", None) or item.content[0].text)
+            for item in response.output
+        ],
+        "status": response.status,
+        "counts": (response.usage.input_tokens, response.usage.output_tokens),
+    }
+
+
+def summarize_message(url, is_streaming, options, **extra_body):
+    messages = anthropic.Anthropic(base_url=url, api_key="unused").messages
+    options = {"model": MODEL, "messages": [QUESTION]} | options
+    input_count = messages.count_tokens(**options).input_tokens
+    options |= {"max_tokens": 64, "extra_body": {"temperature": 0} | extra_body}
+    if is_streaming:
+        with messages.stream(**options) as stream:
+            message = stream.get_final_message()
+    else:
+        message = messages.create(**options)
+    keys = {"text", "thinking", "name", "input"}
+    return {
+        "items": [
+            (block.type, block.model_dump(include=keys)) for block in message.content
+        ],
+        "status": message.stop_reason,
+        "counts": (input_count, message.usage.output_tokens),
+    }
+
+
+RESPONSE_CASES = {
+    "function_call": {
+        "tools": [{"type": "function", "strict": True, **FUNCTION}],
+        "tool_choice": {"type": "function", "name": NAME},
+    },
+    "reasoning": {"reasoning": {"effort": "low"}},
+    "message": {
+        "instructions": "Be brief.",
+        "input": [
+            QUESTION,
+            {
+                "type": "function_call",
+                "call_id": "1",
+                "name": NAME,
+                "arguments": '{"city": "Paris"}',
+            },
+            {"type": "function_call_output", "call_id": "1", "output": "sunny"},
+        ],
+        "text": {"format": FORMAT | {"name": "forecast"}},
+    },
+}
+MESSAGE_CASES = {
+    "tool_use": {
+        "tools": [
+            {"name": NAME, "input_schema": FUNCTION["parameters"], "strict": True}
+        ],
+        "tool_choice": {"type": "tool", "name": NAME},
+    },
+    "thinking": {"output_config": {"effort": "low"}, "thinking": {"type": "adaptive"}},
+    "text": {
+        "system": [{"type": "text", "text": text} for text in ("Be ", "brief.")],
+        "messages": [
+            QUESTION,
+            {
+                "role": "assistant",
+                "content": [
+                    {"type": "thinking", "thinking": "I ask.", "signature": ""},
+                    {"type": "tool_use", "id": "1", "name": NAME, "input": {"a": 1}},
+                ],
+            },
+            {
+                "role": "user",
+                "content": [
+                    {"type": "tool_result", "tool_use_id": "1", "content": "sunny"}
+                ],
+            },
+        ],
+        "output_config": {"format": FORMAT},
+    },
+}
+
+
+@pytest.mark.parametrize("is_streaming", [False, True])
+@pytest.mark.parametrize(
+    ("summarize", "item_type", "options"),
+    [
+        *((summarize_response, *case) for case in RESPONSE_CASES.items()),
+        *((summarize_message, *case) for case in MESSAGE_CASES.items()),
+    ],
+)
+def test_an_answer_equals_the_engines(
+    urls, is_streaming, summarize, item_type, options
+):
+    actual, expected = (summarize(url, is_streaming, options) for url in urls)
+    assert actual == expected
+    assert actual["items"][0][0] == item_type
+
+
+def test_a_thinking_budget_ends_the_reasoning(urls):
+    budget = {"thinking": {"type": "enabled", "budget_tokens": 3}}
+    options = MESSAGE_CASES["thinking"] | budget
+    answer = summarize_message(
+        urls[0], False, options, max_tokens=5, logit_bias={260: 100}
+    )
+    assert answer["items"] == [
+        ("thinking", {"thinking": " the" * 3}),
+        ("text", {"text": " the"}),
+    ]
+
+
+def test_seeded_choices_equal_the_engines(urls):
+    body = {
+        "prompt": "The cat",
+        "n": 3,
+        "seed": 7,
+        "temperature": 1.5,
+        "max_tokens": 4,
+    }
+    actual, expected = (
+        [
+            choice["text"]
+            for choice in post_json(f"{url}/v1/completions", body)["choices"]
+        ]
+        for url in urls
+    )
+    assert len(set(actual)) == 3
+    assert actual == expected
+
+
+@pytest.mark.parametrize(
+    ("path", "body"),
+    [
+        ("tokenize", {"prompt": "Héllo 🙂<|im_end|>"}),
+        ("tokenize", {"messages": [QUESTION], "tools": [WEATHER_TOOL]}),
+        ("detokenize", {"tokens": [1, 683, 260, 10813, 2]}),
+    ],
+)
+def test_a_tokenizer_route_equals_the_engines(urls, path, body):
+    actual, expected = (post_json(f"{url}/{path}", body) for url in urls)
+    assert actual == expected
+
+
+@pytest.mark.parametrize("is_streaming", [False, True])
+def test_an_agent_runs_a_tool_loop(urls, is_streaming):
+    cities = []
+
+    @agents.function_tool
+    def get_weather(city: Literal["Paris"]) -> str:
+        cities.append(city)
+        return "sunny"
+
+    # The model is too small to choose a tool by itself.
+    settings = agents.ModelSettings(tool_choice="get_weather", temperature=0)
+    agent = agents.Agent(
+        "forecaster",
+        model=f"openai/{MODEL}",
+        model_settings=settings,
+        tools=[get_weather],
+        output_type=Forecast,
+    )
+
+    async def run_agent():
+        client = openai.AsyncOpenAI(base_url=f"{urls[0]}/v1", api_key="unused")
+        agents.set_default_openai_client(client, use_for_tracing=False)
+        if not is_streaming:
+            return await agents.Runner.run(agent, [QUESTION])
+        result = agents.Runner.run_streamed(agent, [QUESTION])
+        async for _ in result.stream_events():
+            pass
+        return result
+
+    # Otherwise the SDK uploads traces to OpenAI.
+    agents.set_tracing_disabled(True)
+    assert isinstance(asyncio.run(run_agent()).final_output, Forecast)
+    assert cities == ["Paris"]

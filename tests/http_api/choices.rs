@@ -1,0 +1,71 @@
+//! Several choices for one prompt.
+
+use serde_json::{Value, json};
+
+use crate::client::*;
+use crate::common::TestCluster;
+use crate::start_cluster;
+
+fn count_prefill_tokens(cluster: &TestCluster, worker_count: usize) -> u64 {
+    let read_counter = |index| {
+        let metrics = fetch_admin_page(cluster, &format!("prefill-{index}"), "/metrics");
+        let mut lines = metrics.lines();
+        let value = lines.find_map(|line| line.strip_prefix("kvfleet_prefill_tokens_total "));
+        value.unwrap().parse::<u64>().unwrap()
+    };
+    (0..worker_count).map(read_counter).sum()
+}
+
+#[test]
+fn sixteen_choices_share_one_prefill() {
+    let cluster = TestCluster::start(&["--prefill", "2", "--decode", "2", "--schedulers", "1"]);
+    let client = Client::new(cluster.get_gateway_url(0));
+    let prompt = vec![7; 20 * 512 + 1];
+    let mut request = json!({
+        "prompt": prompt, "n": 16, "max_tokens": 20, "ignore_eos": true, "return_token_ids": true,
+    });
+    let whole = client.post(COMPLETIONS, &request).read_json(200);
+    assert_eq!(count_prefill_tokens(&cluster, 2), 20 * 512 + 16);
+    assert_eq!(whole["usage"]["prompt_tokens_details"]["cached_tokens"], 0);
+
+    request["stream"] = true.into();
+    request["stream_options"] = json!({"include_usage": true});
+    let reply = client.post(COMPLETIONS, &request);
+    assert!(reply.get_number("x-admitted-after-ms").is_some());
+    let mut chunks = reply.read_chunks();
+    for usage in [&whole["usage"], &chunks.pop().unwrap()["usage"]] {
+        assert_eq!(usage["total_tokens"], prompt.len() + 16 * 20);
+    }
+    let expected = compute_answer(&prompt, 20);
+    for index in 0..16 {
+        assert_eq!(whole["choices"][index]["index"], index);
+        assert_eq!(
+            convert_to_ids(&whole["choices"][index]["token_ids"]),
+            expected
+        );
+        let own_chunks: Vec<Value> = chunks
+            .extract_if(.., |chunk| chunk["choices"][0]["index"] == index)
+            .collect();
+        assert_eq!(collect_token_ids(&own_chunks), expected);
+        assert_eq!(
+            own_chunks.last().unwrap()["choices"][0]["finish_reason"],
+            "length"
+        );
+    }
+}
+
+#[test]
+fn choices_that_do_not_all_fit_are_refused_before_any_prefill() {
+    let (cluster, client) = start_cluster(&["hardware.decode_memory_tokens=8000"]);
+    let mut request = json!({"prompt": vec![7; 513], "n": 16, "max_tokens": 1000, "ignore_eos": true, "stream": true});
+    let reply = client
+        .send("POST", COMPLETIONS, request.to_string())
+        .unwrap();
+    assert_eq!(reply.get_number("x-admitted-after-ms"), None);
+    let status = reply.status;
+    reply.read_error(status, "request_refused");
+    assert_eq!(count_prefill_tokens(&cluster, 1), 0);
+
+    request["n"] = 1.into();
+    assert_eq!(client.post(COMPLETIONS, &request).status, 200);
+}
