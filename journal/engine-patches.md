@@ -24,7 +24,8 @@ The options were compared by reading vLLM 0.33.0.
 | The plugin only imports the configured modules, and importing an adapter patches (chosen) | It imports nothing of the engine. It has to find the configuration in its callers' frames or the command line. |
 
 Its first version read the callers' attributes with `getattr`, which recursed without end in vLLM's half-built `WorkerWrapperBase`, even without a connector. The test that starts
-a plain engine found that.
+a plain engine found that. It also imported the configured modules in each rank, where vLLM's CPU back end then scans all modules for Triton kernels, and failed once
+LMCache was loaded. Engine cores and ranks now import only `kvfleet.vllm`, and only if their front end has marked the configuration.
 
 The chosen plugin misses a program that sets the configuration after it has loaded the plugins. The connector then finds no digest of the settings,
 which only the three start-up hooks together produce, and refuses to start.

@@ -13,12 +13,17 @@ import itertools
 import re
 import sys
 import traceback
-from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 
 def import_vllm_connectors() -> None:
+    # An engine core or a rank follows its front end. A CPU rank fails if it imports LMCache this early.
+    if configs := _list_caller_variables("vllm_config"):
+        if hasattr(configs[0].model_config, "kvfleet_settings_hashes"):
+            importlib.import_module("kvfleet.vllm")
+        return
     # `vllm serve` loads its plugins before it parses its flags.
     texts = [" ".join(sys.argv)]
     texts += (
@@ -26,29 +31,29 @@ def import_vllm_connectors() -> None:
         for flag, path in itertools.pairwise(sys.argv)
         if flag == "--config"
     )
-    # In a front end, `self` is its `EngineArgs`.
-    texts += _find_caller_settings(["vllm_config", "self"], "kv_transfer_config")
+    # Other front ends call it from their `EngineArgs`. A half-built caller's `__getattr__` may raise.
+    texts += (
+        str(inspect.getattr_static(caller, "kv_transfer_config", ""))
+        for caller in _list_caller_variables("self")
+    )
     for text in texts:
         _import_modules("kv_connector_module_path", text)
 
 
 def import_sglang_backend() -> None:
-    for text in _find_caller_settings(
-        ["server_args"], "hicache_storage_backend_extra_config"
-    ):
+    for arguments in _list_caller_variables("server_args"):
+        text = getattr(arguments, "hicache_storage_backend_extra_config", None) or ""
         _import_modules(
             "module_path", _read_config_file(text[1:]) if text.startswith("@") else text
         )
 
 
-def _find_caller_settings(variable_names: list[str], attribute: str) -> Iterator[str]:
-    for frame, _ in traceback.walk_stack(inspect.currentframe()):
-        for name in variable_names:
-            # The `__getattr__` of a caller that is still being initialized may raise.
-            if setting := inspect.getattr_static(
-                frame.f_locals.get(name), attribute, None
-            ):
-                yield str(setting)
+def _list_caller_variables(name: str) -> list[Any]:
+    values = (
+        frame.f_locals.get(name)
+        for frame, _ in traceback.walk_stack(inspect.currentframe())
+    )
+    return [value for value in values if value is not None]
 
 
 def _read_config_file(path: str) -> str:

@@ -85,13 +85,20 @@ def test_only_a_vllm_engine_with_a_connector_is_patched(
         assert front_end_names == rank_names == []
 
 
-def test_an_sglang_server_with_another_back_end_is_not_patched(tmp_path: Path) -> None:
+@pytest.mark.parametrize("module_path", ["other_backend", "kvfleet.sglang"])
+def test_only_an_sglang_server_with_the_back_end_is_patched(
+    tmp_path: Path, module_path: str
+) -> None:
     options = {
         "model_path": "dummy",
         "enable_hierarchical_cache": True,
-        "hicache_storage_backend": "file",
+        "hicache_storage_backend": "dynamic",
+        "hicache_storage_backend_extra_config": json.dumps(
+            {"module_path": module_path}
+        ),
     }
-    assert run_program(SGLANG_PROGRAM, options, tmp_path) == []
+    names = run_program(SGLANG_PROGRAM, options, tmp_path)
+    assert "load_model" in names if module_path == "kvfleet.sglang" else names == []
 
 
 def test_the_registry_lists_exactly_the_patched_attributes(
@@ -176,13 +183,33 @@ def test_the_vllm_plugin_finds_the_connector_in_the_flags(
 def test_the_vllm_plugin_finds_a_nested_part_in_its_caller(
     imported_paths: list[str],
 ) -> None:
-    def start_rank(vllm_config) -> None:
+    def initialize_arguments(self) -> None:
         _plugins.import_vllm_connectors()
 
     parts = [{"kv_connector_extra_config": {"connectors": [CONNECTOR]}}]
     transfer = KVTransferConfig(kv_connector_extra_config={"connectors": parts})
-    start_rank(SimpleNamespace(kv_transfer_config=transfer))
+    initialize_arguments(SimpleNamespace(kv_transfer_config=transfer))
     assert imported_paths == ["kvfleet.vllm"]
+
+
+@pytest.mark.parametrize(
+    ("attributes", "expected_paths"),
+    [({}, []), ({"kvfleet_settings_hashes": None}, ["kvfleet.vllm"])],
+)
+def test_the_vllm_plugin_imports_no_other_connector_in_a_rank(
+    imported_paths: list[str],
+    monkeypatch: pytest.MonkeyPatch,
+    attributes: dict,
+    expected_paths: list[str],
+) -> None:
+    def start_rank(vllm_config) -> None:
+        _plugins.import_vllm_connectors()
+
+    monkeypatch.setattr(
+        sys, "argv", ["vllm", "--kv-transfer-config.kv_connector_module_path=lmcache"]
+    )
+    start_rank(SimpleNamespace(model_config=SimpleNamespace(**attributes)))
+    assert imported_paths == expected_paths
 
 
 @pytest.mark.parametrize(
