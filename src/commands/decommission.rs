@@ -183,9 +183,17 @@ impl NamedWorker<'_> {
     /// Fails if the worker is the only available one of its role.
     async fn require_other_worker(&self) -> anyhow::Result<()> {
         let (Schedulers { urls, client, .. }, name) = (&self.schedulers, self.name);
-        let statuses = (self.schedulers)
+        let mut statuses = (self.schedulers)
             .query::<SchedulerStatus>(Method::GET, "/status")
             .await?;
+        // Only the schedulers of its deployment know its role.
+        for status in statuses.iter_mut().flatten() {
+            if (status.workers.iter())
+                .any(|worker| &*worker.name == name && worker.other_deployment.is_some())
+            {
+                status.workers.clear();
+            }
+        }
         let workers = statuses.iter().flatten().flat_map(|status| &status.workers);
         let (own, others): (Vec<_>, Vec<_>) = workers
             .filter(|worker| worker.condition.is_available())
@@ -195,10 +203,10 @@ impl NamedWorker<'_> {
         };
         let mut has_other =
             (others.iter()).any(|other| other.can_take_requests() && other.role == role);
-        // Concurrent commands choose the same scheduler. One of release 0.3.0 answers with an error.
+        // Concurrent commands choose the same scheduler. If it has just stopped, the statuses decide.
         let ready_schedulers = statuses.iter().zip(urls).filter_map(|(status, url)| {
             let status = status.as_ref().ok()?;
-            status.overview.is_ready.then_some((&status.name, url))
+            (status.overview.is_ready && !status.workers.is_empty()).then_some((&status.name, url))
         });
         if let Some((_, url)) = ready_schedulers.min().filter(|_| has_other) {
             has_other = client

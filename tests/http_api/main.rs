@@ -10,6 +10,7 @@ mod common;
 mod connections;
 mod conventions;
 mod deletion_log;
+mod deployments;
 mod documents;
 mod failures;
 mod http2;

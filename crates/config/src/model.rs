@@ -17,6 +17,24 @@ pub(crate) fn validate_model(model: &ModelConfig) -> Result<(), String> {
         &model.name,
         "1 to 255 bytes",
     )?;
+    for (index, alias) in model.aliases.iter().enumerate() {
+        let is_new = (model.iter_served_names().take(index + 1)).all(|name| name != alias);
+        require(
+            is_new && (1..=255).contains(&alias.len()),
+            "model.aliases",
+            alias,
+            "distinct names of 1 to 255 bytes, other than model.name",
+        )?;
+    }
+    if let Some(version) = &model.version {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+        require(
+            (1..=63).contains(&version.len()) && version.bytes().all(is_allowed),
+            "model.version",
+            version,
+            "1 to 63 ASCII letters, digits, '-', '_' or '.'",
+        )?;
+    }
     for (key, value) in [
         ("model.block_tokens", model.block_tokens),
         ("model.bytes_per_token", model.bytes_per_token),

@@ -36,7 +36,7 @@ pub(crate) fn resolve_model<'a>(
 ) -> Result<&'a ModelConfig, ApiError> {
     let model = &config.model;
     match name {
-        Some(name) if name != model.name => Err(ApiError::reject(
+        Some(name) if !model.has_served_name(name) => Err(ApiError::reject(
             StatusCode::NOT_FOUND,
             "model_not_found",
             format!(

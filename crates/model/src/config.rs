@@ -1,17 +1,27 @@
 //! The model's name and geometry.
 
+use kvfleet_protocol::{DEFAULT_MODEL_NAME, Deployment};
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use crate::derive_digest;
 
 /// The largest `context_limit`.
 pub const MAX_CONTEXT_TOKENS: u32 = 1 << 24;
 
-/// The `[model]` section. Every node of a cluster must have the same one, except for
-/// `context_limit`.
+/// The `[model]` section, which describes the node's deployment. Nodes with equal `name` and `version`
+/// must have the same one, except for `aliases` and `context_limit`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ModelConfig {
     /// The `model` of requests.
     pub name: String,
+    /// More names that requests may use.
+    pub aliases: Vec<String>,
+    /// A label for these weights. Nodes with another label are another
+    /// [deployment](operations.md#model-rollout), whose blocks have other keys.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
     /// Tokens in a cache block.
     pub block_tokens: u32,
     /// Real bytes stored for each token. Capacities and rates scale with it.
@@ -46,7 +56,9 @@ pub enum EngineKind {
 impl Default for ModelConfig {
     fn default() -> Self {
         Self {
-            name: "kvfleet-sim".to_owned(),
+            name: DEFAULT_MODEL_NAME.to_owned(),
+            aliases: Vec::new(),
+            version: None,
             block_tokens: 512,
             bytes_per_token: 4,
             vocab_size: 50_000,
@@ -60,6 +72,35 @@ impl Default for ModelConfig {
 }
 
 impl ModelConfig {
+    pub fn get_deployment(&self) -> Deployment {
+        Deployment {
+            name: self.name.clone(),
+            version: self.version.clone(),
+        }
+    }
+
+    /// Yields `name`, and then the aliases.
+    pub fn iter_served_names(&self) -> impl Iterator<Item = &str> {
+        (std::iter::once(&self.name).chain(&self.aliases)).map(String::as_str)
+    }
+
+    pub fn has_served_name(&self, name: &str) -> bool {
+        self.iter_served_names()
+            .any(|served_name| served_name == name)
+    }
+
+    /// Returns the simulated weights. They change each block's bytes and each token, so that a
+    /// checker notices any mix of two versions.
+    #[inline]
+    pub fn get_weights_seed(&self) -> u64 {
+        (self.version.as_ref()).map_or(0, |version| XxHash3_64::oneshot(version.as_bytes()))
+    }
+
+    /// Returns the digest of the simulated block whose prefix has `seed`.
+    pub fn derive_block_digest(&self, seed: u64) -> u64 {
+        derive_digest(seed ^ self.get_weights_seed(), self.get_block_bytes())
+    }
+
     pub fn get_block_bytes(&self) -> u64 {
         u64::from(self.block_tokens) * u64::from(self.bytes_per_token)
     }

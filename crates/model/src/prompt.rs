@@ -23,8 +23,16 @@ pub fn derive_namespace(model: &ModelConfig, tenant: &str, cache_salt: Option<&s
     ];
     let fingerprint = Some(model.fingerprint.as_bytes()).filter(|bytes| !bytes.is_empty());
     let weights_digest = model.weights_digest.as_deref().map(str::as_bytes);
+    let namespace = hash_fields(fields.into_iter().chain(fingerprint).chain(weights_digest));
+    // As one more optional field, a version could equal another model's fingerprint.
+    model.version.as_ref().map_or(namespace, |version| {
+        hash_fields([&b"kvfleet-version-v1"[..], &namespace.0, version.as_bytes()])
+    })
+}
+
+fn hash_fields<'a>(fields: impl IntoIterator<Item = &'a [u8]>) -> Namespace {
     let mut hasher = Sha256::new();
-    for field in fields.into_iter().chain(fingerprint).chain(weights_digest) {
+    for field in fields {
         hasher.update((field.len() as u64).to_le_bytes());
         hasher.update(field);
     }

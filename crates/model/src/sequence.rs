@@ -3,7 +3,7 @@
 use kvfleet_protocol::{FinishReason, Namespace, OutputLimits, Prompt};
 
 use crate::prompt::{get_block_seed, hash_prefix};
-use crate::{ModelConfig, build_prompt, derive_digest, mix};
+use crate::{ModelConfig, build_prompt, mix};
 
 /// The model state after a whole number of blocks. The default is that of the empty prefix.
 #[derive(Clone, Copy, Debug, Default)]
@@ -70,7 +70,7 @@ impl Sequence {
         model: &ModelConfig,
         digest_block: impl FnOnce(u64) -> u64,
     ) -> (u32, Option<FinishReason>) {
-        let token = (self.state >> 32) as u32 % model.vocab_size;
+        let token = ((self.state ^ model.get_weights_seed()) >> 32) as u32 % model.vocab_size;
         self.tail.push(token);
         self.state = mix(self.state ^ u64::from(token));
         if self.tail.len() == model.block_tokens as usize {
@@ -125,6 +125,6 @@ pub fn generate_reference(
 ) -> (Vec<u32>, FinishReason) {
     let prompt = build_prompt(Namespace::default(), tokens, model.block_tokens);
     generate_answer(&prompt, limits, model, |seed| {
-        derive_digest(seed, model.get_block_bytes())
+        model.derive_block_digest(seed)
     })
 }

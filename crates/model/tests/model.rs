@@ -70,6 +70,39 @@ fn an_answer_continues_from_every_output_index() {
     }
 }
 
+fn create_version(version: &str) -> ModelConfig {
+    ModelConfig {
+        version: Some(version.to_owned()),
+        ..ModelConfig::default()
+    }
+}
+
+#[test]
+fn any_mix_of_two_versions_gives_another_answer() {
+    let models = [ModelConfig::default(), create_version("v2")];
+    let limits = OutputLimits {
+        max_tokens: 4,
+        min_tokens: 0,
+        ignore_eos: true,
+    };
+    // Without a full block, only the decode worker's version counts.
+    for (token_count, expected_count) in [(10, 2), (1000, 4)] {
+        let prompt = build_prompt(Default::default(), &build_tokens(token_count, 50_000), 512);
+        let mut answers = std::collections::BTreeSet::new();
+        for prefill in &models {
+            for decode in &models {
+                answers.insert(
+                    generate_answer(&prompt, limits, decode, |seed| {
+                        prefill.derive_block_digest(seed)
+                    })
+                    .0,
+                );
+            }
+        }
+        assert_eq!(answers.len(), expected_count);
+    }
+}
+
 #[test]
 fn keys_differ_by_model_geometry_tenant_and_salt() {
     let model = ModelConfig::default();
@@ -94,7 +127,10 @@ fn keys_differ_by_model_geometry_tenant_and_salt() {
         weights_digest: Some("4567".to_owned()),
         ..served_by_vllm.clone()
     };
+    let [first_version, second_version] = ["0123", "4567"].map(create_version);
     let namespaces = [
+        derive_namespace(&first_version, "ab", None),
+        derive_namespace(&second_version, "ab", None),
         derive_namespace(&replaced_at_start, "ab", None),
         derive_namespace(&served_by_vllm, "ab", None),
         derive_namespace(&retrained, "ab", None),

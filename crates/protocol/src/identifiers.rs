@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Location;
+use crate::{Deployment, Location};
 
 /// A node's advertised address. It survives a restart; the incarnation does not.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -103,6 +103,8 @@ pub struct NodeInfo {
     pub incarnation: u64,
     #[serde(default)]
     pub location: Location,
+    /// The one whose requests it takes, plans or computes.
+    pub deployment: Deployment,
 }
 
 /// Unique across gateways: a random start for each gateway incarnation, then a counter.

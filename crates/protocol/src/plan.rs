@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    AttemptId, BlockOwner, BlockRange, CacheScope, Chain, LogPosition, NodeId, OutputLimits,
-    Retention, TenantId,
+    AttemptId, BlockOwner, BlockRange, CacheScope, Chain, DeploymentId, LogPosition, NodeId,
+    OutputLimits, Retention, TenantId,
 };
 
 /// The most prefill workers that compute one prompt.
@@ -17,6 +17,7 @@ pub const MAX_PREFILL_SEGMENTS: usize = 8;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PlanRequest {
     pub attempt: AttemptId,
+    pub deployment: DeploymentId,
     pub tenant: TenantId,
     /// With `tenant`, the fields of the blocks' [`BlockOwner`].
     pub salt: u64,

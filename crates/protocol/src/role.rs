@@ -55,8 +55,10 @@ pub enum RoleAuthority {
     #[default]
     Standby,
     /// It is starting, or reaches no worker of one role.
-    #[serde(other)]
     Unready,
+    /// It plans another deployment than the worker's, and proposes no role.
+    #[serde(other)]
+    OtherDeployment,
 }
 
 /// A worker accepts a proposal only from the reachable scheduler with the first [`RoleAuthority`], for its current

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, FinishReason, OutputLimits, Plan, Prompt, TenantId};
+use crate::{AttemptId, DeploymentId, FinishReason, OutputLimits, Plan, Prompt, TenantId};
 
 /// The longest silence of a gateway towards a worker that holds its attempts.
 pub const GATEWAY_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -14,6 +14,8 @@ pub const GATEWAY_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reservation {
     pub attempt: AttemptId,
+    /// That of the prompt's keys. A worker of another one would store wrong blocks under them.
+    pub deployment: DeploymentId,
     pub tenant: TenantId,
     pub prompt: Arc<Prompt>,
     pub plan: Arc<Plan>,
@@ -31,7 +33,7 @@ pub enum RejectionReason {
     OutOfMemory,
     /// The worker is shutting down or changing its role, or its engine is unavailable.
     Draining,
-    /// The plan has no valid assignment for this worker.
+    /// The plan has no valid assignment for this worker, or is for another deployment.
     InvalidPlan,
     /// The prompt's keys may name blocks that a deletion covers.
     ObsoleteEpoch,

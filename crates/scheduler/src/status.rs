@@ -257,6 +257,9 @@ pub struct WorkerStatus {
     pub name: Arc<str>,
     pub address: SocketAddr,
     pub role: Role,
+    /// Its deployment, unless this scheduler plans that. `role` is then `auto`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub other_deployment: Option<String>,
     /// The role that an elastic worker is switching to.
     #[serde(default)]
     pub next_role: Option<Role>,

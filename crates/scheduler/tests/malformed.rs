@@ -42,6 +42,18 @@ fn a_chain_that_exceeds_its_prompt_resets_the_gateway_and_books_nothing() {
 }
 
 #[test]
+fn a_request_of_another_deployment_resets_the_gateway_and_books_nothing() {
+    let mut harness = Harness::new();
+    start_workers(&mut harness);
+    let mut request = harness.create_request(&extend_chain(&[], 1, 10));
+    harness.config.model.version = Some("v2".to_owned());
+    Arc::make_mut(&mut request).deployment = harness.config.model.get_deployment().get_id();
+    harness.receive_message(GATEWAY, Message::PlanRequest(request));
+    assert!(is_reset(&harness, GATEWAY));
+    assert_eq!(harness.scheduler.get_overview().booking_count, 0);
+}
+
+#[test]
 fn a_profile_with_a_nan_speed_resets_the_worker_and_leaves_plans_finite() {
     let mut harness = Harness::new();
     start_workers(&mut harness);

@@ -380,6 +380,7 @@ impl<E: PayloadMode> Shard<E> {
             name: topology.get_name(peer),
             incarnation: incarnation.into(),
             location: topology.get_location(peer),
+            deployment: self.setup.config.model.get_deployment(),
         };
         let is_listed = role == Role::Scheduler && !self.unlisted_schedulers.contains(&peer);
         let scheduler_rank = is_listed.then_some(peer as u32);

@@ -22,9 +22,10 @@ use crate::control::{
 use crate::credentials::Credentials;
 use crate::data_client::DataClient;
 use crate::dialer::{DialerContext, Target, run_dialer};
-use crate::handshake::{Acceptor, Connector, HandshakeRequest, ModelIdentity};
+use crate::handshake::{Acceptor, Connector, HandshakeRequest};
 use crate::listener::{ConnectionLimits, DataConnection, ListenerContext, run_listener};
 use crate::mesh::FetchMesh;
+use crate::model_identity::ModelIdentity;
 use crate::scheduler_list::{SchedulerList, select_scheduler_addresses};
 use crate::socket::{bind_listener, defer_accept};
 use crate::tls::verify_node_certificate;
@@ -559,5 +560,6 @@ async fn build_node_info(
         name,
         incarnation: rand::random(),
         location: options.get_location(),
+        deployment: config.model.get_deployment(),
     })
 }

@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use kvfleet_config::{Config, KeyAccess};
-use kvfleet_model::{EngineKind, ModelConfig};
 use kvfleet_protocol::{NodeId, NodeInfo};
 use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
@@ -17,6 +16,7 @@ use tokio::sync::watch;
 
 use crate::connection::Connection;
 use crate::credentials::{Credentials, CurrentCredentials, PoolGrant, authenticate_key};
+use crate::model_identity::ModelIdentity;
 use crate::quota::TenantQuota;
 use crate::record_socket::RecordSocket;
 use crate::socket::connect_socket;
@@ -29,34 +29,6 @@ use crate::tls;
 pub(crate) const MAX_HANDSHAKE_BYTES: usize = 4096;
 /// The only refusal that a retry can resolve.
 const POOL_LIMIT_REASON: &str = "the node has reached its limit of pool connections";
-
-/// The settings that change blocks or answers, which all nodes of a cluster must share.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ModelIdentity {
-    name: String,
-    block_tokens: u32,
-    bytes_per_token: u32,
-    vocab_size: u32,
-    mean_output_tokens: u32,
-    engine: EngineKind,
-    fingerprint: String,
-    weights_digest: Option<String>,
-}
-
-impl From<&ModelConfig> for ModelIdentity {
-    fn from(model: &ModelConfig) -> Self {
-        Self {
-            name: model.name.clone(),
-            block_tokens: model.block_tokens,
-            bytes_per_token: model.bytes_per_token,
-            vocab_size: model.vocab_size,
-            mean_output_tokens: model.mean_output_tokens,
-            engine: model.engine,
-            fingerprint: model.fingerprint.clone(),
-            weights_digest: model.weights_digest.clone(),
-        }
-    }
-}
 
 /// The kind of connection that the dialer opens.
 #[derive(Clone, Serialize, Deserialize)]
@@ -356,12 +328,11 @@ impl Acceptor {
             HandshakeRequest::Fetch { model } => (Peer::Fetch, model),
             HandshakeRequest::SharedFetch { model, node } => (Peer::SharedFetch(node), model),
         };
-        if self.model != model {
-            return Err(format!(
-                "the [model] sections differ: {} has {:?}, but the connecting node has {model:?}",
-                self.info.name, self.model
-            ));
-        }
+        let dialer = match &peer {
+            Peer::Control(node) => Some(node),
+            _ => None,
+        };
+        self.model.check_dialer(&self.info, &model, dialer)?;
         Ok(peer)
     }
 }
@@ -398,6 +369,7 @@ mod tests {
             name: String::new(),
             incarnation: 0,
             location: Default::default(),
+            deployment: Default::default(),
         };
         Acceptor::new(
             config,

@@ -57,6 +57,31 @@ async fn different_models_are_refused_with_both_values() {
 }
 
 #[tokio::test]
+async fn different_names_need_a_version_on_both_sides() {
+    for versions in [
+        [None, None],
+        [Some("v1"), None],
+        [None, Some("v1")],
+        [Some("v1"); 2],
+    ] {
+        let mut configs = versions.map(|version| {
+            let mut config = Config::default();
+            config.model.version = version.map(str::to_owned);
+            config
+        });
+        configs[0].model.name = "other".to_owned();
+        let dialer = bind_endpoint(&configs[0], Role::Decode, &[]).await;
+        let listener = bind_endpoint(&configs[1], Role::Scheduler, &[]).await;
+        let handshake = HandshakeRequest::Control {
+            node: dialer.info().clone(),
+            model: (&configs[0].model).into(),
+        };
+        let result = perform_handshake(dialer.get_connector(), &listener, handshake).await;
+        assert_eq!(result.is_ok(), !versions.contains(&None), "{versions:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_different_context_limit_is_accepted() {
     let mut config = Config::default();
     let listener = bind_endpoint(&config, Role::Decode, &[]).await;
@@ -71,41 +96,44 @@ async fn a_different_context_limit_is_accepted() {
 }
 
 #[tokio::test]
-async fn weights_digests_must_be_equal() {
-    use Role::{Decode, Gateway, Prefill, Scheduler};
-
-    let create_config = |digest: Option<&str>| {
+async fn weights_must_be_equal_within_a_deployment() {
+    let create_config = |(version, digest): (Option<&str>, Option<&str>)| {
         let mut config = Config::default();
+        config.model.version = version.map(str::to_owned);
         config.model.weights_digest = digest.map(str::to_owned);
         config
     };
-    for digest in [Some("b"), None] {
-        let error = get_fetch_error(&create_config(Some("a")), &create_config(digest)).await;
-        assert!(error.contains(r#"weights_digest: Some("a")"#), "{error}");
-    }
     for (first, second, is_accepted) in [
-        ((Gateway, Some("a")), (Prefill, Some("a")), true),
-        ((Gateway, Some("a")), (Prefill, Some("b")), false),
-        ((Gateway, None), (Decode, Some("a")), false),
-        ((Scheduler, Some("a")), (Decode, Some("b")), false),
-        ((Scheduler, Some("a")), (Decode, None), false),
-        ((Scheduler, None), (Decode, Some("a")), false),
-        ((Scheduler, None), (Scheduler, Some("a")), false),
+        ((None, Some("a")), (None, Some("a")), true),
+        ((None, Some("a")), (None, Some("b")), false),
+        ((None, None), (None, Some("a")), false),
+        ((Some("v2"), Some("a")), (Some("v2"), Some("b")), false),
+        ((None, Some("a")), (Some("v2"), Some("b")), true),
     ] {
-        for ((role, digest), peer) in [(first, second), (second, first)] {
-            let config = create_config(digest);
-            let dialer = bind_endpoint(&config, role, &[]).await;
-            let listener = bind_endpoint(&create_config(peer.1), peer.0, &[]).await;
-            let handshake = HandshakeRequest::Control {
-                node: dialer.info().clone(),
-                model: ModelIdentity::from(&config.model),
-            };
-            let result = perform_handshake(dialer.get_connector(), &listener, handshake).await;
-            assert_eq!(
-                result.is_ok(),
-                is_accepted,
-                "{role:?}, {digest:?}, {peer:?}"
-            );
+        for configs in [[first, second], [second, first]] {
+            let [config, listener_config] = configs.map(create_config);
+            let listener = bind_endpoint(&listener_config, Role::Decode, &[]).await;
+            listener.start_fetch_mesh(&listener_config);
+            for role in [Role::Gateway, Role::Scheduler] {
+                let dialer = bind_endpoint(&config, role, &[]).await;
+                let model = ModelIdentity::from(&config.model);
+                let handshake = HandshakeRequest::Control {
+                    node: dialer.info().clone(),
+                    model: model.clone(),
+                };
+                let error = perform_handshake(dialer.get_connector(), &listener, handshake)
+                    .await
+                    .err();
+                assert_eq!(error.is_none(), is_accepted, "{role:?}, {configs:?}");
+                assert!(error.is_none_or(|text| text.contains(r#"weights_digest: Some("a")"#)));
+                // Any worker may hold the blocks of any weights.
+                let handshake = HandshakeRequest::SharedFetch { model, node: None };
+                assert!(
+                    perform_handshake(dialer.get_connector(), &listener, handshake)
+                        .await
+                        .is_ok()
+                );
+            }
         }
     }
 }

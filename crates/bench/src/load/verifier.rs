@@ -1,6 +1,6 @@
 //! Computes expected answers from the prompts' tokens alone.
 
-use kvfleet_model::{ModelConfig, PrefixState, Sequence, derive_digest, mix, split_blocks};
+use kvfleet_model::{ModelConfig, PrefixState, Sequence, mix, split_blocks};
 use kvfleet_protocol::{FinishReason, OutputLimits};
 use quick_cache::sync::Cache;
 
@@ -40,8 +40,8 @@ impl Verifier {
         prompt: &PromptContent,
         limits: OutputLimits,
     ) -> (Vec<u32>, FinishReason) {
-        let (block_tokens, block_bytes) = (self.model.block_tokens, self.model.get_block_bytes());
-        let digest_block = |seed| derive_digest(seed, block_bytes);
+        let block_tokens = self.model.block_tokens;
+        let digest_block = |seed| self.model.derive_block_digest(seed);
         let segment_ends = list_segment_ends(prompt);
         let mut checkpoint = (segment_ends.iter().rev())
             .find_map(|(key, end)| {

@@ -33,8 +33,12 @@ impl ChoicesFormat {
             (_, false) => ("chatcmpl", "chat.completion"),
             (_, true) => ("chatcmpl", "chat.completion.chunk"),
         };
+        // A valid version needs no escaping.
+        let fingerprint_field = (model.version.as_ref()).map_or(String::new(), |version| {
+            format!(r#""system_fingerprint":"{version}","#)
+        });
         let envelope = format!(
-            r#"{}{{"id":"{id_prefix}-{id}","object":"{object}","created":{},"model":{},"choices":["#,
+            r#"{}{{"id":"{id_prefix}-{id}","object":"{object}","created":{},"model":{},{fingerprint_field}"choices":["#,
             if is_streaming { "data: " } else { "" },
             get_unix_time(),
             Value::from(model.name.as_str()),

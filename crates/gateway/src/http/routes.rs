@@ -347,17 +347,22 @@ impl Router {
             _ => None,
         };
         let model = resolve_model(&self.config, name)?;
-        let description = json!({
-            "id": model.name,
-            "object": "model",
-            "created": self.started_at,
-            "owned_by": "kvfleet",
-            "max_model_len": self.completions.get_context_limit(),
-            "kvfleet": model,
-        });
-        match route {
-            Route::Model(_) => respond(description),
-            _ => respond(json!({"object": "list", "data": [description]})),
+        let describe_model = |name: &str| {
+            json!({
+                "id": name,
+                "object": "model",
+                "created": self.started_at,
+                "owned_by": "kvfleet",
+                "max_model_len": self.completions.get_context_limit(),
+                "kvfleet": model,
+            })
+        };
+        match name {
+            Some(name) => respond(describe_model(name)),
+            None => {
+                let models = Vec::from_iter(model.iter_served_names().map(describe_model));
+                respond(json!({"object": "list", "data": models}))
+            }
         }
     }
 

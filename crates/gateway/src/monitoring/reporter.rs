@@ -1,6 +1,6 @@
 //! Reports a gateway's state to the schedulers, and answers or relays their request lookups.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +29,8 @@ pub(crate) struct Reporter {
     log: Arc<RequestLog>,
     overload: OverloadDetector,
     schedulers: BTreeMap<NodeId, SchedulerView>,
+    /// They send this gateway no heartbeats, but are not absent.
+    other_deployment_schedulers: BTreeSet<NodeId>,
 }
 
 impl Reporter {
@@ -38,11 +40,18 @@ impl Reporter {
             log,
             overload: OverloadDetector::default(),
             schedulers: BTreeMap::new(),
+            other_deployment_schedulers: BTreeSet::new(),
         }
     }
 
     pub fn observe_event(&mut self, now: Timestamp, event: &NetworkEvent, endpoint: &mut Endpoint) {
         match event {
+            NetworkEvent::Connected {
+                peer,
+                scheduler_rank: Some(_),
+            } if peer.deployment != endpoint.info().deployment => {
+                self.other_deployment_schedulers.insert(peer.id);
+            }
             NetworkEvent::Connected {
                 peer,
                 scheduler_rank: Some(_),
@@ -60,7 +69,10 @@ impl Reporter {
                 self.schedulers.insert(peer.id, view);
                 self.send_reports(now, endpoint);
             }
-            NetworkEvent::Disconnected(peer) => drop(self.schedulers.remove(peer)),
+            NetworkEvent::Disconnected(peer) => {
+                self.schedulers.remove(peer);
+                self.other_deployment_schedulers.remove(peer);
+            }
             NetworkEvent::Received(peer, Message::SchedulerHeartbeat(heartbeat)) => {
                 if let Some(view) = self.schedulers.get_mut(peer) {
                     (view.contact.heartbeat, view.last_heartbeat_at) = (*heartbeat, now);
@@ -108,7 +120,9 @@ impl Reporter {
 
     fn send_reports(&self, now: Timestamp, endpoint: &mut Endpoint) {
         let manager = self.status.get_manager_status();
-        let listed = endpoint.list_schedulers();
+        let mut listed = endpoint.list_schedulers();
+        listed
+            .retain(|(_, id)| id.is_none_or(|id| !self.other_deployment_schedulers.contains(&id)));
         for &receiver in self.schedulers.keys() {
             let others = listed.iter().filter(|(_, id)| *id != Some(receiver));
             let describe_scheduler = |(address, id): &(String, Option<NodeId>)| ListedScheduler {

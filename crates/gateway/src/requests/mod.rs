@@ -28,15 +28,15 @@ mod table;
 mod tests;
 mod workers;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_config::{Config, RequestsConfig};
 use kvfleet_protocol::{
-    BlockKey, BlockOwner, CacheScope, DeletionRequest, FinishReason, GatewayState, Message,
-    Namespace, NetworkCommand, NetworkEvent, NodeId, OutputLimits, Prompt, RequestId, TenantId,
-    Timestamp,
+    BlockKey, BlockOwner, CacheScope, DeletionRequest, DeploymentId, FinishReason, GatewayState,
+    Message, Namespace, NetworkCommand, NetworkEvent, NodeId, OutputLimits, Prompt, RequestId,
+    TenantId, Timestamp,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -65,6 +65,7 @@ type CommandQueue = VecDeque<NetworkCommand>;
 /// Owns every open request. `C` is the driver's per-request context.
 pub struct RequestManager<C> {
     config: RequestsConfig,
+    deployment: DeploymentId,
     block_tokens: u32,
     progress_timeout: Duration,
     /// The least time for which the deletion log keeps a record.
@@ -72,6 +73,8 @@ pub struct RequestManager<C> {
     random: Xoshiro256PlusPlus,
     requests: RequestTable<C>,
     schedulers: SchedulerSet,
+    /// They share only the deletion log with this gateway.
+    other_deployment_schedulers: BTreeSet<NodeId>,
     workers: WorkerLinks,
     readiness: Readiness,
     round_trip: RoundTripEstimate,
@@ -91,6 +94,7 @@ impl<C> RequestManager<C> {
     pub fn new(config: &Config, seed: u64) -> Self {
         Self {
             config: config.requests.clone(),
+            deployment: config.model.get_deployment().get_id(),
             block_tokens: config.model.block_tokens,
             progress_timeout: config.worker.stream_interval
                 + MIN_PROGRESS_TIMEOUT
@@ -99,6 +103,7 @@ impl<C> RequestManager<C> {
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             requests: RequestTable::new(),
             schedulers: SchedulerSet::default(),
+            other_deployment_schedulers: BTreeSet::new(),
             workers: WorkerLinks::default(),
             readiness: Readiness::default(),
             round_trip: RoundTripEstimate::default(),
@@ -245,6 +250,10 @@ impl<C> RequestManager<C> {
             NetworkEvent::Received(peer, message) => {
                 if self.schedulers.record_message(now, peer, &message) {
                     self.handle_scheduler_message(now, peer, message);
+                } else if let Message::Deletion(message) = message
+                    && self.other_deployment_schedulers.contains(&peer)
+                {
+                    self.deletions.handle_message(now, peer, *message);
                 }
             }
             NetworkEvent::Connected {
@@ -252,7 +261,11 @@ impl<C> RequestManager<C> {
                 scheduler_rank,
             } => match scheduler_rank {
                 Some(rank) => {
-                    self.schedulers.insert(now, peer.id, rank);
+                    if peer.deployment.get_id() == self.deployment {
+                        self.schedulers.insert(now, peer.id, rank);
+                    } else {
+                        self.other_deployment_schedulers.insert(peer.id);
+                    }
                     self.deletions.add_scheduler(peer.id);
                 }
                 None => {
@@ -267,6 +280,9 @@ impl<C> RequestManager<C> {
                 self.credit.revoke_grant(peer);
                 self.deletions.remove_scheduler(now, peer);
                 self.workers.remove_scheduler(peer, &mut self.commands);
+            }
+            NetworkEvent::Disconnected(peer) if self.other_deployment_schedulers.remove(&peer) => {
+                self.deletions.remove_scheduler(now, peer);
             }
             NetworkEvent::Disconnected(peer) => self.handle_worker_lost(now, peer),
         }

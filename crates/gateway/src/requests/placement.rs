@@ -50,6 +50,7 @@ impl<C> RequestManager<C> {
         }
         let plan_request = PlanRequest {
             attempt: request.attempt,
+            deployment: self.deployment,
             tenant: submission.scope.tenant,
             salt: prompt.owner.scope.salt,
             deletion_epoch: prompt.owner.epoch,
@@ -210,6 +211,7 @@ impl<C> RequestManager<C> {
         request.asked_at = now;
         let reservation = Reservation {
             attempt: request.attempt,
+            deployment: self.deployment,
             tenant: placement.plan_request.tenant,
             prompt: placement.prompt.clone(),
             plan: plan.clone(),

@@ -114,6 +114,7 @@ impl Target {
             name: format!("{}-{port}", role.as_str()),
             incarnation: 1,
             location: Default::default(),
+            deployment: Default::default(),
         };
         let handshake = HandshakeRequest::Control {
             node: node.clone(),

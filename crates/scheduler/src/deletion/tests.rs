@@ -84,6 +84,7 @@ impl Schedulers {
             name: peer.to_string(),
             incarnation: self.incarnations.get(&peer).copied().unwrap_or(0),
             location: Default::default(),
+            deployment: Default::default(),
         };
         self.apply_event(node, NetworkEvent::Disconnected(info.id));
         self.messages.remove(&(node, peer));

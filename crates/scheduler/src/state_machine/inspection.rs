@@ -48,6 +48,7 @@ pub(super) fn get_worker_status(
         name: session.name.clone(),
         address: state.id.to_address(),
         role: state.role,
+        other_deployment: session.other_deployment.as_ref().map(ToString::to_string),
         next_role: (session.role_status.switch.as_ref()).map(|switch| switch.target),
         condition: get_condition(state, degradation.is_some()),
         degradation: (state.suspension == Some(Suspension::Unreachable))
@@ -61,6 +62,10 @@ pub(super) fn get_worker_status(
         status.degradation = degradation;
         status.report_age_seconds = session.stream.get_report_age().as_secs_f32();
         status.usage = (session.meter.as_ref()).map_or(status.usage, |meter| meter.usage);
+        if session.other_deployment.is_some() {
+            // It depends on the role.
+            status.usage.load_ratio = 0.0;
+        }
     } else {
         // `metered_at` is at most a second before the last report.
         status.absent_seconds = Some((now - session.metered_at).as_secs_f64());

@@ -25,9 +25,9 @@ use std::time::Duration;
 
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
-    CacheScope, MembershipUpdate, Message, NetworkCommand, NetworkEvent, NodeId, NodeInfo, Plan,
-    PlanReply, PlanRequest, PoolAnswer, PoolQuery, PoolScope, RefusalReason, Role, ScopeAnswer,
-    TenantId, Timestamp, WorkerReport,
+    CacheScope, DeploymentId, MembershipUpdate, Message, NetworkCommand, NetworkEvent, NodeId,
+    NodeInfo, Plan, PlanReply, PlanRequest, PoolAnswer, PoolQuery, PoolScope, RefusalReason, Role,
+    ScopeAnswer, TenantId, Timestamp, WorkerReport,
 };
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -59,6 +59,8 @@ type Outputs = VecDeque<NetworkCommand>;
 
 pub struct Scheduler {
     config: Config,
+    /// The one that this scheduler plans. Nodes of others share its pool and its deletion log.
+    deployment: DeploymentId,
     fleet: FleetTracker,
     /// A driver may execute tasks on another thread, so only ticks and inspections lock it here.
     planner: Arc<Mutex<Planner>>,
@@ -82,6 +84,7 @@ impl Scheduler {
     pub fn new(config: &Config, seed: u64, now: Timestamp, log: Option<DurableLog>) -> Self {
         Self {
             config: config.clone(),
+            deployment: config.model.get_deployment().get_id(),
             planner: Arc::new(Planner::new(config, seed).into()),
             fleet: FleetTracker::new(config, seed, now),
             pool: Pool::new(config, !seed),
@@ -344,12 +347,14 @@ impl Scheduler {
 
     pub(crate) fn start_event(&mut self, now: Timestamp, event: NetworkEvent) {
         if let NetworkEvent::Received(peer, message) = &event
-            && let Err(error) = validation::validate_message(message, &self.config.model)
+            && let Err(error) =
+                validation::validate_message(message, self.deployment, &self.config.model)
         {
             tracing::warn!(%peer, error, "closing the connection of a peer with an invalid message");
             return self.outputs.push_back(NetworkCommand::Reset(*peer));
         }
-        self.telemetry.observe_connection(now, &event);
+        self.telemetry
+            .observe_connection(now, &event, self.deployment);
         self.deletions.handle_event(now, &event);
         match event {
             NetworkEvent::Connected { peer, .. } => self.handle_connection(now, &peer),
@@ -394,9 +399,9 @@ impl Scheduler {
             None => {}
         }
         match peer.role {
-            Role::Gateway => self.add_gateway(peer),
+            Role::Gateway if peer.deployment.get_id() == self.deployment => self.add_gateway(peer),
             Role::Prefill | Role::Decode | Role::Auto => self.add_worker(now, peer, first_seen_at),
-            Role::Scheduler => {}
+            Role::Gateway | Role::Scheduler => {}
         }
     }
 
@@ -450,6 +455,7 @@ impl Scheduler {
                 .fleet
                 .get_workers()
                 .iter()
+                .filter(|entry| self.fleet.get_session(entry.0).other_deployment.is_none())
                 .map(|entry| entry.1.id)
                 .collect(),
             removed: Vec::new(),
@@ -468,10 +474,12 @@ impl Scheduler {
             self.send(peer.id, Message::Preconnect { workers });
         }
         self.fleet.add_worker(now, peer, first_seen_at);
-        self.send_to_gateways(Message::Membership(MembershipUpdate {
-            added: vec![peer.id],
-            removed: Vec::new(),
-        }));
+        // Gateways may know the address from an earlier process of this deployment.
+        let (added, removed) = match peer.deployment.get_id() == self.deployment {
+            true => (vec![peer.id], Vec::new()),
+            false => (Vec::new(), vec![peer.id]),
+        };
+        self.send_to_gateways(Message::Membership(MembershipUpdate { added, removed }));
     }
 
     fn remove_worker(&mut self, worker: WorkerIndex) {

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    LookupBody, LookupFinding, LookupMessage, Message, NetworkCommand, NetworkEvent, NodeId, Plan,
-    PlanRequest, RefusalReason, RequestId, Role, Timestamp, WorkerReport,
+    DeploymentId, LookupBody, LookupFinding, LookupMessage, Message, NetworkCommand, NetworkEvent,
+    NodeId, Plan, PlanRequest, RefusalReason, RequestId, Role, Timestamp, WorkerReport,
 };
 
 use super::Outputs;
@@ -72,9 +72,16 @@ impl Telemetry {
         self.prefix_sampler.record_chain(now, &request.chain);
     }
 
-    pub fn observe_connection(&mut self, now: Timestamp, event: &NetworkEvent) {
+    pub fn observe_connection(
+        &mut self,
+        now: Timestamp,
+        event: &NetworkEvent,
+        deployment: DeploymentId,
+    ) {
         match event {
-            NetworkEvent::Connected { peer, .. } if peer.role == Role::Gateway => {
+            NetworkEvent::Connected { peer, .. }
+                if peer.role == Role::Gateway && peer.deployment.get_id() == deployment =>
+            {
                 self.gateway_monitor.record_connection(now, peer)
             }
             NetworkEvent::Disconnected(peer) => {

@@ -99,7 +99,8 @@ impl RoleObserver {
         let planner = planner.lock();
         for (worker, state) in fleet.get_workers().iter() {
             let session = fleet.get_session(worker);
-            let is_member = state.is_active() && !state.is_draining;
+            let is_member =
+                state.is_active() && !state.is_draining && session.other_deployment.is_none();
             let Some(meter) = session.meter.as_ref().filter(|_| is_member) else {
                 continue;
             };

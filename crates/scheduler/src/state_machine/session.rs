@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use kvfleet_model::ModelConfig;
-use kvfleet_protocol::{NodeInfo, Role, RoleStatus, Timestamp, WorkerProfile, WorkerReport};
+use kvfleet_protocol::{
+    Deployment, NodeInfo, Role, RoleAuthority, RoleStatus, Timestamp, WorkerProfile, WorkerReport,
+};
 
-use super::report_stream::ReportStream;
+use super::report_stream::{ReportStream, StreamSettings};
 use crate::telemetry::{USAGE_WINDOW, UsageMeter, can_be_successor};
 
 /// An SSD below this percentage of its nominal read rate is shown as degraded.
@@ -14,6 +16,8 @@ const MAX_SLOW_SSD_PERCENT: f64 = 50.0;
 pub(super) struct Session {
     pub name: Arc<str>,
     pub incarnation: u64,
+    /// Its deployment, unless this scheduler plans that. Such a worker only holds blocks here.
+    pub other_deployment: Option<Box<Deployment>>,
     /// When its name first connected from its address. `None` if it has returned there after a removal.
     pub first_seen_at: Option<Timestamp>,
     /// The time of the last report, or of the connection.
@@ -32,13 +36,23 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(now: Timestamp, peer: &NodeInfo, first_seen_at: Option<Timestamp>) -> Self {
+    pub fn new(
+        now: Timestamp,
+        model: &ModelConfig,
+        peer: &NodeInfo,
+        first_seen_at: Option<Timestamp>,
+    ) -> Self {
+        let (role, other_deployment) = match peer.deployment == model.get_deployment() {
+            true => (peer.role, None),
+            false => (Role::Auto, Some(peer.deployment.clone().into())),
+        };
         Self {
             name: peer.name.as_str().into(),
             incarnation: peer.incarnation,
+            other_deployment,
             first_seen_at,
             last_seen_at: now,
-            role_status: RoleStatus::from_fixed_role(peer.role),
+            role_status: RoleStatus::from_fixed_role(role),
             stream: ReportStream::default(),
             meter: None,
             metered_at: now,
@@ -52,6 +66,28 @@ impl Session {
     pub fn is_successor_of(&self, absent: &Self) -> bool {
         (self.first_seen_at).is_some_and(|time| can_be_successor(time, absent.last_seen_at))
             && self.name == absent.name
+    }
+
+    /// Removes the role and the attempts from a report of another deployment, which keeps its worker
+    /// out of both pools.
+    pub fn filter_report(&self, report: &mut WorkerReport) {
+        if self.other_deployment.is_some() {
+            report.role = None;
+            report.updates.clear();
+            report.load.prefill_queue.clear();
+        }
+    }
+
+    /// A worker of another deployment must not take this one's counts and authority for its own.
+    pub fn filter_settings(&self, settings: StreamSettings) -> StreamSettings {
+        match self.other_deployment {
+            None => settings,
+            Some(_) => StreamSettings {
+                report_interval: settings.report_interval,
+                authority: RoleAuthority::OtherDeployment,
+                ..StreamSettings::default()
+            },
+        }
     }
 
     /// `report` is the first of a stream.

@@ -138,9 +138,9 @@ impl FleetTracker {
         peer: &NodeInfo,
         first_seen_at: Option<Timestamp>,
     ) {
-        let worker = self.workers.insert(peer.id, peer.role);
-        self.sessions
-            .insert(worker, Session::new(now, peer, first_seen_at));
+        let session = Session::new(now, &self.model, peer, first_seen_at);
+        let worker = self.workers.insert(peer.id, session.role_status.role);
+        self.sessions.insert(worker, session);
         self.silence.record_message(worker);
     }
 
@@ -206,6 +206,7 @@ impl FleetTracker {
         let id = self.workers[worker].id;
         let mut send = |message| outputs.push_back(NetworkCommand::Send(id, message));
         self.silence.record_message(worker);
+        self.sessions[worker].filter_report(&mut report);
         self.start_new_stream(now, worker, &report);
         let session = &mut self.sessions[worker];
         session.last_seen_at = now;
@@ -221,6 +222,7 @@ impl FleetTracker {
         session
             .stream
             .accept_report(now, &report, queued_event_count == 0);
+        let settings = session.filter_settings(settings);
         session.stream.send_due_ping(now, settings, &mut send);
         if !report.is_snapshot_complete && queued_event_count == 0 {
             let share = FLEET_SNAPSHOT_CREDIT_BLOCKS / self.workers.get_count() as u32;

@@ -3,14 +3,28 @@
 use std::ops::RangeBounds;
 
 use kvfleet_model::{MAX_CONTEXT_TOKENS, ModelConfig};
-use kvfleet_protocol::{MAX_PREFILL_SEGMENTS, Message, Plan, PlanRequest, WorkerProfile};
+use kvfleet_protocol::{
+    DeploymentId, MAX_PREFILL_SEGMENTS, Message, Plan, PlanRequest, WorkerProfile,
+};
 
 /// Bounds each list of workers in a request. A scheduler serves fewer.
 const MAX_LISTED_WORKERS: usize = 1 << 16;
 
 /// Returns the field of `message` that is out of range, and its value.
-pub(super) fn validate_message(message: &Message, model: &ModelConfig) -> Result<(), String> {
+pub(super) fn validate_message(
+    message: &Message,
+    deployment: DeploymentId,
+    model: &ModelConfig,
+) -> Result<(), String> {
     match message {
+        Message::PlanRequest(request) | Message::PlanShared(request, _)
+            if request.deployment != deployment =>
+        {
+            Err(format!(
+                "deployment is {:?}, not {deployment:?}",
+                request.deployment
+            ))
+        }
         Message::PlanRequest(request) => validate_request(request, model),
         Message::PlanShared(request, plan) => {
             validate_request(request, model)?;

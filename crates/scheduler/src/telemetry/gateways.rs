@@ -292,6 +292,7 @@ mod tests {
                     name: id.to_string(),
                     incarnation: 0,
                     location: Default::default(),
+                    deployment: Default::default(),
                 };
                 monitor.record_connection(Timestamp::ZERO, &peer);
                 monitor.record_report(Timestamp::ZERO, id, &report, &mut outputs);

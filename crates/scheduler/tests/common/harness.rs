@@ -91,6 +91,7 @@ impl Harness {
             name,
             incarnation,
             location: Default::default(),
+            deployment: Default::default(),
         });
         self.handle_event(NetworkEvent::Connected {
             peer,

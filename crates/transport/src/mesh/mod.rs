@@ -19,7 +19,8 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::connection::Connection;
-use crate::handshake::{Connector, HandshakeRequest, ModelIdentity};
+use crate::handshake::{Connector, HandshakeRequest};
+use crate::model_identity::ModelIdentity;
 pub use streams::{IncomingFetch, OutgoingFetch};
 use task::{Command, ConnectionTask};
 

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    AbortReason, Assignment, AttemptId, AttemptUpdate, NodeId, Reservation, Role, Timestamp,
+    AbortReason, Assignment, AttemptId, AttemptUpdate, DeploymentId, NodeId, Reservation, Role,
+    Timestamp,
 };
 
 use super::fence::EpochFence;
@@ -19,6 +20,7 @@ const MAX_PREDICTION: Duration = Duration::from_secs(86_400);
 /// What a reservation is checked against.
 pub(super) struct AttemptSettings {
     pub worker: NodeId,
+    pub deployment: DeploymentId,
     pub role: Role,
     pub block_tokens: u32,
     pub first_token_target: Duration,
@@ -79,6 +81,7 @@ impl Attempt {
             .checked_mul(settings.block_tokens)?
             .checked_add(prompt.tail.len() as u32)?;
         let is_valid = is_own(assignment)
+            && reservation.deployment == settings.deployment
             && limits.max_tokens > 0
             && prompt.block_seeds.len() == prompt.chain.len()
             && prompt.tail.len() < settings.block_tokens as usize

@@ -208,6 +208,7 @@ impl Cluster {
             has_stop_condition: false,
             deadline_after: request.deadline_after,
             is_admitted: false,
+            deployment: request.deployment,
         };
         for worker in request.list_workers() {
             self.send_message(

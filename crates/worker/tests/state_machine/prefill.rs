@@ -173,7 +173,15 @@ fn late_timers_lose_no_compute_and_a_pause_gains_none() {
 #[test]
 fn inconsistent_plan_is_rejected() {
     let mut cluster = Cluster::new(Config::default(), 1, 1);
-    let changes: [fn(&mut Request); 4] = [
+    let changes: [fn(&mut Request); 5] = [
+        |request| {
+            let version = Some("v2".to_owned());
+            request.deployment = kvfleet_protocol::Deployment {
+                version,
+                ..Default::default()
+            }
+            .get_id();
+        },
         |request| request.plan.prefill[0].block_count = 1,
         |request| request.plan.decode.block_count = 9,
         |request| request.plan.decode.fetches[0].blocks = 0..9,

@@ -23,6 +23,7 @@ pub fn create_connection(index: usize, role: Role, scheduler_rank: Option<u32>) 
         name: String::new(),
         incarnation: 0,
         location: Default::default(),
+        deployment: Default::default(),
     });
     NetworkEvent::Connected {
         peer,
@@ -63,6 +64,7 @@ pub fn create_assignment(
 
 /// What the gateway sends for one request.
 pub struct Request {
+    pub deployment: DeploymentId,
     pub tenant: TenantId,
     pub owner: BlockOwner,
     pub log_position: Option<LogPosition>,
@@ -82,6 +84,7 @@ impl Request {
     ) -> Self {
         let block_count = tokens.len() as u32 / 512;
         Self {
+            deployment: DeploymentId::default(),
             tenant: TenantId::default(),
             owner: BlockOwner::default(),
             log_position: None,

@@ -149,6 +149,7 @@ impl Harness {
             name: id.to_string(),
             incarnation: 1,
             location: Default::default(),
+            deployment: Default::default(),
         });
         self.handle_event(NetworkEvent::Connected {
             peer,

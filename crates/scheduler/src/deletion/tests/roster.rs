@@ -111,6 +111,7 @@ pub(super) fn create_namesake(node: usize, role: Role) -> NodeInfo {
         name: node.to_string(),
         incarnation: 0,
         location: Default::default(),
+        deployment: Default::default(),
     }
 }
 

@@ -2,9 +2,7 @@
 
 use std::hash::Hasher;
 
-use kvfleet_model::{
-    DigestHasher, ModelConfig, compute_digest, derive_digest, fill_block_part, mix,
-};
+use kvfleet_model::{DigestHasher, ModelConfig, compute_digest, fill_block_part, mix};
 use kvfleet_protocol::{Block, BlockKey, Payload, PlaceholderBlock};
 use kvfleet_transport::{BlockMemory, PlaintextReader};
 
@@ -53,6 +51,7 @@ impl BlockModel for RealBlocks {
 
     fn compute_block(&self, key: BlockKey, seed: u64) -> Block {
         let length = self.model.get_block_bytes() as usize;
+        let seed = seed ^ self.model.get_weights_seed();
         (self.memory).create_block(key, length, |offset, part| {
             fill_block_part(seed, offset, part)
         })
@@ -71,7 +70,7 @@ impl BlockModel for RealBlocks {
     }
 
     fn digest_generated_block(&self, seed: u64) -> u64 {
-        derive_digest(seed, self.model.get_block_bytes())
+        self.model.derive_block_digest(seed)
     }
 }
 

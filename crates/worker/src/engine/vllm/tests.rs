@@ -56,6 +56,7 @@ fn create_reservation() -> Arc<Reservation> {
         has_stop_condition: false,
         deadline_after: Duration::MAX,
         is_admitted: false,
+        deployment: Default::default(),
     })
 }
 

@@ -1,0 +1,159 @@
+//! Two versions of a model in one cluster.
+
+use kvfleet_model::{ModelConfig, generate_reference};
+use kvfleet_protocol::OutputLimits;
+use serde_json::{Value, json};
+
+use crate::client::*;
+use crate::common::{TestCluster, wait_until};
+use crate::documents::*;
+
+const VERSION: &str = "v2";
+
+/// Kills the node, and starts it with `VERSION` and `settings`.
+fn switch_version(cluster: &TestCluster, name: &str, settings: &[&str]) -> RestartedNode {
+    kill_node(cluster, name);
+    restart_node_with(cluster, name, |argv| {
+        argv.push(format!("--set=model.version={VERSION}"));
+        argv.extend(settings.iter().map(|setting| format!("--set={setting}")));
+    })
+}
+
+/// Starts two nodes of each role. Returns a client for each gateway.
+fn start_pairs() -> (TestCluster, [Client; 2]) {
+    let flags = "--prefill 2 --decode 2 --gateways 2 --schedulers 2 --set gateway.drain_delay=0s";
+    let cluster = TestCluster::start(&Vec::from_iter(flags.split(' ')));
+    let clients = [0, 1].map(|index| Client::new(cluster.get_gateway_url(index)));
+    (cluster, clients)
+}
+
+/// Checks that `version` answers, and returns the answer's tokens and its cached blocks.
+fn complete_with_version(client: &Client, version: Option<&str>) -> (Vec<u32>, u64) {
+    let prompt = Vec::from_iter(0..=(DOCUMENT_BLOCKS * BLOCK_TOKENS) as u32);
+    let body =
+        json!({"prompt": prompt, "max_tokens": 4, "ignore_eos": true, "return_token_ids": true});
+    let answer = client.post(COMPLETIONS, &body).read_json(200);
+    assert_eq!(answer["system_fingerprint"].as_str(), version);
+    let model = ModelConfig {
+        version: version.map(str::to_owned),
+        ..ModelConfig::default()
+    };
+    let limits = OutputLimits {
+        max_tokens: 4,
+        min_tokens: 0,
+        ignore_eos: true,
+    };
+    let token_ids = convert_to_ids(&answer["choices"][0]["token_ids"]);
+    assert_eq!(token_ids, generate_reference(&prompt, limits, &model).0);
+    let cached_tokens = &answer["usage"]["prompt_tokens_details"]["cached_tokens"];
+    (token_ids, cached_tokens.as_u64().unwrap() / BLOCK_TOKENS)
+}
+
+fn is_node_healthy(cluster: &TestCluster, name: &str) -> bool {
+    let url = cluster.get_process(name)["admin_url"].as_str().unwrap();
+    ureq::get(format!("{url}/health")).call().is_ok()
+}
+
+#[test]
+fn two_versions_share_deletions_but_no_blocks_or_workers() {
+    let (cluster, [old_client, new_client]) = start_pairs();
+    let [_scheduler, _gateway, _prefill, decode] =
+        ["scheduler-0", "gateway-1", "prefill-1", "decode-1"]
+            .map(|name| switch_version(&cluster, name, &[]));
+    let versions = [(&old_client, None), (&new_client, Some(VERSION))];
+    let answers = versions.map(|(client, version)| {
+        wait_for_health(client);
+        let (token_ids, cached_blocks) = complete_with_version(client, version);
+        assert_eq!(cached_blocks, 0);
+        wait_until("the document is cached", || {
+            (complete_with_version(client, version).1 == DOCUMENT_BLOCKS).then_some(())
+        });
+        token_ids
+    });
+    assert_ne!(answers[0], answers[1]);
+
+    for (deleting_client, _) in versions {
+        wait_for_disk_blocks(&cluster, 2 * DOCUMENT_BLOCKS);
+        wait_until("every node confirms a deletion", || {
+            (deleting_client.send("DELETE", "/v1/cache", "").ok())
+                .filter(|reply| reply.status == 200)
+        });
+        assert_eq!(count_fleet_disk_blocks(&cluster), 0);
+        for (client, version) in versions {
+            assert_eq!(complete_with_version(client, version).1, 0);
+            wait_until("the document is cached again", || {
+                (complete_with_version(client, version).1 == DOCUMENT_BLOCKS).then_some(())
+            });
+        }
+    }
+
+    // The other version's decode worker must not take over.
+    drop(decode);
+    wait_until("the new version is unavailable", || {
+        let reply = new_client
+            .send("POST", COMPLETIONS, r#"{"prompt": [1]}"#)
+            .unwrap();
+        assert_ne!(reply.status, 200);
+        (reply.status == 503).then_some(())
+    });
+    assert_eq!(complete_with_version(&old_client, None).0, answers[0]);
+}
+
+#[test]
+fn a_worker_is_healthy_only_with_a_scheduler_of_its_version_and_weights() {
+    let (cluster, _) = start_pairs();
+    let _prefill = switch_version(&cluster, "prefill-1", &[]);
+    let _decode = switch_version(&cluster, "decode-1", &["model.fingerprint=other"]);
+    wait_until("the status names the deployment of both workers", || {
+        let status: Value =
+            serde_json::from_str(&fetch_admin_page(&cluster, "scheduler-0", "/status")).unwrap();
+        let workers = status["workers"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .filter(|worker| {
+                worker["other_deployment"] == "kvfleet-sim@v2" && worker["condition"] == "active"
+            });
+        (workers.count() == 2).then_some(())
+    });
+    assert!(!is_node_healthy(&cluster, "prefill-1"));
+
+    let _scheduler = switch_version(&cluster, "scheduler-1", &[]);
+    wait_until("the worker is healthy", || {
+        is_node_healthy(&cluster, "prefill-1").then_some(())
+    });
+    wait_until("the scheduler refuses the other weights", || {
+        let metrics = fetch_admin_page(&cluster, "scheduler-1", "/metrics");
+        let mut counts = metrics
+            .lines()
+            .filter_map(|line| line.strip_prefix("kvfleet_handshake_failures_total "));
+        (counts.next().unwrap() != "0").then_some(())
+    });
+    assert!(!is_node_healthy(&cluster, "decode-1"));
+}
+
+#[test]
+fn an_alias_is_listed_and_shares_the_blocks_of_its_model() {
+    let (_cluster, client) = crate::start_cluster(&[r#"model.aliases=["latest"]"#]);
+    let models = client.get("/v1/models").read_json(200);
+    let names = models["data"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|model| &model["id"]);
+    assert_eq!(Vec::from_iter(names), ["kvfleet-sim", "latest"]);
+    assert_eq!(
+        client.get("/v1/models/latest").read_json(200)["id"],
+        "latest"
+    );
+    wait_for_hit(&client, 0);
+    let prompt = Vec::from_iter(0..=DOCUMENT_BLOCKS * BLOCK_TOKENS);
+    let complete_as = |name| client.post(COMPLETIONS, &json!({"model": name, "prompt": prompt}));
+    let answer = complete_as("latest").read_json(200);
+    assert_eq!(answer["model"], "kvfleet-sim");
+    assert_eq!(
+        answer["usage"]["prompt_tokens_details"]["cached_tokens"],
+        DOCUMENT_BLOCKS * BLOCK_TOKENS
+    );
+    assert_eq!(complete_as("other").status, 404);
+}
