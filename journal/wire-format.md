@@ -39,3 +39,24 @@ gap in the sequence and cause endless resyncs; and any other unknown variant dro
 
 The handshake still compares `vocab_size` and `mean_output_tokens`. They change no block, but they
 change the answer, which must not depend on the worker that a stream migrates to.
+
+## Version 4: no more running beside old releases
+
+Additive frames kept releases 0.2.0 to 0.4.0 on one version, but not for free. Each fix of a deletion or
+of corruption needed a second path for peers without it: optional checksums, a weights digest that matched
+anything, two kinds of put, and a conversion of handed-over blocks. Those paths had bugs of their own, and an
+old client could not be fixed at all. Release 0.5.0 raises the version and drops them, 164 source lines outside the deletion log.
+The additive rules stay for later releases.
+
+**The refusal.** An old dialer reads the listener's preamble first, and would print only "the peer has protocol
+version 4, but this build has 3". So the listener answers with the dialer's own version and an ordinary refusal frame.
+The released worker and Python client then print the upgrade step. An old listener's log cannot be changed, but the new dialer's has the step.
+
+**The procedure.** Restarting everything at once took 6.5 s without service, and failed the open requests. Full caches would add
+their time to reach the SSDs. But two versions that refuse each other are a partition, and each side of a partition
+serves. Upgrading in two halves left no gap beyond those between arrivals, and 99.4 to 99.9% good at load 0.4 (seeds 1 to 4, dev profile, two clusters on three cores). At load
+0.9 half of the fleet is too small, and 73% were good. The new half starts cold, because stored blocks wait for every scheduler's log.
+
+**Test frames.** The samples were frames captured from 0.2.0, so fuzzing never saw a later message. Tests now build
+values from each type's `Deserialize` implementation with a seeded generator, which covers new fields and variants without an edit.
+A hand-written list would go stale in the same way, and `arbitrary` would need a derive on every message type.
