@@ -5,23 +5,33 @@ use std::time::Duration;
 
 use kvfleet_protocol::{RefusalReason, Timestamp};
 
-use super::request::{Phase, Request};
+use super::request::{Admission, Phase, PromptState, Request};
 use super::round_trip::MIN_PLACEMENT_TIME;
 use super::table::QueuedEvent;
-use super::{REFUSAL_CUTOFF, Refusal, RequestManager};
+use super::{REFUSAL_CUTOFF, Refusal, RequestManager, Submission};
 
 /// An estimate is planned again after this time. Workers and schedulers drop an attempt that has not
 /// started after 1 s.
 const ESTIMATE_RENEWAL_INTERVAL: Duration = Duration::from_millis(750);
 
 impl<C> RequestManager<C> {
-    pub(super) fn open_request(&mut self, now: Timestamp, mut request: Request<C>) {
-        let arrived_at = request.submission.arrived_at;
+    pub(super) fn open_request(
+        &mut self,
+        now: Timestamp,
+        submission: Submission,
+        prompt_state: PromptState,
+        context: C,
+    ) {
+        let arrived_at = submission.arrived_at;
         let scheduler_cutoff = self.schedulers.find_refusal_cutoff(now).unwrap_or_default();
-        request.cutoff_at = arrived_at + self.round_trip.get_refusal_cutoff().max(scheduler_cutoff);
-        if now - arrived_at > REFUSAL_CUTOFF * 2 / 3 {
-            request.refusal = Refusal::GatewayOverload;
-        }
+        let admission = Admission::Pending {
+            cutoff_at: arrived_at + self.round_trip.get_refusal_cutoff().max(scheduler_cutoff),
+            refusal: match now - arrived_at > REFUSAL_CUTOFF * 2 / 3 {
+                true => Refusal::GatewayOverload,
+                false => Refusal::Unavailable,
+            },
+        };
+        let request = Request::new(submission, prompt_state, admission, context);
         let earliest_admission = now + MIN_PLACEMENT_TIME;
         let is_deadline_too_short = earliest_admission > request.get_failure_time();
         let is_past_cutoff = earliest_admission > request.get_expiry_time();
@@ -44,16 +54,20 @@ impl<C> RequestManager<C> {
     /// Decides on a request that is not admitted, and can wait no longer for its live attempt.
     pub(super) fn handle_cutoff(&mut self, now: Timestamp, slot: usize) {
         let request = &self.requests[slot];
-        let (phase, asked_at) = (request.phase, request.asked_at);
+        let (phase, asked_at) = (request.phase, request.attempt.asked_at);
         // A rejection is a sign of overload that the scheduler's booking has missed.
         let is_booked = phase == Phase::Reserving
-            && request.refusal != Refusal::WorkersBusy
+            && request.get_refusal() != Refusal::WorkersBusy
             && now < request.get_failure_time()
             && self.is_ready();
-        if !is_booked && !self.charge_credit(now, slot) {
-            return self.refuse_request(now, slot, self.requests[slot].refusal);
+        if !is_booked && !self.can_use_credit(now, slot) {
+            return self.refuse_request(now, slot, self.requests[slot].get_refusal());
         }
-        self.admit_request(now, slot);
+        let charged_tokens = match is_booked {
+            true => 0,
+            false => self.charge_credit(now, slot),
+        };
+        self.admit_request(now, slot, charged_tokens);
         if self.requests[slot].has_obsolete_estimate() {
             return self.replace_estimate(now, slot);
         }
@@ -79,28 +93,27 @@ impl<C> RequestManager<C> {
             && self.is_ready()
     }
 
-    /// Returns whether the credit covers the request.
-    fn charge_credit(&mut self, now: Timestamp, slot: usize) -> bool {
-        let is_covered = self.can_use_credit(now, slot);
-        if is_covered {
-            let request = &mut self.requests[slot];
-            request.charged_tokens = request.submission.prompt.get_token_count(self.block_tokens);
-            self.credit.charge_tokens(now, request.charged_tokens);
-            self.counters.credited_count += 1;
-        }
-        is_covered
+    /// Returns the charged tokens.
+    fn charge_credit(&mut self, now: Timestamp, slot: usize) -> u32 {
+        let prompt = &self.requests[slot].submission.prompt;
+        let token_count = prompt.get_token_count(self.block_tokens);
+        self.credit.charge_tokens(now, token_count);
+        self.counters.credited_count += 1;
+        token_count
     }
 
     pub(super) fn settle_credit(&mut self, slot: usize) {
-        let charged_tokens = std::mem::take(&mut self.requests[slot].charged_tokens);
-        self.credit.settle_charge(charged_tokens);
+        if let Admission::Admitted { charged_tokens } = &mut self.requests[slot].admission {
+            self.credit.settle_charge(std::mem::take(charged_tokens));
+        }
     }
 
     /// Admits the request unless it is admitted.
-    pub(super) fn admit_request(&mut self, now: Timestamp, slot: usize) {
+    pub(super) fn admit_request(&mut self, now: Timestamp, slot: usize, charged_tokens: u32) {
         let request = &mut self.requests[slot];
-        request.unplaced_attempt_count = 0;
-        if !std::mem::replace(&mut request.is_admitted, true) {
+        request.history.unplaced_attempt_count = 0;
+        if !request.is_admitted() {
+            request.admission = Admission::Admitted { charged_tokens };
             let after = now - request.submission.arrived_at;
             self.requests.push_event(slot, QueuedEvent::Admitted(after));
         }
@@ -109,7 +122,7 @@ impl<C> RequestManager<C> {
     /// Keeps the booking and the reservations of an estimate until its prompt arrives, so that the
     /// same capacity admits no other request.
     pub(super) fn hold_estimate(&mut self, now: Timestamp, slot: usize) {
-        self.requests[slot].unplaced_since = now;
+        self.requests[slot].history.unplaced_since = now;
         let renewal_at = now + ESTIMATE_RENEWAL_INTERVAL;
         (self.requests).enter_phase(now, slot, Phase::AwaitingPrompt, renewal_at);
     }
@@ -118,7 +131,7 @@ impl<C> RequestManager<C> {
     /// after the cancellation.
     pub(super) fn replace_estimate(&mut self, now: Timestamp, slot: usize) {
         self.abandon_attempt(now, slot);
-        self.requests[slot].unplaced_since = now;
+        self.requests[slot].history.unplaced_since = now;
         self.request_plan(now, slot);
     }
 

@@ -28,13 +28,13 @@ impl<C> RequestManager<C> {
             return;
         };
         let request = &mut self.requests[slot];
-        let Some(index) = request.find_participant(worker) else {
+        let Some(index) = request.attempt.find_participant(worker) else {
             return;
         };
-        if std::mem::take(&mut request.participants[index].is_pending) {
+        if std::mem::take(&mut request.attempt.participants[index].is_pending) {
             request.count_reported_prefill(computed_tokens, self.block_tokens);
-            if !request.has_pending_participant() {
-                let decode_worker = request.participants[0].worker;
+            if !request.attempt.has_pending_participant() {
+                let decode_worker = request.attempt.participants[0].worker;
                 self.send_to_worker(now, decode_worker, Message::Activate(attempt));
             }
         }
@@ -59,13 +59,13 @@ impl<C> RequestManager<C> {
     fn handle_token_run(&mut self, now: Timestamp, slot: usize, run: &TokenRun, tokens: &[u32]) {
         let request = &self.requests[slot];
         let is_started = matches!(request.phase, Phase::Prefilling | Phase::Streaming);
-        if request.attempt.number != run.attempt.number || !is_started {
+        if request.attempt.id.number != run.attempt.number || !is_started {
             return;
         }
         let start = request.output.len();
         let end = start + tokens.len();
         let max_tokens = request.submission.limits.max_tokens;
-        let is_consecutive = request.attempt_offset as usize + run.offset as usize == start;
+        let is_consecutive = request.attempt.offset as usize + run.offset as usize == start;
         let is_within_limit = end + usize::from(run.finish_reason.is_none()) <= max_tokens as usize;
         if !is_consecutive || !is_within_limit || tokens.is_empty() {
             tracing::warn!(request_id = %run.attempt.request, ?run, "invalid token run");
@@ -77,9 +77,9 @@ impl<C> RequestManager<C> {
             self.requests
                 .enter_phase(now, slot, Phase::Streaming, now + self.progress_timeout);
             let request = &mut self.requests[slot];
-            request.placement = None;
-            request.starts_without_token = 0;
-            request.avoided_workers.clear();
+            request.attempt.placement = None;
+            request.history.starts_without_token = 0;
+            request.history.avoided_workers.clear();
             let capacity = max_tokens.min(INITIAL_OUTPUT_CAPACITY);
             request.output.reserve(capacity as usize);
         }
@@ -103,7 +103,7 @@ impl<C> RequestManager<C> {
             Some(finish_reason) => {
                 let start = request.delivery.advance(now, end).start;
                 // The decode worker has freed the sequence, so it needs no `Release`.
-                if let Some(participant) = request.participants.pop() {
+                if let Some(participant) = request.attempt.participants.pop() {
                     self.workers
                         .detach_request(participant.worker, slot, &mut self.commands);
                 }

@@ -8,6 +8,7 @@
 //! modules are parts with private state.
 
 mod admission;
+mod attempt;
 mod credit;
 mod deletions;
 mod epochs;
@@ -47,7 +48,7 @@ pub use deletions::{DeletedScopes, DeletionOutcome};
 pub use interface::*;
 use playout::Playout;
 use readiness::Readiness;
-use request::{Phase, Request};
+use request::{Phase, PromptState};
 use retry::RetryBudget;
 use round_trip::RoundTripEstimate;
 use schedulers::SchedulerSet;
@@ -120,7 +121,10 @@ impl<C> RequestManager<C> {
 
     /// Opens a request. `submission.id` must differ from that of every open request.
     pub fn submit(&mut self, now: Timestamp, submission: Submission, context: C) {
-        self.open_request(now, Request::new(submission, false, context));
+        let prompt_state = PromptState::Exact {
+            estimate_chain: None,
+        };
+        self.open_request(now, submission, prompt_state, context);
     }
 
     /// Opens a request whose prompt is still being tokenized. It is admitted or refused as an
@@ -152,7 +156,7 @@ impl<C> RequestManager<C> {
             tail: vec![0; (token_count % self.block_tokens) as usize],
             engine_input: None,
         });
-        self.open_request(now, Request::new(submission, true, context));
+        self.open_request(now, submission, PromptState::Estimated, context);
     }
 
     /// Replaces the estimate of an open request by its prompt and the limits and timeout that fit it.
@@ -168,16 +172,18 @@ impl<C> RequestManager<C> {
             return;
         };
         let request = &mut self.requests[slot];
-        if std::mem::take(&mut request.is_estimate) {
+        if request.is_estimate() {
             let (estimate, exact) = (&request.submission.prompt, Arc::make_mut(&mut prompt));
             epochs::bind_cache_policy(exact, &mut self.random, self.block_tokens);
             exact.set_owner(estimate.owner);
             exact.log_position.clone_from(&estimate.log_position);
-            request.estimate_chain = Some(estimate.chain.clone());
+            request.prompt_state = PromptState::Exact {
+                estimate_chain: Some(estimate.chain.clone()),
+            };
             request.submission.prompt = prompt;
             request.submission.limits = limits;
             request.submission.timeout = timeout;
-            if request.is_admitted {
+            if request.is_admitted() {
                 self.replace_estimate(now, slot);
             }
         }
@@ -203,8 +209,8 @@ impl<C> RequestManager<C> {
         if let Some(slot) = self.requests.find_slot(id) {
             let request = &self.requests[slot];
             let end = request.output.len();
-            if let Some(decode) = request.participants.first() {
-                self.send_to_worker(now, decode.worker, Message::StopMatched(request.attempt));
+            if let Some(decode) = request.attempt.participants.first() {
+                self.send_to_worker(now, decode.worker, Message::StopMatched(request.attempt.id));
             }
             self.finish_request(now, slot, QueuedEvent::Completed(end, FinishReason::Stop));
             self.resume_queued_requests(now);
@@ -406,7 +412,7 @@ impl<C> RequestManager<C> {
     fn handle_request_timer(&mut self, now: Timestamp, slot: usize) {
         let request = &mut self.requests[slot];
         if now >= request.get_expiry_time() {
-            return match request.is_admitted {
+            return match request.is_admitted() {
                 true => self.fail_request(now, slot, Failure::DeadlineExceeded),
                 false => self.handle_cutoff(now, slot),
             };
@@ -418,7 +424,7 @@ impl<C> RequestManager<C> {
             Phase::Prefilling | Phase::Streaming => {
                 ends_at = ends_at.max(grace_end + self.config.worker_timeout);
             }
-            Phase::Reserving if grace_end > request.asked_at => {
+            Phase::Reserving if grace_end > request.attempt.asked_at => {
                 ends_at = ends_at.max(grace_end + self.round_trip.get_admitted_reply_timeout());
             }
             _ => {}
@@ -431,8 +437,12 @@ impl<C> RequestManager<C> {
             Phase::AwaitingPrompt => self.replace_estimate(now, slot),
             Phase::Prefilling | Phase::Streaming => {
                 // Avoid the participants that made no progress.
-                let stalled = request.participants.iter().map(|entry| entry.worker);
-                request.avoided_workers.extend(stalled);
+                let stalled = request
+                    .attempt
+                    .participants
+                    .iter()
+                    .map(|entry| entry.worker);
+                request.history.avoided_workers.extend(stalled);
                 self.migrate_request(now, slot);
             }
             Phase::Queued | Phase::Finished | Phase::Cancelled => {}

@@ -10,7 +10,8 @@ use kvfleet_protocol::{
 };
 use smallvec::SmallVec;
 
-use super::request::{Participant, Phase, Placement};
+use super::attempt::{Participant, Placement};
+use super::request::{Admission, Phase, PromptState};
 use super::{Refusal, RequestManager};
 
 /// The wait when only excluded workers could serve: one that is merely slow may answer meanwhile.
@@ -40,16 +41,16 @@ impl<C> RequestManager<C> {
             let prompt = extend_prompt(&submission.prompt, &request.output, self.block_tokens);
             Arc::new(prompt)
         };
-        request.attempt.number += 1;
-        request.attempt_offset = request.output.len() as u32;
-        request.unplaced_attempt_count += 1;
-        request.asked_at = now;
+        request.attempt.id.number += 1;
+        request.attempt.offset = request.output.len() as u32;
+        request.history.unplaced_attempt_count += 1;
+        request.attempt.asked_at = now;
         let mut first_token_budget = (submission.arrived_at + self.config.first_token_target) - now;
-        if request.is_admitted {
+        if request.is_admitted() {
             first_token_budget = first_token_budget.max(RESUMED_FIRST_TOKEN_BUDGET);
         }
         let plan_request = PlanRequest {
-            attempt: request.attempt,
+            attempt: request.attempt.id,
             deployment: self.deployment,
             tenant: submission.scope.tenant,
             salt: prompt.owner.scope.salt,
@@ -57,16 +58,19 @@ impl<C> RequestManager<C> {
             log_position: prompt.log_position.clone(),
             priority: submission.priority,
             chain: prompt.chain.clone(),
-            estimate_chain: request.estimate_chain.clone(),
+            estimate_chain: match &request.prompt_state {
+                PromptState::Exact { estimate_chain } => estimate_chain.clone(),
+                PromptState::Estimated => None,
+            },
             prompt_tokens: prompt.get_token_count(self.block_tokens),
             limits: submission
                 .limits
-                .subtract_tokens(request.attempt_offset)
+                .subtract_tokens(request.attempt.offset)
                 .apply_stop_condition(submission.has_stop_condition),
             first_token_budget,
             deadline_after: request.get_failure_time() - now,
-            is_admitted: request.is_admitted,
-            is_credited: request.is_admitted && request.started_attempt_count == 0,
+            is_admitted: request.is_admitted(),
+            is_credited: request.is_admitted() && request.history.started_attempt_count == 0,
             round_trip: self.round_trip.get_mean(),
             excluded_workers: self
                 .workers
@@ -74,11 +78,11 @@ impl<C> RequestManager<C> {
                 .iter()
                 .copied()
                 .collect(),
-            busy_workers: request.avoided_workers.to_vec(),
+            busy_workers: request.history.avoided_workers.to_vec(),
         };
-        request.placement = Some(Box::new(Placement {
+        request.attempt.placement = Some(Box::new(Placement {
             prompt,
-            is_estimate: request.is_estimate,
+            is_estimate: request.is_estimate(),
             plan_request: Arc::new(plan_request),
             asked_schedulers: SmallVec::new(),
             booking_schedulers: SmallVec::new(),
@@ -93,11 +97,11 @@ impl<C> RequestManager<C> {
     /// Returns whether a scheduler was left to ask.
     fn ask_next_scheduler(&mut self, now: Timestamp, slot: usize) -> bool {
         // With credit, a request can wait for a scheduler's stall to end. Retries only probe.
-        let can_wait = match self.requests[slot].is_admitted {
-            true => self.requests[slot].attempt.number == 1,
+        let can_wait = match self.requests[slot].is_admitted() {
+            true => self.requests[slot].attempt.id.number == 1,
             false => self.can_use_credit(now, slot),
         };
-        let is_asked = (self.requests[slot].placement.as_mut()).is_some_and(|placement| {
+        let is_asked = (self.requests[slot].attempt.placement.as_mut()).is_some_and(|placement| {
             (self.schedulers).ask_next_scheduler(now, placement, can_wait, &mut self.commands)
         });
         if is_asked {
@@ -116,16 +120,16 @@ impl<C> RequestManager<C> {
 
     pub(super) fn handle_planning_timeout(&mut self, now: Timestamp, slot: usize) {
         let request = &self.requests[slot];
-        let is_admitted = request.is_admitted;
+        let is_admitted = request.is_admitted();
         // After an outage of nearby schedulers, a longer wait would only delay the next attempt.
         let backoff_count = match self.schedulers.has_distant_scheduler() {
-            true => request.backoff_count,
+            true => request.history.backoff_count,
             false => 0,
         };
-        let reply_due_at = request.asked_at + self.get_attempt_reply_timeout(backoff_count);
-        if let Some(placement) = &request.placement {
+        let reply_due_at = request.attempt.asked_at + self.get_attempt_reply_timeout(backoff_count);
+        if let Some(placement) = &request.attempt.placement {
             self.schedulers
-                .record_overdue_replies(now, request.asked_at, placement);
+                .record_overdue_replies(now, request.attempt.asked_at, placement);
         }
         if self.retry_budget.can_speculate() && self.ask_next_scheduler(now, slot) {
             self.retry_budget.record_speculation();
@@ -150,12 +154,13 @@ impl<C> RequestManager<C> {
             return;
         };
         let request = &mut self.requests[slot];
-        let Some(placement) = &mut request.placement else {
+        let is_admitted = request.is_admitted();
+        let Some(placement) = &mut request.attempt.placement else {
             return;
         };
-        let is_overdue = now - request.asked_at > self.round_trip.get_reply_timeout();
+        let is_overdue = now - request.attempt.asked_at > self.round_trip.get_reply_timeout();
         if placement.asked_schedulers.first() == Some(&scheduler) {
-            self.round_trip.add_sample(now - request.asked_at);
+            self.round_trip.add_sample(now - request.attempt.asked_at);
         }
         placement.booking_schedulers.retain(|id| *id != scheduler);
         let budget = placement.plan_request.first_token_budget;
@@ -163,7 +168,7 @@ impl<C> RequestManager<C> {
         match reply.result {
             Ok(plan)
                 if is_overdue
-                    && !request.is_admitted
+                    && !is_admitted
                     && narrow_fits.contains(&plan.predicted_first_token_after) =>
             {
                 placement.booking_schedulers.push(scheduler);
@@ -186,7 +191,7 @@ impl<C> RequestManager<C> {
                 }
             }
             // The scheduler did not know that the request has been admitted on credit since.
-            Err(_) if request.is_admitted && !placement.plan_request.is_admitted => {
+            Err(_) if is_admitted && !placement.plan_request.is_admitted => {
                 self.abandon_attempt(now, slot);
                 self.request_plan(now, slot);
             }
@@ -200,7 +205,7 @@ impl<C> RequestManager<C> {
         let is_usable = workers.clone().all(|worker| self.workers.is_usable(worker));
         let request = &mut self.requests[slot];
         let deadline_after = request.get_failure_time() - now;
-        let Some(placement) = &mut request.placement else {
+        let Some(placement) = &mut request.attempt.placement else {
             return;
         };
         placement.booking_schedulers.push(scheduler);
@@ -208,9 +213,9 @@ impl<C> RequestManager<C> {
             return self.retry_placement(now, slot);
         }
         placement.plan = Some(plan.clone());
-        request.asked_at = now;
+        request.attempt.asked_at = now;
         let reservation = Reservation {
-            attempt: request.attempt,
+            attempt: request.attempt.id,
             deployment: self.deployment,
             tenant: placement.plan_request.tenant,
             prompt: placement.prompt.clone(),
@@ -221,16 +226,16 @@ impl<C> RequestManager<C> {
             },
             has_stop_condition: request.submission.has_stop_condition,
             deadline_after,
-            is_admitted: request.is_admitted,
+            is_admitted: request.is_admitted(),
         };
-        let timeout_at = if request.is_admitted {
-            let backoff_count = request.backoff_count;
+        let timeout_at = if request.is_admitted() {
+            let backoff_count = request.history.backoff_count;
             now + self.get_attempt_reply_timeout(backoff_count)
         } else {
             now + self.round_trip.get_reply_timeout()
         };
         for worker in workers {
-            self.requests[slot].participants.push(Participant {
+            self.requests[slot].attempt.participants.push(Participant {
                 worker,
                 is_pending: true,
             });
@@ -243,12 +248,18 @@ impl<C> RequestManager<C> {
 
     pub(super) fn handle_reservation_timeout(&mut self, now: Timestamp, slot: usize) {
         let request = &self.requests[slot];
-        let is_speculative = !request.is_admitted;
-        let has_other_workers = self.workers.get_responsive_count() > request.participants.len();
+        let is_speculative = !request.is_admitted();
+        let has_other_workers =
+            self.workers.get_responsive_count() > request.attempt.participants.len();
         if is_speculative && !(has_other_workers && self.retry_budget.can_speculate()) {
             return (self.requests).enter_phase(now, slot, Phase::Reserving, Timestamp::MAX);
         }
-        for participant in request.participants.iter().filter(|entry| entry.is_pending) {
+        for participant in request
+            .attempt
+            .participants
+            .iter()
+            .filter(|entry| entry.is_pending)
+        {
             self.counters.failed_reservation_count += 1;
             self.workers.mark_overdue(participant.worker);
         }
@@ -278,32 +289,34 @@ impl<C> RequestManager<C> {
             return;
         };
         let request = &mut self.requests[slot];
-        let Some(index) = request.find_participant(worker) else {
+        let Some(index) = request.attempt.find_participant(worker) else {
             return;
         };
-        request.participants[index].is_pending = false;
+        request.attempt.participants[index].is_pending = false;
         if result == Err(RejectionReason::ObsoleteEpoch) {
             self.assign_random_epoch(slot);
             self.retry_placement(now, slot);
         } else if let Err(reason) = result {
             tracing::debug!(request_id = %attempt.request, %worker, ?reason, "reservation rejected");
             self.counters.failed_reservation_count += 1;
-            request.avoided_workers.push(worker);
-            request.refusal = Refusal::WorkersBusy;
+            request.history.avoided_workers.push(worker);
+            if let Admission::Pending { refusal, .. } = &mut request.admission {
+                *refusal = Refusal::WorkersBusy;
+            }
             // Waiting for a busy worker does not count as being without workers.
             if matches!(
                 reason,
                 RejectionReason::OutOfMemory | RejectionReason::WouldBeLate
             ) {
-                request.unplaced_since = now;
+                request.history.unplaced_since = now;
             }
             self.retry_placement(now, slot);
         } else if now >= request.get_failure_time() {
             self.handle_request_timer(now, slot);
-        } else if !request.has_pending_participant() {
-            self.round_trip.add_sample(now - request.asked_at);
-            self.admit_request(now, slot);
-            if self.requests[slot].is_estimate {
+        } else if !request.attempt.has_pending_participant() {
+            self.round_trip.add_sample(now - request.attempt.asked_at);
+            self.admit_request(now, slot, 0);
+            if self.requests[slot].is_estimate() {
                 self.hold_estimate(now, slot);
             } else if self.requests[slot].has_obsolete_estimate() {
                 self.replace_estimate(now, slot);
@@ -315,22 +328,22 @@ impl<C> RequestManager<C> {
 
     fn start_attempt(&mut self, now: Timestamp, slot: usize) {
         let request = &mut self.requests[slot];
-        let attempt = request.attempt;
-        let Some(placement) = &mut request.placement else {
+        let attempt = request.attempt.id;
+        let Some(placement) = &mut request.attempt.placement else {
             return;
         };
         let Some(plan) = placement.plan.clone() else {
             return;
         };
-        request.started_attempt_count += 1;
-        request.starts_without_token += 1;
-        for index in 0..request.participants.len() {
-            let participant = &mut self.requests[slot].participants[index];
+        request.history.started_attempt_count += 1;
+        request.history.starts_without_token += 1;
+        for index in 0..request.attempt.participants.len() {
+            let participant = &mut self.requests[slot].attempt.participants[index];
             participant.is_pending = index > 0;
             let worker = participant.worker;
             self.send_to_worker(now, worker, Message::Start(attempt));
         }
-        if let Some(placement) = &mut self.requests[slot].placement {
+        if let Some(placement) = &mut self.requests[slot].attempt.placement {
             (self.schedulers).announce_plan(now, placement, &plan, &mut self.commands);
         }
         let timeout_at = now + plan.first_token_limit + FIRST_TOKEN_SLACK;
@@ -340,7 +353,7 @@ impl<C> RequestManager<C> {
 
     /// Frees all that the live attempt holds on schedulers and workers.
     pub(super) fn abandon_attempt(&mut self, now: Timestamp, slot: usize) {
-        if let Some(mut placement) = self.requests[slot].placement.take() {
+        if let Some(mut placement) = self.requests[slot].attempt.placement.take() {
             self.schedulers
                 .cancel_bookings(&mut placement, &mut self.commands);
         }
@@ -350,9 +363,9 @@ impl<C> RequestManager<C> {
     }
 
     pub(super) fn release_participants(&mut self, now: Timestamp, slot: usize, kept_count: usize) {
-        let attempt = self.requests[slot].attempt;
-        while self.requests[slot].participants.len() > kept_count
-            && let Some(Participant { worker, .. }) = self.requests[slot].participants.pop()
+        let attempt = self.requests[slot].attempt.id;
+        while self.requests[slot].attempt.participants.len() > kept_count
+            && let Some(Participant { worker, .. }) = self.requests[slot].attempt.participants.pop()
         {
             self.send_to_worker(now, worker, Message::Release(attempt));
             self.workers
@@ -363,10 +376,10 @@ impl<C> RequestManager<C> {
     /// Replaces an attempt whose workers did not all accept.
     pub(super) fn retry_placement(&mut self, now: Timestamp, slot: usize) {
         let request = &self.requests[slot];
-        if request.unplaced_attempt_count >= MAX_IMMEDIATE_ATTEMPTS {
-            return self.handle_refusal(now, slot, request.refusal);
+        if request.history.unplaced_attempt_count >= MAX_IMMEDIATE_ATTEMPTS {
+            return self.handle_refusal(now, slot, request.get_refusal());
         }
-        let is_at_cutoff = !request.is_admitted && !self.has_time_to_retry(now, slot);
+        let is_at_cutoff = !request.is_admitted() && !self.has_time_to_retry(now, slot);
         self.abandon_attempt(now, slot);
         match is_at_cutoff {
             true => self.handle_cutoff(now, slot),
@@ -378,11 +391,12 @@ impl<C> RequestManager<C> {
     fn handle_refusal(&mut self, now: Timestamp, slot: usize, refusal: Refusal) {
         let request = &self.requests[slot];
         let retry_at = now + EXCLUSION_RETRY_DELAY;
-        if request.is_admitted {
+        if request.is_admitted() {
             self.retry_after_refusal(now, slot, refusal);
         } else if refusal != Refusal::Unavailable {
             self.refuse_request(now, slot, refusal);
-        } else if request.refusal != Refusal::WorkersBusy && self.workers.has_slow_worker(now) {
+        } else if request.get_refusal() != Refusal::WorkersBusy && self.workers.has_slow_worker(now)
+        {
             self.abandon_attempt(now, slot);
             match self.has_time_to_retry(retry_at, slot) {
                 true => (self.requests).enter_phase(now, slot, Phase::Waiting, retry_at),
@@ -390,7 +404,7 @@ impl<C> RequestManager<C> {
             }
         } else {
             // A scheduler also finds no worker once every candidate has rejected the request.
-            self.refuse_request(now, slot, request.refusal);
+            self.refuse_request(now, slot, request.get_refusal());
         }
     }
 }

@@ -64,29 +64,31 @@ impl<C> RequestManager<C> {
             return;
         };
         let request = &mut self.requests[slot];
-        if request.attempt != attempt {
+        if request.attempt.id != attempt {
             return;
         }
         tracing::debug!(request_id = %attempt.request, %worker, ?reason, "attempt aborted");
         match reason {
             AbortReason::OutOfMemory | AbortReason::Draining => {
-                request.avoided_workers.push(worker)
+                request.history.avoided_workers.push(worker)
             }
             // Either end of the handoff may be partitioned from other workers while it looks healthy
             // to the scheduler, so successive attempts avoid each end in turn.
-            AbortReason::BlocksUnavailable if request.starts_without_token % 2 == 1 => {
-                let prefill_workers = request.participants.iter().skip(1);
+            AbortReason::BlocksUnavailable if request.history.starts_without_token % 2 == 1 => {
+                let prefill_workers = request.attempt.participants.iter().skip(1);
                 request
+                    .history
                     .avoided_workers
                     .extend(prefill_workers.map(|entry| entry.worker));
             }
-            AbortReason::BlocksUnavailable => request.avoided_workers = vec![worker],
+            AbortReason::BlocksUnavailable => request.history.avoided_workers = vec![worker],
             // Without a task on that engine, the request had no part in its failure.
             AbortReason::EngineFailed if request.has_engine_task(worker) => {
-                let token_count = request.output.len() - request.attempt_offset as usize;
-                request.engine_failure_score += 1 + u32::from(token_count < EARLY_FAILURE_TOKENS);
-                request.avoided_workers.push(worker);
-                if request.engine_failure_score >= MAX_ENGINE_FAILURE_SCORE {
+                let token_count = request.output.len() - request.attempt.offset as usize;
+                request.history.engine_failure_score +=
+                    1 + u32::from(token_count < EARLY_FAILURE_TOKENS);
+                request.history.avoided_workers.push(worker);
+                if request.history.engine_failure_score >= MAX_ENGINE_FAILURE_SCORE {
                     return self.fail_request(now, slot, Failure::EngineFailed);
                 }
             }
@@ -113,10 +115,10 @@ impl<C> RequestManager<C> {
 
     fn handle_participant_lost(&mut self, now: Timestamp, slot: usize, worker: NodeId) {
         let request = &mut self.requests[slot];
-        let Some(index) = request.find_participant(worker) else {
+        let Some(index) = request.attempt.find_participant(worker) else {
             return;
         };
-        let is_pending = request.participants.remove(index).is_pending;
+        let is_pending = request.attempt.participants.remove(index).is_pending;
         if is_pending && request.phase == Phase::Prefilling {
             request.count_unreported_prefill(self.block_tokens);
         }
@@ -134,19 +136,22 @@ impl<C> RequestManager<C> {
 
     /// Abandons a started attempt and continues from the prompt plus the tokens already relayed.
     pub(super) fn migrate_request(&mut self, now: Timestamp, slot: usize) {
-        if self.requests[slot].has_pending_participant() {
+        if self.requests[slot].attempt.has_pending_participant() {
             self.requests[slot].count_unreported_prefill(self.block_tokens);
         }
         self.abandon_attempt(now, slot);
         let request = &mut self.requests[slot];
         if now >= request.get_failure_time() {
             self.fail_request(now, slot, Failure::DeadlineExceeded);
-        } else if request.starts_without_token >= MAX_STARTS_WITHOUT_TOKEN {
+        } else if request.history.starts_without_token >= MAX_STARTS_WITHOUT_TOKEN {
             self.fail_request(now, slot, Failure::RetriesExhausted);
         } else {
-            (request.unplaced_since, request.backoff_count) = (now, 0);
+            (
+                request.history.unplaced_since,
+                request.history.backoff_count,
+            ) = (now, 0);
             self.counters.migration_count += 1;
-            let backoff = (request.starts_without_token.checked_sub(2))
+            let backoff = (request.history.starts_without_token.checked_sub(2))
                 .map_or(Duration::ZERO, |count| {
                     RESTART_BACKOFF.compute_delay(count, 0.0)
                 });
@@ -164,18 +169,23 @@ impl<C> RequestManager<C> {
             // The scheduler has workers, and defers the request until they have room. A preempted
             // stream whose tenant stays over its share could wait for hours, so it times out.
             Refusal::Scheduler(reason) if reason != RefusalReason::OverFairShare => {
-                request.unplaced_since = now
+                request.history.unplaced_since = now
             }
-            _ if now - request.unplaced_since.max(self.last_refill_notice_at)
+            _ if now
+                - request
+                    .history
+                    .unplaced_since
+                    .max(self.last_refill_notice_at)
                 >= RECOVERY_TIMEOUT =>
             {
                 return self.fail_request(now, slot, Failure::RetriesExhausted);
             }
             _ => {}
         }
-        request.avoided_workers.clear();
-        let backoff = REFUSAL_BACKOFF.compute_delay(request.backoff_count, self.random.random());
-        request.backoff_count += 1;
+        request.history.avoided_workers.clear();
+        let backoff =
+            REFUSAL_BACKOFF.compute_delay(request.history.backoff_count, self.random.random());
+        request.history.backoff_count += 1;
         self.abandon_attempt(now, slot);
         self.schedule_retry(now, slot, backoff);
     }
@@ -192,7 +202,7 @@ impl<C> RequestManager<C> {
     /// A request that has lost a started attempt waits for its turn in the retry budget.
     pub(super) fn start_next_attempt(&mut self, now: Timestamp, slot: usize) {
         let request = &self.requests[slot];
-        if request.started_attempt_count == 0 {
+        if request.history.started_attempt_count == 0 {
             return self.request_plan(now, slot);
         }
         self.retry_budget.queue_resumption(request.submission.id);
@@ -204,7 +214,7 @@ impl<C> RequestManager<C> {
         while let Some(id) = (self.retry_budget).start_resumption(self.requests.get_open_count()) {
             match self.requests.find_slot(id) {
                 Some(slot) if self.requests[slot].phase == Phase::Queued => {
-                    self.requests[slot].is_resuming = true;
+                    self.requests[slot].attempt.is_resuming = true;
                     self.request_plan(now, slot);
                 }
                 _ => self.retry_budget.end_resumption(),
@@ -213,7 +223,7 @@ impl<C> RequestManager<C> {
     }
 
     pub(super) fn end_resumption(&mut self, slot: usize) {
-        if std::mem::take(&mut self.requests[slot].is_resuming) {
+        if std::mem::take(&mut self.requests[slot].attempt.is_resuming) {
             self.retry_budget.end_resumption();
         }
     }

@@ -10,7 +10,7 @@ use kvfleet_protocol::{
 };
 
 use super::CommandQueue;
-use super::request::Placement;
+use super::attempt::Placement;
 use super::retry::RETRY_SHARE;
 use super::round_trip::RoundTripEstimate;
 

@@ -97,7 +97,7 @@ impl<C> RequestTable<C> {
     pub fn find_attempt(&self, attempt: AttemptId, phase: Phase) -> Option<usize> {
         let slot = self.find_slot(attempt.request)?;
         let request = &self.requests[slot];
-        (request.attempt == attempt && request.phase == phase).then_some(slot)
+        (request.attempt.id == attempt && request.phase == phase).then_some(slot)
     }
 
     /// Sets the phase, and the timer for its end or the request's expiry.
@@ -157,7 +157,7 @@ impl<C> RequestTable<C> {
                 tokens: &request.output[start..],
                 finish_reason,
                 cached_tokens: request.get_cached_tokens(block_tokens),
-                started_attempt_count: request.started_attempt_count,
+                started_attempt_count: request.history.started_attempt_count,
             },
             QueuedEvent::Refused(refusal) => RequestEvent::Refused(refusal),
             QueuedEvent::Failed(failure) => RequestEvent::Failed(failure),
@@ -165,7 +165,7 @@ impl<C> RequestTable<C> {
         };
         self.delivered_slot = event.is_terminal().then_some(slot);
         Some(Output::Request {
-            id: request.attempt.request,
+            id: request.attempt.id.request,
             received_tokens: &request.output,
             cached_tokens: (event.is_terminal()).then(|| request.get_cached_tokens(block_tokens)),
             context: &mut request.context,
