@@ -1,5 +1,6 @@
 //! Several choices for one prompt.
 
+use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use crate::client::*;
@@ -17,7 +18,7 @@ fn count_prefill_tokens(cluster: &TestCluster, worker_count: usize) -> u64 {
 }
 
 #[test]
-fn sixteen_choices_share_one_prefill() {
+fn sixteen_choices_share_one_prefill_and_survive_a_worker() {
     let cluster = TestCluster::start(&["--prefill", "2", "--decode", "2", "--schedulers", "1"]);
     let client = Client::new(cluster.get_gateway_url(0));
     let prompt = vec![7; 20 * 512 + 1];
@@ -32,6 +33,7 @@ fn sixteen_choices_share_one_prefill() {
     request["stream_options"] = json!({"include_usage": true});
     let reply = client.post(COMPLETIONS, &request);
     assert!(reply.get_number("x-admitted-after-ms").is_some());
+    cluster.send_signal("decode-0", Signal::SIGKILL);
     let mut chunks = reply.read_chunks();
     for usage in [&whole["usage"], &chunks.pop().unwrap()["usage"]] {
         assert_eq!(usage["total_tokens"], prompt.len() + 16 * 20);

@@ -10,6 +10,7 @@ use super::{
 use crate::error::ApiError;
 use crate::parsing::cache_options::{BREAKPOINT_KEY, validate_breakpoint};
 use crate::parsing::fields::{FieldTable, Fields, UNSUPPORTED_CAUSE, reject_fields};
+use crate::parsing::reject_empty;
 
 const STATEFUL_FIELDS: FieldTable = &[
     ("background", &["false"]),
@@ -17,7 +18,7 @@ const STATEFUL_FIELDS: FieldTable = &[
     ("previous_response_id", &[]),
     ("prompt", &[]),
 ];
-const UNSUPPORTED_FIELDS: FieldTable = &[("messages", &["[]"]), ("personality", &[])];
+const UNSUPPORTED_FIELDS: FieldTable = &[("personality", &[])];
 const UNSUPPORTED_REASONING_FIELDS: FieldTable = &[
     ("context", &["\"auto\""]),
     ("experimental", &["{}"]),
@@ -134,6 +135,11 @@ pub(in crate::parsing) fn adapt_request(structure: &[u8]) -> Result<AdaptedReque
         )));
     }
     let mut fields: Fields = deserialize_value("", request.other_fields)?;
+    if fields.messages.is_some() {
+        return Err(ApiError::reject_unsupported(
+            "the conversation must be in `input`, not in the field \"messages\"",
+        ));
+    }
     fields.max_tokens = request.max_output_tokens.or(fields.max_tokens);
     fields.tools = (request.tools.filter(|tools| !tools.is_empty()))
         .map(|tools| tools.into_iter().map(Tool::into_chat_tool).collect());
@@ -212,6 +218,9 @@ fn convert_input(
         content: text.into(),
         status: None,
     })?;
+    if items.is_empty() {
+        return Err(reject_empty("input"));
+    }
     let is_unfinished = matches!(
         items.last(),
         Some(Item::Message { status: Some(status), .. }) if status != "completed"

@@ -14,8 +14,8 @@ fn assert_same_prompt(api: Api, body: &Value, chat: &Value) {
     );
 }
 
-#[test]
-fn a_tool_loop_has_the_same_prompt_in_every_api() {
+/// Returns a chat, and the same request in each other API.
+fn build_tool_loop() -> (Value, [(Api, Value); 2]) {
     let (document, result) = ("word\n".repeat(1000), "\"row\"".repeat(1000));
     let (schema, input) = (json!({"type": "object"}), json!({"text": document}));
     let arguments = input.to_string();
@@ -48,7 +48,6 @@ fn a_tool_loop_has_the_same_prompt_in_every_api() {
         ],
         "reasoning": {"effort": "low"},
     });
-    assert_same_prompt(Api::Responses, &response, &chat);
     let message = json!({
         "tools": [{"name": "f", "input_schema": schema}],
         "system": [
@@ -72,7 +71,53 @@ fn a_tool_loop_has_the_same_prompt_in_every_api() {
         ],
         "output_config": {"effort": "low"},
     });
-    assert_same_prompt(Api::Messages, &message, &chat);
+    (chat, [(Api::Responses, response), (Api::Messages, message)])
+}
+
+#[test]
+fn a_tool_loop_has_the_same_prompt_in_every_api() {
+    let (chat, bodies) = build_tool_loop();
+    for (api, body) in bodies {
+        assert_same_prompt(api, &body, &chat);
+    }
+}
+
+fn list_pointers(value: &Value) -> Vec<String> {
+    let children: Vec<(String, _)> = match value {
+        Value::Array(items) => (0..)
+            .map(|index: u32| index.to_string())
+            .zip(items)
+            .collect(),
+        Value::Object(map) => map.keys().cloned().zip(map.values()).collect(),
+        _ => Vec::new(),
+    };
+    let mut pointers = vec![String::new()];
+    for (key, child) in children {
+        pointers.extend(
+            list_pointers(child)
+                .iter()
+                .map(|rest| format!("/{key}{rest}")),
+        );
+    }
+    pointers
+}
+
+#[test]
+fn any_value_in_any_position_is_accepted_or_gets_a_400() {
+    let replacements = json!([null, true, -1, 1e300, "", "text", [], [7], [{}], {}, {"type": 7}]);
+    for (api, body) in build_tool_loop().1 {
+        for pointer in list_pointers(&body) {
+            for replacement in replacements.as_array().unwrap() {
+                let mut body = body.clone();
+                body.pointer_mut(&pointer).unwrap().clone_from(replacement);
+                let result = parse_input(&[body.to_string().as_bytes()], api);
+                assert!(
+                    result.err().is_none_or(|error| error.status == 400),
+                    "{pointer}"
+                );
+            }
+        }
+    }
 }
 
 #[test]
@@ -140,8 +185,13 @@ fn errors_of_a_response_name_its_fields() {
         ("reasoning", r#"{"mode":"pro"}"#, "`mode`"),
         ("top_logprobs", "2", "`top_logprobs`"),
         ("n", "2", "`n`"),
+        ("messages", "[]", "messages"),
     ];
-    assert_errors(Api::Responses, &json!({"input": "a"}), &cases);
+    assert_errors(
+        Api::Responses,
+        &json!({"instructions": "a", "input": "a"}),
+        &cases,
+    );
 }
 
 #[test]
