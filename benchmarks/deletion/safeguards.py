@@ -28,24 +28,24 @@ STORE = "crates/store/src/store/deletion.rs"
 # expression that is true when the safeguard is removed.
 SAFEGUARDS = [
     (
-        "vouching",
+        "recovery",
         REPLICA,
-        "self.can_vouch(round)",
+        "self.can_recover(round)",
         "(TEXT || REMOVED && !self.storage.get_state().origins.is_empty())",
     ),
     (
-        "vouching-needs-listed-schedulers",
+        "recovery-needs-listed-schedulers",
         REPLICA,
         "(self.find_listed_names()).is_some_and(|names| self.have_all_answered(&names, round))",
         "(REMOVED || TEXT)",
     ),
     (
-        "only-vouched-answers-count",
+        "only-recovered-answers-count",
         REPLICA,
-        "|peer| peer.progress.is_vouched",
+        "|peer| peer.progress.is_recovered",
         "TEXT || REMOVED",
     ),
-    ("majority", REPLICA, "2 * vouched.count() > names.len()", "REMOVED || TEXT"),
+    ("majority", REPLICA, "2 * recovered.count() > names.len()", "REMOVED || TEXT"),
     (
         "save-before-answer",
         REPLICA,
@@ -77,6 +77,24 @@ SAFEGUARDS = [
         "TEXT let version = if REMOVED { storage.get_log().get_version() } else { version };",
     ),
     ("identity-on-disk", FOLLOWER, "Some(DataDirectory::Open(id))", "TEXT if !REMOVED"),
+    (
+        "majority-restart-needs-confirmation",
+        REPLICA,
+        "self.record_majority_restart(round);",
+        "if !REMOVED { TEXT }",
+    ),
+    (
+        "each-start-has-an-id",
+        "crates/store/src/disk/memory.rs",
+        "self.starts.push(DirectoryStart { id, revision: 0 });",
+        "if !REMOVED || self.starts.is_empty() { TEXT }",
+    ),
+    (
+        "starts-replace-their-history",
+        FOLLOWERS,
+        "replica.storage.replace_start(start);",
+        "if !REMOVED { TEXT }",
+    ),
     (
         "join-raises-generation",
         FOLLOWER,
@@ -165,7 +183,7 @@ SAFEGUARDS = [
 ]
 # These close races that no seed has reached, so the scheduler's unit tests script them.
 SCRIPTED_SAFEGUARDS = [
-    "vouching-needs-listed-schedulers",
+    "recovery-needs-listed-schedulers",
     "new-connection-restarts-round",
     "join-raises-generation",
 ]

@@ -260,7 +260,7 @@ pub struct ReplicaProgress {
     /// The sender has saved all that the receiver had when it started this round.
     pub answered_round: u64,
     /// Since it started, the sender has merged the logs of all members, or has proof that its disk is current.
-    pub is_vouched: bool,
+    pub is_recovered: bool,
     /// The records that a majority has saved.
     pub accepted_version: LogVersion,
     /// The records that every member has saved.

@@ -164,13 +164,13 @@ fn decommission_refuses_a_name_that_several_directories_have() {
     let cluster = TestCluster::start(&list_flags("--prefill 1 --decode 2 --schedulers 1"));
     let command = ["decommission", "decode-0", "--force"];
     kill_node(&cluster, "decode-1");
-    let namesake = restart_with_flag(&cluster, "decode-1", "--name", "decode-0");
+    let same_name_peer = restart_with_flag(&cluster, "decode-1", "--name", "decode-0");
     wait_for_status(&cluster, "scheduler-0", |status| {
         status["deletions"]["roster"][1] == "decode-0"
     });
     require_failure(&cluster, &command, "several connected workers");
 
-    drop(namesake);
+    drop(same_name_peer);
     delete_cache(&create_client(&cluster, "a"), QUERY, 202);
     require_failure(&cluster, &command, "and to an absent disk");
     assert!(

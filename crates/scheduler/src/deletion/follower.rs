@@ -49,7 +49,7 @@ pub(super) struct Follower {
     pub name: Arc<str>,
     is_worker: bool,
     /// A worker without a directory has joined under the same name since this one's last state.
-    pub has_later_namesake: bool,
+    pub has_later_name_conflict: bool,
     /// Keeps two running workers without directories from sharing the roster entry of their name.
     address_id: Option<WorkerId>,
     /// `None` before its first message.
@@ -101,11 +101,16 @@ impl Follower {
         (self.get_worker_state()).is_some_and(|state| state.directory == DataDirectory::Absent)
     }
 
-    /// Sets `address_id` if the worker runs beside a namesake, or the roster says that it has.
-    pub fn update_address_id(&mut self, address: NodeId, has_namesake: bool, state: &ClusterState) {
+    /// Sets `address_id` if the worker runs beside a same-name process, or the roster says that it has.
+    pub fn update_address_id(
+        &mut self,
+        address: NodeId,
+        has_name_conflict: bool,
+        state: &ClusterState,
+    ) {
         if self.has_no_directory() && self.address_id.is_none() {
             let id = WorkerId::from_name(&format!("{} {address}", self.name));
-            if has_namesake || state.roster.get(&id).is_some_and(RosterEntry::is_member) {
+            if has_name_conflict || state.roster.get(&id).is_some_and(RosterEntry::is_member) {
                 self.address_id = Some(id);
             }
         }

@@ -122,9 +122,9 @@ impl Followers {
             && state.cluster != replica.storage.get_state().get_cluster_id();
         follower.state = Some(state);
         self.ahead_ids.insert(sender);
-        // A namesake usually replaces a dead process. This state shows that both run.
-        let has_namesake = std::mem::take(&mut follower.has_later_namesake);
-        follower.update_address_id(sender, has_namesake, replica.storage.get_state());
+        // A same-name process usually replaces a dead process. This state shows that both run.
+        let has_name_conflict = std::mem::take(&mut follower.has_later_name_conflict);
+        follower.update_address_id(sender, has_name_conflict, replica.storage.get_state());
         let joined_name =
             (previous.is_none() && follower.has_no_directory()).then(|| follower.name.clone());
         follower.update_roster(&mut replica.storage);
@@ -139,7 +139,7 @@ impl Followers {
         if let Some(name) = joined_name {
             for (&id, follower) in &mut self.followers {
                 if id != sender && follower.name == name {
-                    follower.has_later_namesake = true;
+                    follower.has_later_name_conflict = true;
                     follower.request_state();
                     self.due_ids.push_back(id);
                 }

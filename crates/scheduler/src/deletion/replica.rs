@@ -1,8 +1,9 @@
 //! Replicates the log among the schedulers, without a leader. journal/deletion-log.md has the proof.
 //!
 //! A peer answers a *round* once it has saved all that this scheduler had at the round's start, and
-//! has sent all that it has itself. So a round that a vouched majority has answered both writes this
+//! has sent all that it has itself. So a round that a recovered majority has answered both writes this
 //! log to a majority and reads everything that was accepted before it began.
+//! A process is *recovered* once it has all that earlier processes of its name have saved.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -46,18 +47,18 @@ pub(super) struct Replica {
     /// Without a disk there are no peers, and every round is complete at once.
     has_disk: bool,
     peers: BTreeMap<NodeId, Peer>,
-    /// The witness of a stop without connections: the vouched peer that has answered last.
+    /// The witness of a stop without connections: the recovered peer that has answered last.
     disconnected_peer: Option<Peer>,
     /// The connected schedulers of the configured list, this one included.
     listed_peers: BTreeMap<NodeId, Arc<str>>,
     listed_count: usize,
     /// Exceeds `listed_count` while several listed addresses lead to one scheduler.
     address_count: usize,
-    is_vouched: bool,
-    /// This process has the log of a vouched namesake, so its own disk does not matter.
+    is_recovered: bool,
+    /// This process has the log of a recovered same-name process, so its own disk does not matter.
     has_inherited_log: bool,
     incarnations: PeerIncarnations,
-    /// The peers' processes that have sent a message since this scheduler's last namesake left.
+    /// The peers' processes that have sent a message since this scheduler's last same-name peer left.
     witnessed_processes: BTreeSet<(Arc<str>, u64)>,
     is_writing: bool,
     is_round_requested: bool,
@@ -92,7 +93,7 @@ impl Replica {
             listed_peers: BTreeMap::new(),
             listed_count: 0,
             address_count: 0,
-            is_vouched: false,
+            is_recovered: false,
             has_inherited_log: false,
             incarnations: PeerIncarnations::default(),
             witnessed_processes: BTreeSet::new(),
@@ -142,7 +143,7 @@ impl Replica {
         if !self.has_disk {
             return;
         }
-        // A namesake is this member at its old or new address. It needs the log, but is no listed peer.
+        // A same-name process is this member at its old or new address. It needs the log, but is no listed peer.
         if is_listed && (is_self || name != self.name) {
             self.listed_peers.insert(info.id, name.clone());
         }
@@ -164,14 +165,14 @@ impl Replica {
 
     pub fn remove_peer(&mut self, id: NodeId) {
         let peer = (self.peers.remove(&id))
-            .filter(|peer| peer.progress.is_vouched && peer.name != self.name);
+            .filter(|peer| peer.progress.is_recovered && peer.name != self.name);
         let candidates = self.disconnected_peer.take().into_iter().chain(peer);
         self.disconnected_peer = candidates.max_by_key(|peer| peer.progress.answered_round);
         self.listed_peers.remove(&id);
     }
 
-    /// A namesake without a connection may still run while the list has an address for it.
-    fn has_namesake_left(&self) -> bool {
+    /// A same-name process without a connection may still run while the list has an address for it.
+    fn has_same_name_peer_left(&self) -> bool {
         self.incarnations.has_name(&self.name)
             && self.peers.values().all(|peer| peer.name != self.name)
             && (self.get_only_membership())
@@ -179,11 +180,11 @@ impl Replica {
     }
 
     pub fn handle_sync(&mut self, sender: NodeId, sync: &ReplicaSync) {
-        let has_namesake_left = self.has_namesake_left();
+        let has_same_name_peer_left = self.has_same_name_peer_left();
         let Some(peer) = self.peers.get_mut(&sender) else {
             return;
         };
-        if has_namesake_left {
+        if has_same_name_peer_left {
             (self.witnessed_processes).insert((peer.name.clone(), peer.incarnation));
         }
         peer.bounds.get_or_insert_default().merge(&sync.bounds);
@@ -191,7 +192,7 @@ impl Replica {
         if let Some(progress) = &sync.progress {
             (peer.progress, peer.rounds.requested) = (progress.clone(), progress.round);
             self.storage.accept_records(&progress.accepted_version);
-            self.has_inherited_log |= progress.is_vouched && peer.name == self.name;
+            self.has_inherited_log |= progress.is_recovered && peer.name == self.name;
             self.replicated_version.merge(&progress.replicated_version);
             (self.accepted_roster_version).merge(&progress.accepted_roster_version);
         }
@@ -233,11 +234,11 @@ impl Replica {
         if !self.has_disk {
             return Some("a scheduler runs without --data-dir".to_owned());
         }
-        if self.is_vouched && self.has_majorities(0) {
+        if self.is_recovered && self.has_majorities(0) {
             return None;
         }
         let missing_names = self.list_missing_members(1).join(", ");
-        Some(match (missing_names.is_empty(), self.is_vouched) {
+        Some(match (missing_names.is_empty(), self.is_recovered) {
             (false, _) if self.find_agreed_names().is_some() => format!(
                 "the new list of schedulers needs the logs of {missing_names}; if those are lost, \
                  run `kvfleet confirm-roster`"
@@ -300,13 +301,13 @@ impl Replica {
 
     pub fn take_final_write(&mut self) -> Option<LogWrite<SchedulerMetadata>> {
         let membership = (self.get_only_membership()).filter(|entry| {
-            self.is_vouched && !self.is_writing && entry.names.contains(&self.name)
+            self.is_recovered && !self.is_writing && entry.names.contains(&self.name)
         })?;
         let is_member =
             |peer: &&Peer| peer.name != self.name && membership.names.contains(&peer.name);
         // The connection of a dead peer can stay open, but its answers fall behind.
         let witness = (self.peers.values().filter(is_member))
-            .max_by_key(|peer| (peer.progress.is_vouched, peer.progress.answered_round))
+            .max_by_key(|peer| (peer.progress.is_recovered, peer.progress.answered_round))
             .or(self.disconnected_peer.as_ref().filter(is_member))?;
         let clean_stop = CleanStop {
             incarnation: self.incarnation,
@@ -350,7 +351,7 @@ impl Replica {
     /// Rounds can follow each other faster than the slowest member answers, so this waits for one
     /// round at a time.
     pub fn advance_replication(&mut self) {
-        while self.is_vouched && !self.replicated_version.includes(&self.round_version) {
+        while self.is_recovered && !self.replicated_version.includes(&self.round_version) {
             let (round, version) = &self.replication_round;
             let mut memberships = self.storage.get_state().memberships.iter();
             if !memberships.all(|entry| self.have_all_answered(&entry.names, *round)) {
@@ -385,12 +386,12 @@ impl Replica {
         if self.is_complete(round) {
             return false;
         }
-        self.is_vouched = self.is_vouched || self.is_clean_stop_witnessed(round);
-        if !self.is_vouched && self.can_vouch(round) {
+        self.is_recovered = self.is_recovered || self.is_clean_stop_witnessed(round);
+        if !self.is_recovered && self.can_recover(round) {
             self.record_majority_restart(round);
-            self.is_vouched = true;
+            self.is_recovered = true;
         }
-        if self.has_disk && !(self.is_vouched && self.has_majorities(round)) {
+        if self.has_disk && !(self.is_recovered && self.has_majorities(round)) {
             return false;
         }
         self.completed_round = round;
@@ -400,10 +401,10 @@ impl Replica {
         true
     }
 
-    /// Records the members that are not vouched in `round`, if they are a majority. Each may have an
+    /// Records the members that are not recovered in `round`, if they are a majority. Each may have an
     /// old disk, and a write may have reached only those.
     fn record_majority_restart(&mut self, round: u64) {
-        // A peer's other connection may still have its progress from before it was vouched.
+        // A peer's other connection may still have its progress from before it was recovered.
         let peers = (self.peers.values())
             .filter(|peer| peer.name != self.name && peer.progress.answered_round >= round)
             .filter(|peer| self.find_answer(&peer.name, round) == Some(false));
@@ -424,18 +425,18 @@ impl Replica {
         }
     }
 
-    /// Returns whether the scheduler is vouched, if it has answered `round`.
+    /// Returns whether the scheduler is recovered, if it has answered `round`.
     fn find_answer(&self, name: &str, round: u64) -> Option<bool> {
         if name == &*self.name {
-            // Either of two namesakes may be the one that stays.
-            let mut namesakes = self.peers.values().filter(|peer| peer.name == self.name);
+            // Either of two processes with one name may be the one that stays.
+            let mut same_name_peers = self.peers.values().filter(|peer| peer.name == self.name);
             let is_saved = self.rounds.saved >= round
-                && namesakes.all(|peer| peer.progress.answered_round >= round);
-            return is_saved.then_some(self.is_vouched);
+                && same_name_peers.all(|peer| peer.progress.answered_round >= round);
+            return is_saved.then_some(self.is_recovered);
         }
         (self.peers.values())
             .filter(|peer| &*peer.name == name && peer.progress.answered_round >= round)
-            .map(|peer| peer.progress.is_vouched)
+            .map(|peer| peer.progress.is_recovered)
             .max()
     }
 
@@ -444,8 +445,8 @@ impl Replica {
     }
 
     fn has_majority(&self, names: &SchedulerNames, round: u64) -> bool {
-        let vouched = (names.iter()).filter(|name| self.find_answer(name, round) == Some(true));
-        2 * vouched.count() > names.len()
+        let recovered = (names.iter()).filter(|name| self.find_answer(name, round) == Some(true));
+        2 * recovered.count() > names.len()
     }
 
     fn has_majorities(&self, round: u64) -> bool {
@@ -455,7 +456,7 @@ impl Replica {
 
     /// This scheduler's disk may be old, so only all members together are sure to have what it has
     /// once saved. The membership on that disk may be old too, which the listed schedulers reveal.
-    fn can_vouch(&self, round: u64) -> bool {
+    fn can_recover(&self, round: u64) -> bool {
         let memberships = &self.storage.get_state().memberships;
         !memberships.is_empty()
             && (self.find_listed_names()).is_some_and(|names| self.have_all_answered(&names, round))
@@ -471,10 +472,10 @@ impl Replica {
             return false;
         };
         let names = &stop.membership.names;
-        let vouched_peers =
+        let recovered_peers =
             (names.iter()).filter(|name| self.find_answer(name, round) == Some(true));
         self.get_only_membership() == Some(&stop.membership)
-            && 2 * (vouched_peers.count() + 1) > names.len()
+            && 2 * (recovered_peers.count() + 1) > names.len()
             && self.peers.values().any(|peer| {
                 (&peer.name, peer.incarnation) == (&stop.witness_name, stop.witness_incarnation)
                     && peer.progress.previous_incarnation == Some(stop.incarnation)
@@ -500,8 +501,8 @@ impl Replica {
     fn find_agreed_names(&self) -> Option<SchedulerNames> {
         let names = self.find_listed_names()?;
         let mut peers = (self.listed_peers.keys()).filter_map(|id| self.peers.get(id));
-        // A vouched scheduler's rounds follow each other faster than its slowest peer answers.
-        let round = if self.is_vouched {
+        // A recovered scheduler's rounds follow each other faster than its slowest peer answers.
+        let round = if self.is_recovered {
             1
         } else {
             self.rounds.requested
@@ -516,13 +517,13 @@ impl Replica {
     /// second writes those to the new majority.
     fn change_membership(&mut self) {
         let state = self.storage.get_state();
-        let Some(last) = state.memberships.last().filter(|_| self.is_vouched) else {
+        let Some(last) = state.memberships.last().filter(|_| self.is_recovered) else {
             return;
         };
         if let Some(names) = self
             .find_agreed_names()
             .filter(|names| *names != last.names && self.is_listed_by_majorities(names))
-            // New members that are not vouched yet would count as restarted ones.
+            // New members that are not recovered yet would count as restarted ones.
             .filter(|names| self.has_majority(names, 1))
         {
             tracing::info!(?names, "changing the members of the deletion log");
@@ -582,11 +583,11 @@ impl Replica {
                 progress = (!peer.is_throttled).then(|| ReplicaProgress {
                     round: self.rounds.requested,
                     answered_round: peer.rounds.saved,
-                    is_vouched: self.is_vouched,
+                    is_recovered: self.is_recovered,
                     accepted_version: storage.get_accepted_version().clone(),
                     replicated_version: self.replicated_version.clone(),
                     accepted_roster_version: self.accepted_roster_version.clone(),
-                    // A namesake may have answered other processes in this one's place.
+                    // A same-name process may have answered other processes in this one's place.
                     previous_incarnation: (self.incarnations)
                         .find_predecessor(&peer.name, peer.incarnation)
                         .filter(|&incarnation| {

@@ -163,7 +163,7 @@ impl Schedulers {
 }
 
 #[test]
-fn answers_from_before_a_second_lost_disk_do_not_vouch_for_a_log() {
+fn answers_from_before_a_second_lost_disk_do_not_complete_a_recovery() {
     let mut schedulers = Schedulers::start(5);
     let request = DeletionRequest::Delete(CacheScope::default());
     schedulers.send_message(GATEWAY, 0, DeletionMessage::Request(1, request));
@@ -263,7 +263,7 @@ fn an_empty_directory_does_not_replace_one_of_the_previous_release() {
 }
 
 #[test]
-fn a_disk_from_when_its_scheduler_was_the_only_member_does_not_vouch_alone() {
+fn a_disk_from_when_its_scheduler_was_the_only_member_does_not_recover_alone() {
     let mut schedulers = Schedulers::start(3);
     let mut saved = SavedLog::<SchedulerMetadata>::default();
     saved.metadata.state = Schedulers::start(1).services[0]

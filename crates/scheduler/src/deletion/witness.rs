@@ -1,7 +1,7 @@
 //! Proves that a restarted scheduler's disk is current, without the logs of all members.
 //!
-//! The last write of a vouched process names it and one running peer, the *witness*. No later
-//! process of that scheduler is vouched without the witness's answer while the members stay the
+//! The last write of a recovered process names it and one running peer, the *witness*. No later
+//! process of that scheduler is recovered without the witness's answer while the members stay the
 //! same. So if the witness has met no process between the stopped one and the new one, that write is
 //! the last that any majority has counted. This holds for a snapshot too.
 

@@ -1,6 +1,6 @@
 //! The marker of a directory whose records all describe the bytes in their slots.
 //!
-//! It holds a digest of the slot files' birth and modification times. So it does not vouch for a copy
+//! It holds a digest of the slot files' birth and modification times. So it is not valid for a copy
 //! of the directory, or for files that a release without the marker has written since. It omits
 //! the change times, which Kubernetes sets with `chown` at each mount.
 

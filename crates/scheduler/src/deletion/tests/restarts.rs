@@ -126,19 +126,21 @@ fn a_majority_that_restarts_at_once_needs_a_confirmation_and_a_rolling_restart_d
 }
 
 #[test]
-fn a_moved_scheduler_witnesses_only_the_stops_after_its_namesake_has_left() {
+fn a_moved_scheduler_witnesses_only_the_stops_after_its_same_name_peer_has_left() {
     for has_left_first in [false, true] {
         let mut schedulers = Schedulers::start_confirmed(3);
-        let namesake = super::roster::create_namesake(0, Role::Scheduler);
-        schedulers.services[0].replica.add_peer(&namesake, false);
+        let same_name_peer = super::roster::create_same_name_peer(0, Role::Scheduler);
+        schedulers.services[0]
+            .replica
+            .add_peer(&same_name_peer, false);
         if has_left_first {
-            schedulers.apply_event(0, NetworkEvent::Disconnected(namesake.id));
+            schedulers.apply_event(0, NetworkEvent::Disconnected(same_name_peer.id));
         }
         schedulers.disconnect_scheduler(2);
         schedulers.services[1].start_final_round(Timestamp::ZERO);
         schedulers.run_ticks();
         let disk = schedulers.stop_scheduler(1);
-        schedulers.apply_event(0, NetworkEvent::Disconnected(namesake.id));
+        schedulers.apply_event(0, NetworkEvent::Disconnected(same_name_peer.id));
         assert_eq!(schedulers.restart_with_peers(disk, &[0]), has_left_first);
     }
 }

@@ -102,11 +102,11 @@ impl Schedulers {
 }
 
 const DIRECTORY: DataDirectory = DataDirectory::Open(WorkerId(1));
-const NAMESAKE: usize = 200;
+const SAME_NAME_PEER: usize = 200;
 
-pub(super) fn create_namesake(node: usize, role: Role) -> NodeInfo {
+pub(super) fn create_same_name_peer(node: usize, role: Role) -> NodeInfo {
     NodeInfo {
-        id: to_node_id(NAMESAKE),
+        id: to_node_id(SAME_NAME_PEER),
         role,
         name: node.to_string(),
         incarnation: 0,
@@ -192,11 +192,11 @@ fn empty_disks_on_a_majority_are_a_loss_although_no_follower_knew_the_log() {
 fn a_delayed_second_connection_does_not_count_as_an_empty_disk() {
     let mut schedulers = Schedulers::start_confirmed(3);
     schedulers.restart_scheduler(0, SavedLog::default());
-    let info = create_namesake(1, Role::Scheduler);
+    let info = create_same_name_peer(1, Role::Scheduler);
     schedulers.services[0].replica.add_peer(&info, false);
     let mut sync = ReplicaSync::default();
-    sync.progress.get_or_insert_default().is_vouched = false;
-    schedulers.send_message(NAMESAKE, 0, DeletionMessage::Sync(sync));
+    sync.progress.get_or_insert_default().is_recovered = false;
+    schedulers.send_message(SAME_NAME_PEER, 0, DeletionMessage::Sync(sync));
     (1..3).for_each(|peer| schedulers.connect_pair(0, peer));
     schedulers.run_ticks();
     assert!(schedulers.request_deletion().is_complete());
@@ -239,13 +239,15 @@ fn a_scheduler_that_lists_only_itself_does_not_remove_the_other_members() {
 }
 
 #[test]
-fn two_running_namesakes_without_directories_have_an_entry_each() {
+fn two_running_workers_with_one_name_and_without_directories_have_an_entry_each() {
     for (is_running, expected_count) in [(false, 1), (true, 2)] {
         let mut schedulers = Schedulers::start_confirmed(1);
         let state = schedulers.join_worker(&[0], DataDirectory::Absent);
-        let namesake = create_namesake(WORKER, Role::Decode);
-        schedulers.services[0].followers.add_follower(&namesake);
-        schedulers.send_log_state(NAMESAKE, 0, WorkerLogState::default());
+        let same_name_peer = create_same_name_peer(WORKER, Role::Decode);
+        schedulers.services[0]
+            .followers
+            .add_follower(&same_name_peer);
+        schedulers.send_log_state(SAME_NAME_PEER, 0, WorkerLogState::default());
         assert_eq!(schedulers.take_messages(0, WORKER).len(), 1);
         if is_running {
             schedulers.send_message(WORKER, 0, DeletionMessage::State(state));
