@@ -66,6 +66,8 @@ pub struct WorkerLogState {
     pub confirmed_version: LogVersion,
     /// The blocks that the deletions of each scope have covered since the last state.
     pub erased_block_counts: Vec<(CacheScope, u64)>,
+    /// Its last attempt to erase blocks or save its log has failed.
+    pub has_disk_error: bool,
     /// The worker holds no block and takes no more.
     pub is_decommissioned: bool,
     /// In the first state: the names and generations in a directory of release 0.2.0.

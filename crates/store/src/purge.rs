@@ -35,6 +35,7 @@ struct DeletionRound {
 #[derive(Default)]
 pub(crate) struct PurgeState {
     pub start_revision: StartRevision,
+    pub has_last_erasure_failed: bool,
     saved_bounds: LogBounds,
     confirmed_version: LogVersion,
     is_round_requested: bool,
@@ -221,10 +222,8 @@ impl PurgeState {
         job: SsdErasure,
         is_executed: bool,
     ) {
-        self.is_erasing = false;
-        if let Some(start) = job.start {
-            (self.start_revision).finish_revision(start.revision, is_executed);
-        }
+        (self.is_erasing, self.has_last_erasure_failed) = (false, !is_executed);
+        (self.start_revision).finish_job(job.start.map(|start| start.revision), is_executed);
         if !is_executed {
             (job.slots.into_iter()).for_each(|slots| ssd_space.mark_unerased(slots));
             self.erasure_allowed_at = now + ERASURE_RETRY_DELAY;

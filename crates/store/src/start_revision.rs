@@ -30,10 +30,11 @@ impl StartRevision {
         })
     }
 
-    pub fn finish_revision(&mut self, revision: u64, is_saved: bool) {
-        match is_saved {
-            true => self.announced = self.announced.max(revision),
-            false => self.has_new_writes = true,
+    /// The job after a failed one saves the start too, because its directory may have been recreated.
+    pub fn finish_job(&mut self, revision: Option<u64>, is_executed: bool) {
+        match is_executed {
+            true => self.announced = self.announced.max(revision.unwrap_or(0)),
+            false => (self.has_new_writes, self.next_revision_at) = (true, Timestamp::ZERO),
         }
     }
 }

@@ -28,7 +28,8 @@ pub(crate) struct DeletionSync {
     scheduler_count: usize,
     verified_generation: Option<u32>,
     announced_version: LogVersion,
-    announced_revision: u64,
+    /// The store's start revision, and whether it has a disk error.
+    announced_disk_state: (u64, bool),
     is_decommissioned: bool,
     commands: VecDeque<NetworkCommand>,
 }
@@ -113,12 +114,13 @@ impl DeletionSync {
 
     /// Sends the worker's state if it has changed.
     pub fn announce_state<P: Payload>(&mut self, store: &mut Store<P>, is_decommissioned: bool) {
+        let disk_state = (store.get_start_revision(), store.has_disk_error());
         if self.announced_version != *store.get_confirmed_version()
-            || self.announced_revision != store.get_start_revision()
+            || self.announced_disk_state != disk_state
             || (is_decommissioned && !self.is_decommissioned)
         {
             self.announced_version = store.get_confirmed_version().clone();
-            self.announced_revision = store.get_start_revision();
+            self.announced_disk_state = disk_state;
             self.is_decommissioned |= is_decommissioned;
             let worker = WorkerLogState {
                 erased_block_counts: store.take_erased_block_counts(),
@@ -175,6 +177,7 @@ impl DeletionSync {
         WorkerLogState {
             directory: store.get_data_directory(),
             start_revision: store.get_start_revision(),
+            has_disk_error: store.has_disk_error(),
             verified_generation: self.verified_generation,
             confirmed_version: self.announced_version.clone(),
             is_converted: store.get_identity().is_converted,

@@ -305,3 +305,50 @@ fn the_status_shows_a_tenant_only_its_own_deletions() {
         );
     }
 }
+
+#[test]
+fn the_status_names_the_disk_error_of_a_worker_whose_directory_was_removed() {
+    let (cluster, client) = start_with_documents("--schedulers 1");
+    let directory = get_directory(&cluster, "prefill-0");
+    std::fs::rename(&directory, directory.with_extension("old")).unwrap();
+    delete_cache(&client, QUERY, 202);
+    let text = String::from_utf8(run_command(&cluster, &["status"]).stdout).unwrap();
+    assert!(
+        text.contains("prefill-0 (disk error)") && !text.contains("--absent"),
+        "{text}"
+    );
+    std::fs::create_dir(directory).unwrap();
+    wait_for_answer(&client, "GET", |answer| answer["pending"] == false);
+    kill_node(&cluster, "prefill-0");
+    let _worker = restart_node(&cluster, "prefill-0");
+    wait_for_answer(&client, "DELETE", |answer| answer["pending"] == false);
+}
+
+#[test]
+fn up_confirms_no_roster_after_an_external_worker_has_joined() {
+    let (mut cluster, _) = start_with_documents("--schedulers 1");
+    // No other directory of the cluster learns of the join.
+    WORKERS.iter().for_each(|name| kill_node(&cluster, name));
+    save_disk(&cluster, "scheduler-0");
+    let directory = tempfile::tempdir().unwrap();
+    let worker = restart_with_flag(
+        &cluster,
+        "decode-0",
+        "--data-dir",
+        directory.path().to_str().unwrap(),
+    );
+    wait_for_status(&cluster, "scheduler-0", |status| {
+        status["deletions"]["roster"][1] == "decode-0"
+    });
+    drop(worker);
+    cluster.stop();
+    restore_snapshot(&cluster, "scheduler-0");
+    let flags = "--prefill 1 --decode 1 --schedulers 1";
+    let client = restart_cluster(&mut cluster, flags);
+    assert_eq!(
+        delete_cache(&client, QUERY, 202)["is_roster_unconfirmed"],
+        true
+    );
+    confirm_roster(&cluster, &client);
+    delete_cache(&restart_cluster(&mut cluster, flags), QUERY, 200);
+}

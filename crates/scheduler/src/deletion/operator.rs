@@ -42,6 +42,8 @@ pub struct DeletionStatus {
     pub roster: Vec<String>,
     /// Those of `roster` that are not connected to this scheduler.
     pub absent_workers: Vec<String>,
+    /// Those of `roster` that cannot write to their data directories.
+    pub disk_error_workers: Vec<String>,
     /// Those of `roster` that have not confirmed every accepted deletion.
     pub unconfirmed_workers: Vec<String>,
     pub is_roster_unconfirmed: bool,
@@ -99,6 +101,9 @@ impl DeletionService {
             follower.is_awaiting_conversion(&self.replica)
                 && follower.verification == Some(Verification::Deferred)
         });
+        let disk_error_workers = followers().filter(|follower| {
+            (follower.get_worker_state()).is_some_and(|state| state.has_disk_error)
+        });
         let member_names = state.memberships.iter().flat_map(|entry| &entry.names);
         let entries = state.roster.values().filter(|entry| entry.is_member());
         let mut roster = Vec::from_iter(entries.map(|entry| entry.name.to_string()));
@@ -117,6 +122,9 @@ impl DeletionService {
             roster,
             absent_workers: absent_entries()
                 .map(|entry| entry.name.to_string())
+                .collect(),
+            disk_error_workers: disk_error_workers
+                .map(|follower| follower.name.to_string())
                 .collect(),
             unconfirmed_workers: confirmations.unconfirmed_workers,
             is_roster_unconfirmed: confirmations.is_roster_unconfirmed,

@@ -80,17 +80,45 @@ fn find_missed_target(status: &SchedulerStatus) -> Option<String> {
     ))
 }
 
-fn find_deletion_problems(status: &DeletionStatus) -> Vec<String> {
-    let workers = status.unconfirmed_workers.iter();
+/// Returns one problem for each cause that keeps workers from confirming deletions.
+fn describe_unconfirmed_workers(status: &DeletionStatus) -> [Option<String>; 3] {
     let kind = format!(
         "Pending deletions ({}) wait for",
         status.totals.pending_count
     );
-    let problems = [
-        (status.obstacle.as_ref()).map(|cause| format!("Deletions are refused: {cause}.")),
-        describe_nodes(&kind, workers.map(|name| (name.as_str(), "unconfirmed"))).map(|text| {
-            text + " Start each on its disk or, if that is destroyed, run `kvfleet decommission NAME --absent`."
-        }),
+    let (absent, connected): (Vec<_>, Vec<_>) =
+        (status.unconfirmed_workers.iter()).partition(|name| status.absent_workers.contains(name));
+    let (failing, slow): (Vec<_>, Vec<_>) =
+        (connected.into_iter()).partition(|name| status.disk_error_workers.contains(name));
+    [
+        (
+            absent,
+            "unconfirmed",
+            "Start each on its disk or, if that is destroyed, run \
+             `kvfleet decommission NAME --absent`.",
+        ),
+        (
+            failing,
+            "disk error",
+            "Each cannot write to its data directory, and logs why. Repair or recreate that \
+             directory.",
+        ),
+        (
+            slow,
+            "connected",
+            "Each confirms once it has erased the blocks and, after a crash, scrubbed its disk.",
+        ),
+    ]
+    .map(|(names, state, advice)| {
+        let text = describe_nodes(&kind, names.iter().map(|name| (name.as_str(), state)))?;
+        Some(format!("{text} {advice}"))
+    })
+}
+
+fn find_deletion_problems(status: &DeletionStatus) -> Vec<String> {
+    let refusal =
+        (status.obstacle.as_ref()).map(|cause| format!("Deletions are refused: {cause}."));
+    let log_problems = [
         (!status.unresponsive_members.is_empty()).then(|| {
             let names = status.unresponsive_members.join(", ");
             format!("These schedulers do not save the deletion log, so check their disks and links: {names}.")
@@ -108,7 +136,10 @@ format!("{cause}, so deletions are enforced but stay pending. {CONFIRM_ROSTER_AC
             (status.unconverted_workers.iter()).map(|name| (name.as_str(), "directory of 0.2.0")),
         ),
     ];
-    problems.into_iter().flatten().collect()
+    let problems = [refusal]
+        .into_iter()
+        .chain(describe_unconfirmed_workers(status));
+    problems.chain(log_problems).flatten().collect()
 }
 
 /// Covers what gateways do not report: a partition among the schedulers, and a cluster without gateways.

@@ -38,6 +38,11 @@ impl<P: Payload> Store<P> {
         revision.is_requested = !self.coverage.identity.starts.is_empty();
     }
 
+    /// Returns whether the disk has failed the last erasure.
+    pub fn has_disk_error(&self) -> bool {
+        self.purge.has_last_erasure_failed
+    }
+
     pub fn get_data_directory(&self) -> DataDirectory {
         self.directory
     }
