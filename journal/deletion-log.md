@@ -20,26 +20,26 @@ accepted a deletion: about 30 bytes for each such restart, never dropped.
 ## One primitive
 
 A scheduler starts a **round**. A peer answers once it has saved all that the scheduler had at the start, and
-has sent all that it has itself. A round is complete when a vouched majority has answered. It is therefore a
+has sent all that it has itself. A round is complete when a recovered majority has answered. It is therefore a
 quorum write of what the scheduler knew, and a quorum read of every write that completed before it began.
 
 | Operation | Rounds |
 | --- | --- |
 | Deletion | One to find a scheduler with a majority, then one with the record. 200 also needs every member's answer to the second. |
 | Verifying a worker | One that begins after the worker connected, then one with the worker on the roster |
-| Vouching | One that every member and every listed scheduler answers |
+| Recovery | One that every member and every listed scheduler answers |
 | Changing the members | Two on both the old and the new members |
 
 ## Safety
 
-**Old and empty scheduler disks.** An accepted record was saved by a majority. A read's vouched majority shares
+**Old and empty scheduler disks.** An accepted record was saved by a majority. A read's recovered majority shares
 a member with it. If that member has not restarted, it has the record. If it has, it has since merged the logs of
 *all* members, and a minority of bad disks leaves one that has it. Merging only enough others to overlap every
 majority is the same rule for three members, but is wrong for five: with the record on A, B and C, and old disks
 on A and B, A could merge B, D and E. An answer belongs to a connection, and a new connection restarts the open
 round, so the answer of a process that has lost its disk since is never combined with its successor's.
 
-**A vouched log can be stale.** A scheduler on the small side of a partition is vouched and lacks the newest
+**A recovered log can be stale.** A scheduler on the small side of a partition is recovered and lacks the newest
 deletions. So a worker is verified by a round that starts after it connected, never by the scheduler's state.
 
 **The roster.** A worker writes nothing to its disk before it is verified, and by then a majority has it on the
@@ -54,7 +54,7 @@ that same generation. So joins take multiples of 64, restorations the values bet
 set of memberships, and a round needs a majority of each. A scheduler adds one when all listed schedulers report
 the same list. Its first round announces it to the old majority and reads their records, its second writes those to
 the new majority, and then the old membership is dropped. Two concurrent changes meet in the old majority, so one
-sees the other and includes it. An old disk may hold an old, smaller membership, which is why vouching also needs
+sees the other and includes it. An old disk may hold an old, smaller membership, which is why recovery also needs
 every scheduler of the configured list.
 
 **`up` with fewer schedulers.** The absent members cannot answer, so `up` merges their files before it starts
@@ -66,7 +66,7 @@ that. A salt's epoch returns to 0 when its records go, which is safe because no 
 covered block, and costs a reused salt one miss. Doing the same to a tenant would empty its whole cache a day
 after a deletion, so a truncated issuer keeps one digest for each tenant that it deleted.
 
-**Released directories.** Their records keep their issuers and indices, so copies deduplicate and the epochs, and
+**Released directories.** (`roster.md` has the later design of this part and the next.) Their records keep their issuers and indices, so copies deduplicate and the epochs, and
 with them the keys, stay the same. A scheduler pulls them before it verifies the worker. Their rosters have only
 names, so those entries are keyed by name until a converted directory, or a worker without one, joins under that name.
 At first any directory removed the entry, so an empty one let a 200 skip the old disk. The removal has a generation above
@@ -94,7 +94,7 @@ Reading the code found one more. A verification compared the worker's *latest* v
 scheduler can send it a newer record meanwhile, which looked like a lost log (also seed 3143).
 
 `benchmarks/deletion/safeguards.py` removes 20 safeguards in turn, and 17 fail a seed. No seed in 10,000 reaches the
-other three, so scripted orders of messages fail for them: vouching needs the listed schedulers, a new connection
+other three, so scripted orders of messages fail for them: recovery needs the listed schedulers, a new connection
 restarts the round, and a join raises the generation.
 
 ## Measurements

@@ -42,7 +42,7 @@ SAFEGUARDS = [
     (
         "only-recovered-answers-count",
         REPLICA,
-        "|peer| peer.progress.is_recovered",
+        ".map(|peer| peer.progress.is_recovered",
         "TEXT || REMOVED",
     ),
     ("majority", REPLICA, "2 * recovered.count() > names.len()", "REMOVED || TEXT"),

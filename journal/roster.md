@@ -1,0 +1,75 @@
+# Knowing that the roster is complete
+
+A 200 promises that no worker's disk has the deleted blocks, so it is only as good as the list of those disks.
+Release 0.4.0 gave a false 200 on real processes in three cases: a rollback of two schedulers, a rollback of all three,
+and a cloned worker directory. `deletion-log.md` has the log that holds the roster.
+
+## Rolled-back schedulers
+
+| Option | Verdict |
+| --- | --- |
+| Detect a restore from a marker file and file times (0.4.0) | Removed. A snapshot's rollback keeps both, and a backup followed by `chown` looked like a restore. Six expected failures covered errors in both directions. |
+| Followers remember the roster's version (0.4.0) | Kept, because it proves a loss. It sees nothing if only stopped nodes knew the join. |
+| **Every start is a possibly old disk** | Chosen. A majority that restarts at once leaves the roster unconfirmed. The cost is one command after such a restart. |
+
+A flag for a lost disk was not needed: a process counts as lost exactly until it has recovered. The old flag was also cleared when a
+peer showed an unconfirmed new log, which a rolled-back peer can do. Three details came from reasoning about races:
+
+- Each recovering process would record a loss of its own, possibly after the confirmation. So the keys name the restarted
+  processes, and all observers record the same ones.
+- Every membership of a change is checked, because the new majority can finish the change and then be rolled back. New members start
+  empty, so a change now waits until most of them have recovered.
+- The witness of a clean stop stays. Its evidence is a running peer's memory, not the directory.
+
+`up` restarts every scheduler each time, and confirms by itself if it runs every worker directory. The roster alone cannot show
+that no other worker joined, since a rollback removes that entry. So `up` reads the roster each second and at its stop, and notes
+such a worker in a file outside the schedulers' directories. It does not confirm for schedulers that someone else has restarted.
+
+## Cloned workers
+
+| Option | Verdict |
+| --- | --- |
+| One id, with the last start in its entry | Two clones that join through different schedulers write one entry, and the merge drops one. Not built. |
+| **An id for each start, which replaces the ids that its disk records** | Chosen. Absence, decommissioning and confirmations work as before, on more entries. |
+
+The id is saved before it is sent, and a directory evicts an id only after 32 later verified starts. So a crash between the disk's
+write and the roster's, or a crash loop, leaves no entry behind.
+
+The first version removed a predecessor with a high generation. It missed the commonest clone, a snapshot of a running worker: the
+copy has the original's id and replaces it, whatever the original wrote later. So a start has a revision, which is saved and then
+announced, at most every 5 s of writes and at a drain. An entry is replaced only up to the revision that the copy has. Schedulers save it at
+a disconnection, because 1,000 workers would otherwise change the roster 200 times a second. The cost is one rename and one sync of the
+directory in each such interval, during which no SSD write starts. What remains is a copy made in the last
+5 s before the original is killed or cut off, or crashes together with all schedulers. Closing that needs a majority write for each SSD write.
+
+A scheduler used to restore the entry of any connected worker. For a replaced one, a delayed message of the dead process would then keep
+deletions pending for good. Now the scheduler tells the worker, and only a higher revision restores the entry.
+
+Each restart leaves a replaced entry. Dropping one is safe, since the worst result is a pending deletion, so the merge drops
+them after 4,096 to 8,192 joins. The rule reads only the merged state, so all copies and the file agree.
+
+## Data of earlier releases
+
+Processes of earlier releases can no longer connect, so only their stored bytes matter. Two cases cannot show whether a deletion covered them.
+
+- A directory of 0.2.0 cannot know whether another one has a deletion. It was hidden until every name in its roster had joined, but that
+  roster can be stale. It is now hidden until `confirm-roster`.
+- A pool value of 0.3.0 has no salt and no time. 0.4.0 kept it unless a later release's scheduler had deleted a salt, and tagged
+  issuers to tell. Now any salt's record erases it. That costs recomputation once, and removed the tags.
+
+## The seeds
+
+The simulated operator sent no deletion between a restore and the return of all workers, and an old worker disk destroyed the newer one.
+Both rules hid exactly these bugs. Now deletions go on throughout, a replaced disk stays checked and can return, and a majority
+can be rolled back to copies of different ages while every other node restarts.
+
+After a restore, the checker also exempted every deletion since the backup from its main checks. It now exempts only those that
+no listed scheduler's disk has kept. It counts a copy of a running worker as the same history, so only unit and process tests cover revisions.
+
+RESULTS
+
+## A removed directory
+
+A worker whose directory was removed fails every write to its log, so it confirms nothing, and `status` advised starting it. It now
+reports the failure, and `status` separates absent workers, disk errors and slow workers. Recreating the directory automatically was
+rejected: if a volume was unmounted, the worker would write to the disk beneath it.
