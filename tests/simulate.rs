@@ -275,20 +275,6 @@ fn admitted_requests_of_random_seed_5152_meet_their_targets() {
     );
 }
 
-#[test]
-fn an_overloaded_fleet_recovers_from_a_partition_between_the_pools() {
-    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_kvfleet"));
-    let output = command
-        .args(["simulate", "--seeds", "4350043"])
-        .output()
-        .unwrap();
-    assert!(
-        output.status.success(),
-        "{}",
-        String::from_utf8_lossy(&output.stderr)
-    );
-}
-
 fn check_deletion_seed(seed: &str) {
     let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_kvfleet"));
     command.args(["simulate", "--deletion-seeds", seed]);

@@ -1,12 +1,13 @@
 //! The length of the outage after workers are lost.
 
 mod common;
+mod frozen_scenarios;
 
 use common::{create_scenario, run_scenario};
-use kvfleet_sim::{check_fault_run, generate_scenario};
+use kvfleet_sim::check_fault_run;
 
 fn check_seed(seed: u64) {
-    let scenario = generate_scenario(seed);
+    let scenario = frozen_scenarios::load_scenario(seed);
     let result = check_fault_run(&scenario, &run_scenario(&scenario));
     assert!(result.is_ok(), "seed {seed}: {result:?}");
 }
@@ -30,6 +31,11 @@ fn the_fleet_recovers_from_a_backlog_and_from_a_refill() {
     for seed in [5_105_515, 5_105_587, 5_306_748, 5_101_514, 5_101_275] {
         check_seed(seed);
     }
+}
+
+#[test]
+fn an_overloaded_fleet_recovers_from_a_partition_between_the_pools() {
+    check_seed(4_350_043);
 }
 
 #[test]
