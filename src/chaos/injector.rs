@@ -84,7 +84,7 @@ impl<'a> Injector<'a> {
             bail!("--fault {script}: frame triggers and hot-holder need `kvfleet simulate`");
         };
         let all_nodes: Vec<_> = (self.processes.iter())
-            .map(|process| (process.name.clone(), process.role))
+            .map(|process| (process.name.clone(), process.role, process.location.clone()))
             .collect();
         let find_nodes = |names| {
             select_nodes(names, &all_nodes).map_err(|error| anyhow!("--fault {script}: {error}"))
@@ -110,6 +110,10 @@ impl<'a> Injector<'a> {
             !matches!(script.kind, FaultKind::Delete | FaultKind::Decommission),
             "--fault {script} is for `simulate`; on real processes, run `kvfleet delete-cache` or \
              `kvfleet decommission`"
+        );
+        ensure!(
+            script.kind != FaultKind::SlowUplink,
+            "--fault {script} is for `simulate`, because a local cluster has no uplinks"
         );
         ensure!(
             self.proxies.is_some() || !needs_proxies(script.kind),

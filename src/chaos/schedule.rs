@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kvfleet_protocol::Role;
-use kvfleet_sim::{FaultKind, FaultTarget, FaultTrigger, ScriptedFault, Topology};
+use kvfleet_sim::{
+    FaultKind, FaultTarget, FaultTrigger, NodeIndex, ScriptedFault, Segment, Topology,
+};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -40,6 +42,7 @@ const WORKER_FAULTS: [FaultKind; 9] = [
     FaultKind::Unreachable,
     FaultKind::SlowDisk,
 ];
+const GROUP_FAULTS: [FaultKind; 2] = [FaultKind::Partition, FaultKind::PowerLoss];
 pub(super) const SCHEDULER_DISK_FAULTS: [FaultKind; 3] = [
     FaultKind::KillOldDisk,
     FaultKind::KillEmptyDisk,
@@ -66,38 +69,36 @@ pub fn generate_faults(
             return faults;
         }
         if remaining_cases.is_empty() {
-            remaining_cases = list_cases();
+            remaining_cases = list_cases(topology);
             remaining_cases.shuffle(&mut random);
         }
-        let (kind, roles) = remaining_cases.pop().expect("there is at least one case");
+        let (kind, scope) = remaining_cases.pop().expect("there is at least one case");
         let duration = Duration::from_millis(random.random_range(FAULT_MILLISECONDS));
         let mut duration = duration.min(period.end - start);
+        let is_idle = |node: &NodeIndex| idle_times[*node] <= start;
+        let nodes: Vec<_> = match scope {
+            Scope::Roles(roles) => (roles.into_iter())
+                .filter_map(|role| {
+                    let idle_nodes: Vec<_> = topology.get_nodes(role).filter(is_idle).collect();
+                    // The first idle scheduler is the active one, whose loss matters most.
+                    match role == Role::Scheduler && random.random_bool(0.7) {
+                        true => idle_nodes.first().copied(),
+                        false => idle_nodes.choose(&mut random).copied(),
+                    }
+                })
+                .collect(),
+            Scope::Workers => {
+                duration = duration.min(CORRELATED_PAUSE);
+                topology.get_workers().filter(is_idle).collect()
+            }
+            Scope::Segment(segment) => (0..topology.get_node_count())
+                .filter(|node| is_idle(node) && topology.locate_node(*node).contains(&segment))
+                .collect(),
+        };
         let mut names = Vec::new();
-        if roles.is_empty() {
-            duration = duration.min(CORRELATED_PAUSE);
-            for node in topology.get_workers() {
-                if idle_times[node] <= start {
-                    idle_times[node] = start + duration + COOLDOWN_TIME;
-                    names.push(topology.get_name(node));
-                }
-            }
-        }
-        for role in roles {
-            let idle_nodes: Vec<_> = topology
-                .get_nodes(role)
-                .filter(|&node| idle_times[node] <= start)
-                .collect();
-            // The first idle scheduler is the active one, whose loss matters most.
-            let prefers_first = role == Role::Scheduler && random.random_bool(0.7);
-            let node = if prefers_first {
-                idle_nodes.first()
-            } else {
-                idle_nodes.choose(&mut random)
-            };
-            if let Some(&node) = node {
-                idle_times[node] = start + duration + COOLDOWN_TIME;
-                names.push(topology.get_name(node));
-            }
+        for node in nodes {
+            idle_times[node] = start + duration + COOLDOWN_TIME;
+            names.push(topology.get_name(node));
         }
         if !names.is_empty() {
             let target = FaultTarget::Nodes {
@@ -115,23 +116,39 @@ pub fn generate_faults(
     }
 }
 
-/// Returns each kind of fault with the roles of the nodes that it hits together. No role
-/// means every idle worker.
-fn list_cases() -> Vec<(FaultKind, Vec<Role>)> {
+/// The nodes that one fault hits together, if they are idle.
+#[derive(Clone)]
+enum Scope {
+    /// One node of each role.
+    Roles(Vec<Role>),
+    Workers,
+    Segment(Segment),
+}
+
+fn list_cases(topology: Topology) -> Vec<(FaultKind, Scope)> {
     let mut cases = Vec::new();
     for role in ROLES {
         let worker_faults = WORKER_FAULTS.iter().filter(|_| role.is_worker());
-        cases.extend(
-            NODE_FAULTS
-                .iter()
-                .chain(worker_faults)
-                .map(|&kind| (kind, vec![role])),
-        );
+        let kinds = NODE_FAULTS.iter().chain(worker_faults);
+        cases.extend(kinds.map(|&kind| (kind, Scope::Roles(vec![role]))));
     }
-    cases.extend(SCHEDULER_DISK_FAULTS.map(|kind| (kind, vec![Role::Scheduler])));
+    cases.extend(SCHEDULER_DISK_FAULTS.map(|kind| (kind, Scope::Roles(vec![Role::Scheduler]))));
     // One node of each role is a side that can serve by itself, and also a typical machine.
-    cases.extend([FaultKind::Partition, FaultKind::PowerLoss].map(|kind| (kind, ROLES.into())));
-    cases.push((FaultKind::Pause, Vec::new()));
+    cases.extend(GROUP_FAULTS.map(|kind| (kind, Scope::Roles(ROLES.into()))));
+    cases.push((FaultKind::Pause, Scope::Workers));
+    // The first domain and zone have the active scheduler, and the last ones do not.
+    let (domain_count, zone_count) = (
+        topology.get_domain_count(),
+        topology.locations.get_zone_count() as usize,
+    );
+    for [first, last] in [
+        [0, domain_count - 1].map(Segment::Domain),
+        [0, zone_count - 1].map(Segment::Zone),
+    ] {
+        for segment in [first, last].into_iter().filter(|_| first != last) {
+            cases.extend(GROUP_FAULTS.map(|kind| (kind, Scope::Segment(segment))));
+        }
+    }
     cases
 }
 
@@ -141,27 +158,25 @@ mod tests {
 
     #[test]
     fn ten_minutes_cover_every_case_and_repeat_with_the_seed() {
-        let topology = Topology {
-            schedulers: 3,
-            gateways: 3,
-            prefill_workers: 8,
-            decode_workers: 12,
-            elastic_workers: 0,
-            locations: Default::default(),
-        };
+        let mut topology = Topology::new(3, 3, 8, 12);
         let period = Duration::ZERO..Duration::from_secs(600);
         let generate =
             |seed| generate_faults(topology, seed, period.clone(), Duration::from_secs(5));
         let faults = generate(1);
         assert_eq!(faults, generate(1));
         assert_ne!(faults, generate(2));
-        for (kind, roles) in list_cases() {
-            let text = roles
-                .first()
-                .map_or(":400ms".to_owned(), |role| format!(":{}", role.as_str()));
+        for (kind, scope) in list_cases(topology) {
+            let text = match scope {
+                Scope::Roles(roles) => format!(":{}", roles[0].as_str()),
+                _ => ":400ms".to_owned(),
+            };
             let is_case =
                 |fault: &ScriptedFault| fault.kind == kind && fault.to_string().contains(&text);
             assert!(faults.iter().any(is_case), "{kind}{text}");
         }
+        topology.locations.zones = Some(3);
+        let faults = generate_faults(topology, 1, period, Duration::from_secs(5));
+        let zone = "prefill-2+prefill-5+decode-0+decode-3+decode-6+decode-9";
+        assert!(faults.iter().any(|fault| fault.to_string().contains(zone)));
     }
 }

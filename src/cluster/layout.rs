@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use clap::value_parser;
 use kvfleet_bench::FleetSize;
 use kvfleet_config::Config;
-use kvfleet_protocol::Role;
+use kvfleet_protocol::{Location, Role};
+use kvfleet_sim::{LocationOptions, Topology};
 
 use super::addresses::{AddressReservations, get_distinct_address};
 use super::{ClusterManifest, ProcessEntry};
@@ -27,12 +28,14 @@ pub struct ClusterArgs {
     /// Elastic workers, which start as 40% prefill and 60% decode workers
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(2..=12_500), conflicts_with_all = ["prefill", "decode"])]
     pub workers: Option<u32>,
-    /// Gateways [default: 1 for every 50 prefill workers]
+    /// Gateways [default: 1 for every 50 prefill workers, and at least 1 for each zone]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=100))]
     pub gateways: Option<u32>,
     /// Scheduler replicas [default: 3]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(MAX_SCHEDULERS)))]
     pub schedulers: Option<u32>,
+    #[command(flatten)]
+    pub locations: LocationOptions,
     /// Directory for cluster.json, logs and data directories [default: .kvfleet for up, else temporary]
     #[arg(long, value_name = "DIR")]
     pub state_dir: Option<PathBuf>,
@@ -62,6 +65,18 @@ impl ClusterArgs {
             .map_or(fixed_fleet, FleetSize::from_elastic_workers)
     }
 
+    /// Its node indices are those of the manifest's processes.
+    pub fn get_topology(&self) -> Topology {
+        Topology {
+            schedulers: self.get_count(Role::Scheduler),
+            gateways: self.get_count(Role::Gateway),
+            prefill_workers: self.get_count(Role::Prefill),
+            decode_workers: self.get_count(Role::Decode),
+            elastic_workers: self.get_count(Role::Auto),
+            locations: self.locations,
+        }
+    }
+
     /// An elastic worker counts under `Role::Auto` and under its first role.
     pub fn get_count(&self, role: Role) -> u32 {
         let fleet = self.get_fleet();
@@ -69,7 +84,9 @@ impl ClusterArgs {
             Role::Prefill => fleet.prefill_workers,
             Role::Auto => self.workers.unwrap_or(0),
             Role::Decode => fleet.decode_workers,
-            Role::Gateway => self.gateways.unwrap_or(fleet.prefill_workers.div_ceil(50)),
+            Role::Gateway => self.gateways.unwrap_or(
+                (fleet.prefill_workers.div_ceil(50)).max(self.locations.get_zone_count()),
+            ),
             Role::Scheduler => self.schedulers.unwrap_or(3),
         }
     }
@@ -105,6 +122,8 @@ pub fn build_layout(
     options: LayoutOptions,
     state_directory: &Path,
 ) -> anyhow::Result<Layout> {
+    let topology = args.get_topology();
+    topology.validate_locations()?;
     let executable = std::env::current_exe()?.display().to_string();
     let config_path = state_directory.join(CONFIG_FILE_NAME).display().to_string();
     let scheme = if config.security.certificate_directory.is_some() {
@@ -158,6 +177,11 @@ pub fn build_layout(
                 add_flag("--initial-role", &initial_role.as_str());
             }
             add_flag("--name", &name);
+            let location = topology.get_location(processes.len());
+            if location != Location::default() {
+                add_flag("--zone", &location.zone);
+                add_flag("--domain", &location.domain);
+            }
             add_flag("--config", &config_path);
             add_flag("--listen", &address);
             add_flag("--admin-listen", &admin_address);
@@ -193,6 +217,7 @@ pub fn build_layout(
             processes.push(ProcessEntry {
                 name,
                 role,
+                location,
                 pid: 0,
                 host,
                 address,

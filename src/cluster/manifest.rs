@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use kvfleet_bench::FleetSize;
 use kvfleet_model::ModelConfig;
-use kvfleet_protocol::Role;
+use kvfleet_protocol::{Location, Role};
 use serde::{Deserialize, Serialize};
 
 use super::directory_lock::is_directory_locked;
@@ -44,6 +44,8 @@ pub struct EngineEntry {
 pub struct ProcessEntry {
     pub name: String,
     pub role: Role,
+    #[serde(flatten)]
+    pub location: Location,
     pub pid: u32,
     pub host: std::net::IpAddr,
     /// Where the node listens for other nodes.

@@ -12,7 +12,7 @@ use kvfleet_bench::{
 use kvfleet_config::ConfigArgs;
 use kvfleet_model::duration::parse_duration;
 use kvfleet_protocol::Role;
-use kvfleet_sim::{ScriptedFault, Topology};
+use kvfleet_sim::ScriptedFault;
 
 use super::bench::{create_client_options, create_monitor, prepare_config};
 use crate::chaos::{Injector, generate_faults};
@@ -89,14 +89,7 @@ fn select_faults(args: &Args, job: &LoadJob) -> anyhow::Result<Vec<ScriptedFault
     if !args.faults.is_empty() {
         return Ok(args.faults.clone());
     }
-    let topology = Topology {
-        schedulers: args.cluster.get_count(Role::Scheduler),
-        gateways: args.cluster.get_count(Role::Gateway),
-        prefill_workers: args.cluster.get_count(Role::Prefill),
-        decode_workers: args.cluster.get_count(Role::Decode),
-        elastic_workers: args.cluster.get_count(Role::Auto),
-        locations: Default::default(),
-    };
+    let topology = args.cluster.get_topology();
     let period = get_fault_period(job);
     let mut faults = generate_faults(topology, args.workload.seed, period, args.fault_gap);
     faults.retain(|fault| !(args.packet_filter && crate::chaos::needs_proxies(fault.kind)));

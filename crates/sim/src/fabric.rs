@@ -10,8 +10,10 @@ use kvfleet_bench::{SharedLinkUsage, UplinkUsage};
 use kvfleet_model::FifoDevice;
 use kvfleet_protocol::{Timestamp, encode_frame};
 
+use crate::FaultKind;
 use crate::event::{Event, Packet};
 use crate::locations::Segment;
+use crate::network::NetworkFaults;
 use crate::payload_mode::PayloadMode;
 use crate::queue::KeySource;
 use crate::shard::{Setup, Shard};
@@ -69,16 +71,23 @@ pub(crate) fn get_fabric_node(topology: Topology) -> NodeIndex {
     topology.schedulers as usize - 1
 }
 
+pub(crate) fn get_link_index(topology: Topology, segment: Segment) -> usize {
+    match segment {
+        Segment::Domain(index) => index,
+        Segment::Zone(index) => topology.get_domain_count() + index,
+    }
+}
+
 impl Fabric {
     pub fn new<E>(setup: &Setup<E>) -> Self {
         let (topology, network) = (setup.scenario.topology, setup.scenario.network);
         let (domain_count, node_count) = (topology.get_domain_count(), topology.get_node_count());
-        let get_link_index = |segment| match segment {
-            Segment::Domain(index) => index,
-            Segment::Zone(index) => domain_count + index,
-        };
         let link_indices: Vec<_> = (0..node_count)
-            .map(|node| topology.locate_node(node).map(get_link_index))
+            .map(|node| {
+                topology
+                    .locate_node(node)
+                    .map(|segment| get_link_index(topology, segment))
+            })
             .collect();
         let mut worker_counts =
             vec![0; domain_count + topology.locations.get_zone_count() as usize];
@@ -169,6 +178,7 @@ impl Fabric {
     fn advance_transit<P>(
         &mut self,
         now: Timestamp,
+        faults: &NetworkFaults,
         transit: &mut Transit<P>,
     ) -> Option<Timestamp> {
         let [source_domain, source_zone] = self.link_indices[transit.sender];
@@ -184,10 +194,14 @@ impl Fabric {
         };
         for &(link_index, direction) in &path[transit.passed_link_count..] {
             let link = &mut self.links[link_index];
-            // A packet that took no time could overtake one that leaves the link at this instant.
-            let nanoseconds = (1e9 * transit.full_size_bytes as f64 / link.full_size_rate).ceil();
-            let duration = Duration::from_nanos(nanoseconds as u64);
             let queue = &mut link.queues[direction];
+            let (share, deadline) = (faults.find_degradation(link_index, FaultKind::SlowUplink))
+                .map_or((1.0, Timestamp::MAX), |fault| (fault.share, fault.ends_at));
+            let nanoseconds = 1e9 * transit.full_size_bytes as f64 / (share * link.full_size_rate);
+            // A packet that took no time could overtake one that leaves the link at this instant.
+            let duration = Duration::from_nanos(nanoseconds as u64)
+                .min(queue.device.get_spare_time(now, deadline))
+                .max(Duration::from_nanos(1));
             let ends_at = (queue.device).queue_ingress(now, duration, transit.arrival_duration);
             queue.recent_bytes += transit.full_size_bytes;
             queue.recent_busy_time += duration;
@@ -225,7 +239,7 @@ impl<E: PayloadMode> Shard<E> {
 
     pub(crate) fn forward_transit(&mut self, mut transit: Box<Transit<E::Payload>>) {
         let fabric = &mut self.fabric;
-        if let Some(at) = fabric.advance_transit(self.now, &mut transit) {
+        if let Some(at) = fabric.advance_transit(self.now, &self.faults, &mut transit) {
             return (self.queue).push(fabric.keys.create_key(at), Event::Transit(transit));
         }
         let (network, topology) = (self.setup.scenario.network, self.setup.scenario.topology);

@@ -12,11 +12,14 @@ use rand::Rng;
 use crate::clients::GatewayStatus;
 use crate::degradation::Degradation;
 use crate::event::Input;
+use crate::fabric::get_link_index;
 use crate::network::Partition;
 use crate::payload_mode::PayloadMode;
 use crate::simulation::{GlobalEvent, Simulation};
 use crate::topology::{NodeIndex, to_node_id};
-use crate::{FaultKind, FaultLevel, FaultTarget, FaultTrigger, ScriptedFault, select_nodes};
+use crate::{
+    FaultKind, FaultLevel, FaultTarget, FaultTrigger, ScriptedFault, Segment, select_nodes,
+};
 
 /// The silence after which the real client leaves a gateway.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -55,9 +58,7 @@ pub(crate) struct FaultState<P> {
 impl<E: PayloadMode> Simulation<E> {
     pub(crate) fn schedule_faults(&mut self) -> anyhow::Result<()> {
         let topology = self.setup.scenario.topology;
-        let all_nodes = (0..topology.get_node_count())
-            .map(|node| (topology.get_name(node), topology.get_role(node)))
-            .collect_vec();
+        let all_nodes = topology.describe_nodes();
         for script in self.setup.scenario.faults.clone() {
             let end = self.setup.plan.scored_time.end;
             anyhow::ensure!(
@@ -95,6 +96,10 @@ impl<E: PayloadMode> Simulation<E> {
                     || (nodes.iter()).all(|&node| topology.get_role(node) == Role::Gateway),
                 "--fault {script} names a node that is not a gateway, which delete requires"
             );
+            anyhow::ensure!(
+                script.kind != FaultKind::SlowUplink || self.find_segments(&script).is_some(),
+                "--fault {script} names a target that is neither a domain nor a zone, which slow-uplink requires"
+            );
             if script.kind == FaultKind::PartitionWorkers {
                 peers.extend(topology.get_workers());
             }
@@ -122,6 +127,18 @@ impl<E: PayloadMode> Simulation<E> {
             self.schedule_fault(script, vec![node], Vec::new());
         }
         Ok(())
+    }
+
+    /// Returns the targets of `script` if all of them are domains or zones.
+    fn find_segments(&self, script: &ScriptedFault) -> Option<Vec<Segment>> {
+        let FaultTarget::Nodes { names, .. } = &script.target else {
+            return None;
+        };
+        let topology = self.setup.scenario.topology;
+        names
+            .iter()
+            .map(|name| topology.find_segment(name))
+            .collect()
     }
 
     fn schedule_fault(
@@ -242,14 +259,14 @@ impl<E: PayloadMode> Simulation<E> {
             );
             self.add_partition(index, is_outbound, is_inbound);
         }
-        for node in self.faults[index].nodes.clone() {
-            if let FaultLevel::Share(share) = level {
-                let degradation = Degradation {
-                    share,
-                    ends_at: self.now + duration,
-                };
-                (self.network_faults.degradations).insert((node, kind, index), degradation);
+        if let FaultLevel::Share(share) = level {
+            let ends_at = self.now + duration;
+            for device in self.list_degraded_devices(index) {
+                (self.network_faults.degradations)
+                    .insert((device, kind, index), Degradation { share, ends_at });
             }
+        }
+        for node in self.faults[index].nodes.clone() {
             let seed = self.random.random();
             let shard = self.get_shard(node);
             match kind {
@@ -285,6 +302,18 @@ impl<E: PayloadMode> Simulation<E> {
                 _ => {}
             }
         }
+    }
+
+    /// Returns the indices of the fault's shared links if it slows them, or else of its nodes.
+    fn list_degraded_devices(&self, index: usize) -> Vec<usize> {
+        let FaultState { script, nodes, .. } = &self.faults[index];
+        if script.kind != FaultKind::SlowUplink {
+            return nodes.clone();
+        }
+        let segments = self.find_segments(script).into_iter().flatten();
+        segments
+            .map(|segment| get_link_index(self.setup.scenario.topology, segment))
+            .collect()
     }
 
     /// Starts the next pause of a fault that repeats them.

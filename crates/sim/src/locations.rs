@@ -18,6 +18,9 @@ pub struct LocationOptions {
     /// Put prefill and decode workers into separate domains
     #[arg(long = "single-role-domains")]
     pub has_single_role_domains: bool,
+    /// Put the gateways, and so the clients, into only the first N zones [default: all zones]
+    #[arg(long, value_name = "N", requires = "zones", value_parser = value_parser!(u32).range(1..))]
+    pub gateway_zones: Option<u32>,
 }
 
 impl LocationOptions {
@@ -63,18 +66,30 @@ impl Topology {
     pub fn locate_node(&self, node: NodeIndex) -> [Segment; 2] {
         let role = self.get_role(node);
         let role_index = node - self.get_nodes(role).start;
-        let domain_count = self.get_domain_count();
+        let (domain_count, zone_count) = (
+            self.get_domain_count(),
+            self.locations.get_zone_count() as usize,
+        );
         let prefill_domain_count = self.locations.count_domains(self.prefill_workers);
         let domain = match role {
-            Role::Scheduler | Role::Gateway => role_index % domain_count,
+            Role::Scheduler => role_index % domain_count,
+            Role::Gateway => {
+                let used_count =
+                    (self.locations.gateway_zones).map_or(zone_count, |count| count as usize);
+                (role_index / used_count * zone_count + role_index % used_count) % domain_count
+            }
             _ if !self.locations.has_single_role_domains => {
                 (node - self.get_workers().start) % domain_count
             }
             Role::Prefill => role_index % prefill_domain_count,
             _ => prefill_domain_count + role_index % (domain_count - prefill_domain_count),
         };
-        let zone = domain % self.locations.get_zone_count() as usize;
-        [Segment::Domain(domain), Segment::Zone(zone)]
+        [Segment::Domain(domain), Segment::Zone(domain % zone_count)]
+    }
+
+    pub(crate) fn find_segment(&self, name: &str) -> Option<Segment> {
+        let mut segments = (0..self.get_node_count()).flat_map(|node| self.locate_node(node));
+        segments.find(|segment| segment.to_string() == name)
     }
 
     /// Returns the location that `node` announces. On a flat network it is unnamed.
@@ -88,7 +103,7 @@ impl Topology {
         Location { zone, domain }
     }
 
-    /// Returns an error if a zone would have no worker.
+    /// Returns an error if a zone would have no worker, or a gateway no zone.
     pub fn validate_locations(&self) -> anyhow::Result<()> {
         let zone_count = self.locations.get_zone_count();
         let (worker_count, description) = match self.locations.has_single_role_domains {
@@ -98,6 +113,11 @@ impl Topology {
         anyhow::ensure!(
             zone_count <= worker_count.max(1),
             "--zones is {zone_count}, but {description} has only {worker_count} workers"
+        );
+        let gateway_zone_count = self.locations.gateway_zones.unwrap_or(zone_count);
+        anyhow::ensure!(
+            gateway_zone_count <= zone_count,
+            "--gateway-zones is {gateway_zone_count}, but --zones is {zone_count}"
         );
         Ok(())
     }
@@ -124,6 +144,9 @@ mod tests {
         for index in 0..6 {
             assert_eq!(count_nodes(topology, Segment::Domain(index))[2..], [8, 12]);
         }
+        let mut single_entry = topology;
+        single_entry.locations.gateway_zones = Some(1);
+        assert_eq!(count_nodes(single_entry, Segment::Zone(0)), [1, 3, 16, 24]);
         topology.locations.has_single_role_domains = true;
         for index in 0..9 {
             let expected = if index < 3 { [16, 0] } else { [0, 12] };

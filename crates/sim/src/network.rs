@@ -84,7 +84,7 @@ pub(crate) struct NetworkFaults {
     pub partitions: Vec<Partition>,
     pub paused_nodes: Vec<NodeIndex>,
     pub unreachable_nodes: Vec<NodeIndex>,
-    /// By node, kind and fault index.
+    /// By node, kind and fault index. A slow uplink has the index of its link in place of a node.
     pub degradations: BTreeMap<(NodeIndex, FaultKind, usize), Degradation>,
 }
 

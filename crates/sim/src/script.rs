@@ -7,7 +7,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use humantime::format_duration;
 use kvfleet_model::duration::parse_duration;
-use kvfleet_protocol::Role;
+use kvfleet_protocol::{Location, Role};
 
 use crate::parse_share;
 
@@ -57,6 +57,8 @@ pub enum FaultKind {
     Delete,
     /// The workers hand over their blocks and leave. They restart at the end.
     Decommission,
+    /// The uplinks of the named domains, or the links of the named zones, have a share of their rate.
+    SlowUplink,
 }
 
 /// The parameter of a fault, written after `=`.
@@ -85,13 +87,14 @@ impl FaultKind {
         !self.is_partition()
             && !matches!(
                 self,
-                Self::Reset | Self::SlowLink | Self::PacketLoss | Self::Delete
+                Self::Reset | Self::SlowLink | Self::SlowUplink | Self::PacketLoss | Self::Delete
             )
     }
 
     pub fn get_default_level(self) -> FaultLevel {
         match self {
             Self::SlowLink => FaultLevel::Share(0.02),
+            Self::SlowUplink => FaultLevel::Share(0.25),
             Self::PacketLoss | Self::SlowDisk => FaultLevel::Share(0.05),
             Self::Stalls => FaultLevel::Stalls {
                 length: Duration::from_millis(70),
@@ -160,23 +163,28 @@ pub enum FaultTarget {
     HotHolder,
 }
 
-/// Returns the sorted indices of the `nodes`, each a name and a role, that `selectors` name. A
-/// selector is a name, a range such as `decode-0..15`, or a group: `all`, `workers`, `prefill`,
+/// Returns the sorted indices of the `nodes` that `selectors` name. A selector is a node's name, a
+/// range such as `decode-0..15`, a zone, a domain, or a group: `all`, `workers`, `prefill`,
 /// `decode`, `gateways` or `schedulers`.
-pub fn select_nodes(selectors: &[String], nodes: &[(String, Role)]) -> Result<Vec<usize>, String> {
+pub fn select_nodes(
+    selectors: &[String],
+    nodes: &[(String, Role, Location)],
+) -> Result<Vec<usize>, String> {
     let mut indices = Vec::new();
     for selector in selectors {
         let find_index = |name: &str| {
-            let index = nodes.iter().position(|(other, _)| other == name);
+            let index = nodes.iter().position(|(other, ..)| other == name);
             index.ok_or_else(|| format!("the cluster has no node {name}"))
         };
-        let is_in_group = |role: Role| match selector.as_str() {
+        let is_in_group = |(_, role, location): &(String, Role, Location)| match selector.as_str() {
             "all" => true,
             "workers" => role.is_worker(),
+            "" => false,
+            name if name == location.zone.as_str() || name == location.domain.as_str() => true,
             group => group.strip_suffix('s').unwrap_or(group) == role.as_str(),
         };
-        if nodes.iter().any(|&(_, role)| is_in_group(role)) {
-            indices.extend((0..nodes.len()).filter(|&index| is_in_group(nodes[index].1)));
+        if nodes.iter().any(is_in_group) {
+            indices.extend((0..nodes.len()).filter(|&index| is_in_group(&nodes[index])));
         } else if let Some((prefix, numbers)) = selector.rsplit_once('-')
             && let Some((first, end)) = numbers.split_once("..")
             && let (Ok(first), Ok(end)) = (first.parse::<u32>(), end.parse())
@@ -330,13 +338,9 @@ mod tests {
 
     #[test]
     fn selectors_name_nodes_ranges_and_groups() {
-        let nodes = [
-            ("gateway-0", Role::Gateway),
-            ("prefill-0", Role::Prefill),
-            ("decode-0", Role::Decode),
-            ("decode-1", Role::Decode),
-        ];
-        let nodes = nodes.map(|(name, role)| (name.to_owned(), role));
+        let mut topology = crate::Topology::new(0, 1, 1, 2);
+        (topology.locations.zones, topology.locations.domain_size) = (Some(2), Some(1));
+        let nodes = topology.describe_nodes();
         let select = |text: &str| {
             let selectors: Vec<_> = text.split('+').map(str::to_owned).collect();
             select_nodes(&selectors, &nodes)
@@ -344,6 +348,8 @@ mod tests {
         assert_eq!(select("all"), Ok(vec![0, 1, 2, 3]));
         assert_eq!(select("workers"), Ok(vec![1, 2, 3]));
         assert_eq!(select("decode+gateways+decode-1"), Ok(vec![0, 2, 3]));
+        assert_eq!(select("zone-0"), Ok(vec![0, 1, 3]));
+        assert_eq!(select("domain-1+domain-2"), Ok(vec![2, 3]));
         assert_eq!(select("decode-1..2"), Ok(vec![3]));
         assert!(select("decode-0..3").unwrap_err().contains("decode-2"));
     }

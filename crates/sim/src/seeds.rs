@@ -1,5 +1,6 @@
 //! Seeded fault runs: one seed chooses a small cluster, its traffic and a schedule of faults.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -19,6 +20,8 @@ use crate::{FaultKind, FaultLevel, FaultTarget, FaultTrigger, Scenario, Scripted
 const FAULT_PHASE: Duration = Duration::from_secs(12);
 /// The share of pauses, stalls and losses that hit all workers, gateways or schedulers at once.
 const CORRELATED_SHARE: f64 = 0.4;
+/// The faults of nodes for each fault of a domain, and for each fault of a zone.
+const FAULTS_PER_SEGMENT_FAULT: usize = 10;
 /// The longest fault of a seeded scenario.
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(4);
 /// The report allows 10 s for recovery, and scores the arrivals after that.
@@ -112,8 +115,9 @@ pub fn add_random_faults(scenario: &mut Scenario) -> anyhow::Result<()> {
     scenario.restarts_end = fault_time.end;
     let random = &mut Xoshiro256PlusPlus::seed_from_u64(scenario.workload.seed);
     let fault_count = (fault_time.end - fault_time.start).as_secs().div_ceil(2) as usize;
-    let faults = generate_faults(random, scenario.topology, fault_time, fault_count);
+    let faults = generate_faults(random, scenario.topology, fault_time.clone(), fault_count);
     scenario.faults.extend(faults);
+    add_segment_faults(random, scenario, fault_time);
     Ok(())
 }
 
@@ -176,14 +180,67 @@ fn generate_level(random: &mut impl Rng, kind: FaultKind) -> FaultLevel {
     }
 }
 
+/// Returns a fault with a random start in `time`, and a random duration and level.
+fn generate_timing(
+    random: &mut impl Rng,
+    time: Range<Duration>,
+    kind: FaultKind,
+    target: FaultTarget,
+) -> ScriptedFault {
+    let start = random.random_range(time);
+    // The square gives both brief faults, which race with timeouts, and long ones.
+    let duration = MAX_FAULT_DURATION.mul_f64(random.random::<f64>().powi(2));
+    let round_down = |time: Duration| Duration::from_millis(time.as_millis() as u64);
+    ScriptedFault {
+        trigger: FaultTrigger::Time(round_down(start)),
+        kind,
+        level: generate_level(random, kind),
+        target,
+        duration: round_down(duration),
+    }
+}
+
+/// Adds faults of whole domains and zones, in proportion to the faults that `scenario` has.
+fn add_segment_faults(random: &mut impl Rng, scenario: &mut Scenario, time: Range<Duration>) {
+    use FaultKind::*;
+    let topology = scenario.topology;
+    // A single zone is the whole cluster.
+    let level_count = usize::from(topology.get_domain_count() > 1)
+        + usize::from(topology.locations.get_zone_count() > 1);
+    for _ in 0..level_count * scenario.faults.len().div_ceil(FAULTS_PER_SEGMENT_FAULT) {
+        let kind = pick(
+            random,
+            &[
+                PowerLoss,
+                PowerLoss,
+                Partition,
+                Partition,
+                PartitionOutbound,
+                PartitionInbound,
+                SlowUplink,
+            ],
+        );
+        let segments = topology.locate_node(random.random_range(topology.get_workers()));
+        let target = FaultTarget::Nodes {
+            names: vec![pick(random, &segments[..level_count]).to_string()],
+            peers: Vec::new(),
+        };
+        scenario
+            .faults
+            .push(generate_timing(random, time.clone(), kind, target));
+    }
+}
+
 fn generate_faults(
     random: &mut impl Rng,
     topology: Topology,
-    time: std::ops::Range<Duration>,
+    time: Range<Duration>,
     fault_count: usize,
 ) -> Vec<ScriptedFault> {
+    let mut node_kinds = FaultKind::value_variants().to_vec();
+    node_kinds.retain(|&kind| kind != FaultKind::SlowUplink);
     let mut generate_fault = || {
-        let kind = pick(random, FaultKind::value_variants());
+        let kind = pick(random, &node_kinds);
         let role = if kind == FaultKind::Delete {
             Role::Gateway
         } else if kind.is_for_workers_only() {
@@ -214,20 +271,11 @@ fn generate_faults(
                 .map(|node| topology.get_name(node))
                 .collect()
         };
-        let start = random.random_range(time.clone());
-        // The square gives both brief faults, which race with timeouts, and long ones.
-        let duration = MAX_FAULT_DURATION.mul_f64(random.random::<f64>().powi(2));
-        let round_down = |time: Duration| Duration::from_millis(time.as_millis() as u64);
-        ScriptedFault {
-            trigger: FaultTrigger::Time(round_down(start)),
-            kind,
-            level: generate_level(random, kind),
-            target: FaultTarget::Nodes {
-                names: get_names(nodes),
-                peers: get_names(peers),
-            },
-            duration: round_down(duration),
-        }
+        let target = FaultTarget::Nodes {
+            names: get_names(nodes),
+            peers: get_names(peers),
+        };
+        generate_timing(random, time.clone(), kind, target)
     };
     let mut faults: Vec<_> = (0..fault_count).map(|_| generate_fault()).collect();
     faults.sort_by_key(|fault| fault.trigger);

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use kvfleet_bench::FleetSize;
-use kvfleet_protocol::{NodeId, Role};
+use kvfleet_protocol::{Location, NodeId, Role};
 
 use crate::LocationOptions;
 
@@ -87,6 +87,19 @@ impl Topology {
             .into_iter()
             .find(|&role| self.get_nodes(role).contains(&node));
         role.expect("the node index is below the node count")
+    }
+
+    /// Returns the argument of [`crate::select_nodes`].
+    pub(crate) fn describe_nodes(&self) -> Vec<(String, Role, Location)> {
+        (0..self.get_node_count())
+            .map(|node| {
+                (
+                    self.get_name(node),
+                    self.get_role(node),
+                    self.get_location(node),
+                )
+            })
+            .collect()
     }
 
     /// Returns a name such as `prefill-0`, or `worker-0` for an elastic worker.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use common::{create_scenario, run_scenario};
 use kvfleet_config::PolicyName;
-use kvfleet_sim::Scenario;
+use kvfleet_sim::{Scenario, check_fault_run};
 
 /// Returns 8+12 workers in two zones of two domains, with a policy that ignores their locations.
 fn create_zoned_scenario(seconds: u64, faults: &[&str]) -> Scenario {
@@ -53,8 +53,8 @@ fn the_history_with_congested_links_does_not_depend_on_the_threads() {
 
 #[test]
 fn a_zone_link_carries_at_most_its_share_of_the_link_rates() {
-    let measure_zone_link = |zone_link_share| {
-        let mut scenario = create_zoned_scenario(20, &[]);
+    let measure_zone_link = |zone_link_share, faults: &[&str]| {
+        let mut scenario = create_zoned_scenario(20, faults);
         scenario.network.zone_link_share = zone_link_share;
         let report = run_scenario(&scenario);
         let profile = report.plan.hardware.scale_to(&report.plan.model);
@@ -63,14 +63,37 @@ fn a_zone_link_carries_at_most_its_share_of_the_link_rates() {
         assert!(links.cross_domain_bytes > links.cross_zone_bytes);
         links.cross_zone_bytes.unwrap() as f64 / max_bytes
     };
-    let narrow_utilization = measure_zone_link(0.0025);
+    let narrow_utilization = measure_zone_link(0.0025, &[]);
     assert!(
         (0.6..1.05).contains(&narrow_utilization),
         "{narrow_utilization}"
     );
-    let wide_utilization = measure_zone_link(0.2);
+    let wide_utilization = measure_zone_link(0.2, &[]);
     assert!(
         (0.02..0.2).contains(&wide_utilization),
         "{wide_utilization}"
     );
+    let slowed_utilization = measure_zone_link(0.2, &["0s:slow-uplink=1%:zone-1:20s"]);
+    assert!(
+        (0.005..0.0105).contains(&slowed_utilization),
+        "{slowed_utilization}"
+    );
+}
+
+#[test]
+fn the_fleet_recovers_from_the_loss_and_the_isolation_of_a_domain_and_a_zone() {
+    let mut scenario = create_zoned_scenario(
+        36,
+        &[
+            "1s:power-loss:domain-1:3s",
+            "5s:partition:domain-2:3s",
+            "9s:power-loss:zone-0:4s",
+            "15s:partition:zone-1:4s",
+        ],
+    );
+    scenario.config.policy.name = PolicyName::Kvfleet;
+    scenario.network.zone_link_share = 0.5;
+    let report = run_scenario(&scenario);
+    check_fault_run(&scenario, &report).unwrap();
+    assert!(report.figures["worker_failures"] > 0.0);
 }

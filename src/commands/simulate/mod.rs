@@ -127,9 +127,9 @@ struct FaultArgs {
     /// One fault, such as 30s:pause:decode-3:5s. Kinds: kill, kill-old-disk, kill-empty-disk,
     /// kill-damaged-disk, power-loss, pause, drain, partition, partition-outbound,
     /// partition-inbound, reset, corrupt, full-disk, damage-disk, partition-workers, unreachable,
-    /// slow-link=2%, packet-loss=5%, slow-disk=5%, stalls=70ms/500ms, delete, decommission.
-    /// TARGET is names, ranges
-    /// (decode-0..4) or groups (workers, all) joined by +, or hot-holder [default duration: 10s]
+    /// slow-link=2%, packet-loss=5%, slow-disk=5%, stalls=70ms/500ms, delete, decommission,
+    /// slow-uplink=25%. TARGET is names, ranges (decode-0..4) or groups (workers, all, zone-1,
+    /// domain-4) joined by +, or hot-holder [default duration: 10s]
     #[arg(long = "fault", value_name = "WHEN:KIND:TARGET[:DURATION]")]
     scripts: Vec<ScriptedFault>,
     /// Random faults of every kind, drawn from --seed, and then a healed phase
