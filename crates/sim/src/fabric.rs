@@ -41,8 +41,9 @@ pub(crate) struct Transit<P> {
 #[derive(Default)]
 struct Queue {
     device: FifoDevice,
-    /// Since the last sample.
+    /// Of the packets that have reached the end of their path since the last sample.
     recent_bytes: u64,
+    /// From the last sample until the queue is empty.
     recent_busy_time: Duration,
     scored_bytes: u64,
     scored_busy_time: Duration,
@@ -132,11 +133,12 @@ impl Fabric {
     }
 
     /// Ends a sample of the links' traffic. `scored_duration` is its length, or zero to discard it.
-    pub fn finish_sample(&mut self, scored_duration: Duration) {
+    pub fn finish_sample(&mut self, now: Timestamp, scored_duration: Duration) {
         self.scored_duration += scored_duration;
         for queue in self.links.iter_mut().flat_map(|link| &mut link.queues) {
             let byte_count = std::mem::take(&mut queue.recent_bytes);
-            let busy_time = std::mem::take(&mut queue.recent_busy_time);
+            let backlog = queue.device.get_busy_until() - now;
+            let busy_time = std::mem::replace(&mut queue.recent_busy_time, backlog) - backlog;
             if !scored_duration.is_zero() {
                 queue.scored_bytes += byte_count;
                 queue.scored_busy_time += busy_time;
@@ -203,13 +205,15 @@ impl Fabric {
                 .min(queue.device.get_spare_time(now, deadline))
                 .max(Duration::from_nanos(1));
             let ends_at = (queue.device).queue_ingress(now, duration, transit.arrival_duration);
-            queue.recent_bytes += transit.full_size_bytes;
             queue.recent_busy_time += duration;
             transit.passed_link_count += 1;
             transit.arrival_duration = transit.arrival_duration.max(duration);
             if ends_at > now {
                 return Some(ends_at);
             }
+        }
+        for &(link_index, direction) in path {
+            self.links[link_index].queues[direction].recent_bytes += transit.full_size_bytes;
         }
         None
     }

@@ -28,7 +28,8 @@ impl<E: PayloadMode> Simulation<E> {
         self.usage.finish_round(elapsed);
         let is_scored = (elapsed.checked_sub(SAMPLE_INTERVAL))
             .is_some_and(|start| self.setup.plan.scored_time.contains(&start));
-        (self.get_fabric()).finish_sample(SAMPLE_INTERVAL * u32::from(is_scored));
+        let now = self.now;
+        (self.get_fabric()).finish_sample(now, SAMPLE_INTERVAL * u32::from(is_scored));
         if !self.hot_chain.is_empty() && elapsed <= self.setup.plan.scored_time.end {
             let block_count: usize = topology
                 .get_workers()
