@@ -4,9 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kvfleet_protocol::Role;
-use kvfleet_sim::{
-    FaultKind, FaultTarget, FaultTrigger, NodeIndex, ScriptedFault, Segment, Topology,
-};
+use kvfleet_sim::{Area, FaultKind, FaultTarget, FaultTrigger, NodeIndex, ScriptedFault, Topology};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -91,8 +89,8 @@ pub fn generate_faults(
                 duration = duration.min(CORRELATED_PAUSE);
                 topology.get_workers().filter(is_idle).collect()
             }
-            Scope::Segment(segment) => (0..topology.get_node_count())
-                .filter(|node| is_idle(node) && topology.locate_node(*node).contains(&segment))
+            Scope::Area(area) => (0..topology.get_node_count())
+                .filter(|node| is_idle(node) && topology.locate_node(*node).contains(&area))
                 .collect(),
         };
         let mut names = Vec::new();
@@ -122,7 +120,7 @@ enum Scope {
     /// One node of each role.
     Roles(Vec<Role>),
     Workers,
-    Segment(Segment),
+    Area(Area),
 }
 
 fn list_cases(topology: Topology) -> Vec<(FaultKind, Scope)> {
@@ -142,11 +140,11 @@ fn list_cases(topology: Topology) -> Vec<(FaultKind, Scope)> {
         topology.locations.get_zone_count() as usize,
     );
     for [first, last] in [
-        [0, domain_count - 1].map(Segment::Domain),
-        [0, zone_count - 1].map(Segment::Zone),
+        [0, domain_count - 1].map(Area::Domain),
+        [0, zone_count - 1].map(Area::Zone),
     ] {
-        for segment in [first, last].into_iter().filter(|_| first != last) {
-            cases.extend(GROUP_FAULTS.map(|kind| (kind, Scope::Segment(segment))));
+        for area in [first, last].into_iter().filter(|_| first != last) {
+            cases.extend(GROUP_FAULTS.map(|kind| (kind, Scope::Area(area))));
         }
     }
     cases

@@ -19,6 +19,7 @@ use rustc_hash::FxHashSet;
 use slab::Slab;
 
 use crate::cache_policies::CachePolicies;
+use crate::domain_router::DomainRouter;
 use crate::event::ClientInput;
 use crate::pipeline::{AnswerChecker, Arrivals, EndedRequest};
 use crate::topology::NodeIndex;
@@ -104,6 +105,7 @@ pub(crate) struct Clients {
     next_arrival: Option<(ScheduledRequest, Arc<Prompt>)>,
     serial_number: u64,
     first_gateway: NodeIndex,
+    domain_router: Option<DomainRouter>,
     gateway_statuses: Vec<GatewayStatus>,
     /// One for each client process. Requests are spread over them.
     resume_pacers: Vec<ResumePacer>,
@@ -146,6 +148,8 @@ impl Clients {
             next_arrival: None,
             serial_number: 0,
             first_gateway: gateways.start,
+            domain_router: (scenario.domain_routing)
+                .map(|routing| DomainRouter::new(scenario.topology, routing)),
             gateway_statuses: vec![GatewayStatus::Unreachable; gateways.len()],
             resume_pacers: (0..pacer_count).map(|_| ResumePacer::default()).collect(),
             abandoned_requests: FxHashSet::default(),
@@ -382,7 +386,10 @@ impl Clients {
         is_scored: bool,
     ) -> ClientKey {
         let gateway_count = self.gateway_statuses.len();
-        let gateway_index = arrival.index as usize % gateway_count;
+        let gateway_index = match &mut self.domain_router {
+            Some(router) => router.route_prompt(&arrival.prompt),
+            None => arrival.index as usize % gateway_count,
+        };
         self.serial_number += 1;
         let serial_number = self.serial_number;
         let slot = self.clients.insert(Client {

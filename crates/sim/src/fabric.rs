@@ -12,7 +12,7 @@ use kvfleet_protocol::{Timestamp, encode_frame};
 
 use crate::FaultKind;
 use crate::event::{Event, Packet};
-use crate::locations::Segment;
+use crate::locations::Area;
 use crate::network::NetworkFaults;
 use crate::payload_mode::PayloadMode;
 use crate::queue::KeySource;
@@ -51,7 +51,7 @@ struct Queue {
 }
 
 struct Link {
-    segment: Segment,
+    area: Area,
     full_size_rate: f64,
     queues: [Queue; 2],
 }
@@ -72,10 +72,10 @@ pub(crate) fn get_fabric_node(topology: Topology) -> NodeIndex {
     topology.schedulers as usize - 1
 }
 
-pub(crate) fn get_link_index(topology: Topology, segment: Segment) -> usize {
-    match segment {
-        Segment::Domain(index) => index,
-        Segment::Zone(index) => topology.get_domain_count() + index,
+pub(crate) fn get_link_index(topology: Topology, area: Area) -> usize {
+    match area {
+        Area::Domain(index) => index,
+        Area::Zone(index) => topology.get_domain_count() + index,
     }
 }
 
@@ -87,7 +87,7 @@ impl Fabric {
             .map(|node| {
                 topology
                     .locate_node(node)
-                    .map(|segment| get_link_index(topology, segment))
+                    .map(|area| get_link_index(topology, area))
             })
             .collect();
         let mut worker_counts =
@@ -97,12 +97,12 @@ impl Fabric {
         }
         let worker_rate = setup.config.hardware.link_rate.as_u64() as f64;
         let create_link = |(index, worker_count): (usize, u32)| {
-            let (segment, share) = match index.checked_sub(domain_count) {
-                None => (Segment::Domain(index), network.oversubscription.recip()),
-                Some(zone) => (Segment::Zone(zone), network.zone_link_share),
+            let (area, share) = match index.checked_sub(domain_count) {
+                None => (Area::Domain(index), network.oversubscription.recip()),
+                Some(zone) => (Area::Zone(zone), network.zone_link_share),
             };
             Link {
-                segment,
+                area,
                 // A domain of a very small fleet can hold only a gateway.
                 full_size_rate: share * f64::from(worker_count.max(1)) * worker_rate,
                 queues: Default::default(),
@@ -152,11 +152,11 @@ impl Fabric {
     pub fn get_usage(&self, scale: f64) -> SharedLinkUsage {
         let summarize_links = |links: &[Link]| {
             let sent_bytes = links.iter().map(|link| link.queues[OUTBOUND].scored_bytes);
-            let queues = (links.iter())
-                .flat_map(|link| link.queues.iter().map(|queue| (link.segment, queue)));
-            let (segment, queue) = queues.max_by_key(|(_, queue)| queue.scored_busy_time)?;
+            let queues =
+                (links.iter()).flat_map(|link| link.queues.iter().map(|queue| (link.area, queue)));
+            let (area, queue) = queues.max_by_key(|(_, queue)| queue.scored_busy_time)?;
             let busiest = UplinkUsage {
-                name: segment.to_string(),
+                name: area.to_string(),
                 mean_utilization: (queue.scored_busy_time).div_duration_f64(self.scored_duration),
                 max_utilization: queue.max_utilization,
             };
@@ -164,7 +164,7 @@ impl Fabric {
                 .then(|| ((sent_bytes.sum::<u64>() as f64 * scale) as u64, busiest))
         };
         let domain_count =
-            (self.links).partition_point(|link| matches!(link.segment, Segment::Domain(_)));
+            (self.links).partition_point(|link| matches!(link.area, Area::Domain(_)));
         let (uplinks, zone_links) = self.links.split_at(domain_count);
         let (cross_domain_bytes, busiest_uplink) = summarize_links(uplinks).unzip();
         let (cross_zone_bytes, busiest_zone_link) = summarize_links(zone_links).unzip();

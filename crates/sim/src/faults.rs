@@ -17,9 +17,7 @@ use crate::network::Partition;
 use crate::payload_mode::PayloadMode;
 use crate::simulation::{GlobalEvent, Simulation};
 use crate::topology::{NodeIndex, to_node_id};
-use crate::{
-    FaultKind, FaultLevel, FaultTarget, FaultTrigger, ScriptedFault, Segment, select_nodes,
-};
+use crate::{Area, FaultKind, FaultLevel, FaultTarget, FaultTrigger, ScriptedFault, select_nodes};
 
 /// The silence after which the real client leaves a gateway.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -97,7 +95,7 @@ impl<E: PayloadMode> Simulation<E> {
                 "--fault {script} names a node that is not a gateway, which delete requires"
             );
             anyhow::ensure!(
-                script.kind != FaultKind::SlowUplink || self.find_segments(&script).is_some(),
+                script.kind != FaultKind::SlowUplink || self.find_areas(&script).is_some(),
                 "--fault {script} names a target that is neither a domain nor a zone, which slow-uplink requires"
             );
             if script.kind == FaultKind::PartitionWorkers {
@@ -130,15 +128,12 @@ impl<E: PayloadMode> Simulation<E> {
     }
 
     /// Returns the targets of `script` if all of them are domains or zones.
-    fn find_segments(&self, script: &ScriptedFault) -> Option<Vec<Segment>> {
+    fn find_areas(&self, script: &ScriptedFault) -> Option<Vec<Area>> {
         let FaultTarget::Nodes { names, .. } = &script.target else {
             return None;
         };
         let topology = self.setup.scenario.topology;
-        names
-            .iter()
-            .map(|name| topology.find_segment(name))
-            .collect()
+        names.iter().map(|name| topology.find_area(name)).collect()
     }
 
     fn schedule_fault(
@@ -310,9 +305,9 @@ impl<E: PayloadMode> Simulation<E> {
         if script.kind != FaultKind::SlowUplink {
             return nodes.clone();
         }
-        let segments = self.find_segments(script).into_iter().flatten();
-        segments
-            .map(|segment| get_link_index(self.setup.scenario.topology, segment))
+        let areas = self.find_areas(script).into_iter().flatten();
+        areas
+            .map(|area| get_link_index(self.setup.scenario.topology, area))
             .collect()
     }
 

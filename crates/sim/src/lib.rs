@@ -8,6 +8,7 @@ mod clients;
 mod degradation;
 mod deletion;
 mod devices;
+mod domain_router;
 mod event;
 mod fabric;
 mod faults;
@@ -31,7 +32,8 @@ mod worker;
 
 pub use degradation::RETRANSMISSION_TIMEOUT;
 pub use deletion::{DeletionCounts, run_deletion_seed};
-pub use locations::{LocationOptions, Segment};
+pub use domain_router::DomainRouting;
+pub use locations::{Area, LocationOptions};
 pub use network::NetworkConditions;
 pub use parallel::choose_thread_count;
 pub use recovery::check_fault_run;

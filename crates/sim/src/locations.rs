@@ -38,12 +38,12 @@ impl LocationOptions {
 
 /// A domain or a zone: the nodes behind one shared link. Domains are numbered across all zones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Segment {
+pub enum Area {
     Domain(usize),
     Zone(usize),
 }
 
-impl std::fmt::Display for Segment {
+impl std::fmt::Display for Area {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Self::Domain(index) => write!(formatter, "domain-{index}"),
@@ -61,9 +61,8 @@ impl Topology {
         }
     }
 
-    /// Returns the domain and the zone of `node`. Nodes go to the domains in round-robin order,
-    /// and so do domains to the zones. Schedulers and gateways share the workers' domains.
-    pub fn locate_node(&self, node: NodeIndex) -> [Segment; 2] {
+    /// Nodes go to the domains in round-robin order. Schedulers and gateways share the workers' domains.
+    pub(crate) fn get_domain(&self, node: NodeIndex) -> usize {
         let role = self.get_role(node);
         let role_index = node - self.get_nodes(role).start;
         let (domain_count, zone_count) = (
@@ -71,7 +70,7 @@ impl Topology {
             self.locations.get_zone_count() as usize,
         );
         let prefill_domain_count = self.locations.count_domains(self.prefill_workers);
-        let domain = match role {
+        match role {
             Role::Scheduler => role_index % domain_count,
             Role::Gateway => {
                 let used_count =
@@ -83,13 +82,19 @@ impl Topology {
             }
             Role::Prefill => role_index % prefill_domain_count,
             _ => prefill_domain_count + role_index % (domain_count - prefill_domain_count),
-        };
-        [Segment::Domain(domain), Segment::Zone(domain % zone_count)]
+        }
     }
 
-    pub(crate) fn find_segment(&self, name: &str) -> Option<Segment> {
-        let mut segments = (0..self.get_node_count()).flat_map(|node| self.locate_node(node));
-        segments.find(|segment| segment.to_string() == name)
+    /// Returns the domain and the zone of `node`. Domains go to the zones in round-robin order.
+    pub fn locate_node(&self, node: NodeIndex) -> [Area; 2] {
+        let domain = self.get_domain(node);
+        let zone = domain % self.locations.get_zone_count() as usize;
+        [Area::Domain(domain), Area::Zone(zone)]
+    }
+
+    pub(crate) fn find_area(&self, name: &str) -> Option<Area> {
+        let mut areas = (0..self.get_node_count()).flat_map(|node| self.locate_node(node));
+        areas.find(|area| area.to_string() == name)
     }
 
     /// Returns the location that `node` announces. On a flat network it is unnamed.
@@ -97,9 +102,9 @@ impl Topology {
         if self.locations == LocationOptions::default() {
             return Location::default();
         }
-        let parse_name = |segment: Segment| segment.to_string().parse();
+        let parse_name = |area: Area| area.to_string().parse();
         let [domain, zone] = (self.locate_node(node))
-            .map(|segment| parse_name(segment).expect("the name is short and ASCII"));
+            .map(|area| parse_name(area).expect("the name is short and ASCII"));
         Location { zone, domain }
     }
 
@@ -128,33 +133,30 @@ mod tests {
     use super::*;
     use crate::topology::ROLES;
 
-    /// Returns the schedulers, gateways, prefill workers and decode workers in `segment`.
-    fn count_nodes(topology: Topology, segment: Segment) -> [usize; 4] {
-        let is_inside = |&node: &NodeIndex| topology.locate_node(node).contains(&segment);
+    /// Returns the schedulers, gateways, prefill workers and decode workers in `area`.
+    fn count_nodes(topology: Topology, area: Area) -> [usize; 4] {
+        let is_inside = |&node: &NodeIndex| topology.locate_node(node).contains(&area);
         ROLES.map(|role| topology.get_nodes(role).filter(is_inside).count())
     }
 
     #[test]
     fn each_role_is_spread_evenly() {
         let mut topology = Topology::new(3, 3, 48, 72);
-        assert_eq!(count_nodes(topology, Segment::Domain(0)), [3, 3, 48, 72]);
+        assert_eq!(count_nodes(topology, Area::Domain(0)), [3, 3, 48, 72]);
         topology.locations.zones = Some(3);
-        assert_eq!(count_nodes(topology, Segment::Domain(2)), [1, 1, 16, 24]);
+        assert_eq!(count_nodes(topology, Area::Domain(2)), [1, 1, 16, 24]);
         topology.locations.domain_size = Some(20);
         for index in 0..6 {
-            assert_eq!(count_nodes(topology, Segment::Domain(index))[2..], [8, 12]);
+            assert_eq!(count_nodes(topology, Area::Domain(index))[2..], [8, 12]);
         }
         let mut single_entry = topology;
         single_entry.locations.gateway_zones = Some(1);
-        assert_eq!(count_nodes(single_entry, Segment::Zone(0)), [1, 3, 16, 24]);
+        assert_eq!(count_nodes(single_entry, Area::Zone(0)), [1, 3, 16, 24]);
         topology.locations.has_single_role_domains = true;
         for index in 0..9 {
             let expected = if index < 3 { [16, 0] } else { [0, 12] };
-            assert_eq!(count_nodes(topology, Segment::Domain(index))[2..], expected);
-            assert_eq!(
-                count_nodes(topology, Segment::Zone(index % 3)),
-                [1, 1, 16, 24]
-            );
+            assert_eq!(count_nodes(topology, Area::Domain(index))[2..], expected);
+            assert_eq!(count_nodes(topology, Area::Zone(index % 3)), [1, 1, 16, 24]);
         }
     }
 }

@@ -216,27 +216,46 @@ impl<E: PayloadMode> Simulation<E> {
 
     /// Returns a node that is not serving, or has not rejoined the whole cluster.
     fn find_unready_node(&self) -> Option<&Node<E>> {
-        let worker_count = self.setup.scenario.topology.get_workers().len();
-        self.iter_nodes().find(|node| match &node.process {
+        let scenario = &self.setup.scenario;
+        let count_workers = |index| {
+            scenario
+                .list_fleet_nodes(index, scenario.topology.get_workers())
+                .len()
+        };
+        let is_unready = |&index: &NodeIndex| match &self.get_node(index).process {
             Some(Process::Scheduler(scheduler)) => {
                 let overview = scheduler.get_overview();
                 let active_count = overview.prefill_workers.active + overview.decode_workers.active;
                 !overview.is_ready
                     || !overview.is_index_complete
-                    || active_count as usize != worker_count
+                    || active_count as usize != count_workers(index)
             }
             Some(Process::Gateway(gateway)) => {
                 !gateway.is_ready()
-                    || gateway.get_state().connected_worker_count != worker_count as u64
+                    || gateway.get_state().connected_worker_count != count_workers(index) as u64
             }
             Some(Process::Worker(process)) => !process.worker.is_ready(),
             None => true,
-        })
+        };
+        (0..scenario.topology.get_node_count())
+            .find(is_unready)
+            .map(|index| self.get_node(index))
     }
 
+    /// Of independent domains, returns the state of one that is not clean, if there is one.
     fn get_fleet_state(&self) -> FleetState {
+        let (scenario, topology) = (&self.setup.scenario, self.setup.scenario.topology);
+        let fleet_count = (scenario.domain_routing).map_or(1, |_| topology.schedulers as usize);
+        (0..fleet_count)
+            .map(|scheduler| scenario.list_fleet_nodes(scheduler, 0..topology.get_node_count()))
+            .map(|nodes| self.collect_states(nodes))
+            .min_by_key(FleetState::is_clean)
+            .unwrap_or_default()
+    }
+
+    fn collect_states(&self, nodes: Vec<NodeIndex>) -> FleetState {
         let mut state = FleetState::default();
-        for node in self.iter_nodes() {
+        for node in nodes.into_iter().map(|node| self.get_node(node)) {
             let name = node.name.clone();
             match &node.process {
                 Some(Process::Scheduler(scheduler)) => {

@@ -383,7 +383,8 @@ impl<E: PayloadMode> Shard<E> {
             deployment: self.setup.config.model.get_deployment(),
         };
         let is_listed = role == Role::Scheduler && !self.unlisted_schedulers.contains(&peer);
-        let scheduler_rank = is_listed.then_some(peer as u32);
+        let scheduler_rank =
+            is_listed.then(|| self.setup.scenario.list_fleet_nodes(peer, 0..peer).len() as u32);
         NetworkEvent::Connected {
             peer: Box::new(info),
             scheduler_rank,

@@ -146,10 +146,8 @@ impl<E: PayloadMode> Shard<E> {
             role => Process::Worker(Box::new(self.create_worker(node, role, seed))),
         });
         // Two schedulers share one connection, which the later one dials.
-        for scheduler in topology
-            .get_nodes(Role::Scheduler)
-            .filter(|&other| other < node)
-        {
+        let schedulers = 0..node.min(topology.schedulers as usize);
+        for scheduler in self.setup.scenario.list_fleet_nodes(node, schedulers) {
             self.execute_command(node, NetworkCommand::Dial(to_node_id(scheduler)));
         }
         self.ready_inputs.push_back((node, Input::Timeout));
@@ -163,8 +161,10 @@ impl<E: PayloadMode> Shard<E> {
             saved: host.saved_log.clone(),
         };
         let mut scheduler = Scheduler::new(&self.setup.config, seed, self.now, Some(log));
-        let scheduler_count =
-            self.setup.scenario.topology.schedulers as usize - self.unlisted_schedulers.len();
+        let scenario = &self.setup.scenario;
+        let schedulers =
+            scenario.list_fleet_nodes(node, scenario.topology.get_nodes(Role::Scheduler));
+        let scheduler_count = schedulers.len() - self.unlisted_schedulers.len();
         scheduler
             .get_deletions_mut()
             .set_scheduler_count(scheduler_count);

@@ -1,12 +1,13 @@
 //! Everything that defines one simulation. Equal scenarios give equal histories.
 
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use kvfleet_bench::{Workload, WorkloadOptions};
 use kvfleet_config::Config;
 
-use crate::{NetworkConditions, ScriptedFault, Topology};
+use crate::{DomainRouting, NetworkConditions, NodeIndex, ScriptedFault, Topology};
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -16,6 +17,8 @@ pub struct Scenario {
     pub workload: WorkloadOptions,
     pub topology: Topology,
     pub network: NetworkConditions,
+    /// Makes each domain an independent fleet, which needs exactly one scheduler and one gateway.
+    pub domain_routing: Option<DomainRouting>,
     /// The share of each role's workers that compute at `straggler_speed`.
     pub straggler_share: f64,
     pub straggler_speed: f64,
@@ -82,6 +85,7 @@ impl Scenario {
                 oversubscription: 8.0,
                 zone_link_share: 0.01,
             },
+            domain_routing: None,
             straggler_share: 0.0,
             straggler_speed: 1.0,
             faults: Vec::new(),
@@ -95,6 +99,18 @@ impl Scenario {
             planted_bug: None,
             thread_count: 1,
         }
+    }
+
+    /// Returns those of `nodes` that are in the same fleet as `member`.
+    pub(crate) fn list_fleet_nodes(
+        &self,
+        member: NodeIndex,
+        nodes: Range<NodeIndex>,
+    ) -> Vec<NodeIndex> {
+        let get_fleet = |node| self.domain_routing.map(|_| self.topology.get_domain(node));
+        nodes
+            .filter(|&node| get_fleet(node) == get_fleet(member))
+            .collect()
     }
 
     /// Returns the workload, and the config as the workload adjusts it.

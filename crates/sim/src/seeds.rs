@@ -21,7 +21,7 @@ const FAULT_PHASE: Duration = Duration::from_secs(12);
 /// The share of pauses, stalls and losses that hit all workers, gateways or schedulers at once.
 const CORRELATED_SHARE: f64 = 0.4;
 /// The faults of nodes for each fault of a domain, and for each fault of a zone.
-const FAULTS_PER_SEGMENT_FAULT: usize = 10;
+const FAULTS_PER_AREA_FAULT: usize = 10;
 /// The longest fault of a seeded scenario.
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(4);
 /// The report allows 10 s for recovery, and scores the arrivals after that.
@@ -117,7 +117,7 @@ pub fn add_random_faults(scenario: &mut Scenario) -> anyhow::Result<()> {
     let fault_count = (fault_time.end - fault_time.start).as_secs().div_ceil(2) as usize;
     let faults = generate_faults(random, scenario.topology, fault_time.clone(), fault_count);
     scenario.faults.extend(faults);
-    add_segment_faults(random, scenario, fault_time);
+    add_area_faults(random, scenario, fault_time);
     Ok(())
 }
 
@@ -201,13 +201,13 @@ fn generate_timing(
 }
 
 /// Adds faults of whole domains and zones, in proportion to the faults that `scenario` has.
-fn add_segment_faults(random: &mut impl Rng, scenario: &mut Scenario, time: Range<Duration>) {
+fn add_area_faults(random: &mut impl Rng, scenario: &mut Scenario, time: Range<Duration>) {
     use FaultKind::*;
     let topology = scenario.topology;
     // A single zone is the whole cluster.
     let level_count = usize::from(topology.get_domain_count() > 1)
         + usize::from(topology.locations.get_zone_count() > 1);
-    for _ in 0..level_count * scenario.faults.len().div_ceil(FAULTS_PER_SEGMENT_FAULT) {
+    for _ in 0..level_count * scenario.faults.len().div_ceil(FAULTS_PER_AREA_FAULT) {
         let kind = pick(
             random,
             &[
@@ -220,9 +220,9 @@ fn add_segment_faults(random: &mut impl Rng, scenario: &mut Scenario, time: Rang
                 SlowUplink,
             ],
         );
-        let segments = topology.locate_node(random.random_range(topology.get_workers()));
+        let areas = topology.locate_node(random.random_range(topology.get_workers()));
         let target = FaultTarget::Nodes {
-            names: vec![pick(random, &segments[..level_count]).to_string()],
+            names: vec![pick(random, &areas[..level_count]).to_string()],
             peers: Vec::new(),
         };
         scenario

@@ -88,7 +88,14 @@ impl<E: PayloadMode> Simulation<E> {
             "the run is longer than the limit of {max_hours} hours"
         );
         network.validate()?;
-        scenario.topology.validate_locations()?;
+        let topology = scenario.topology;
+        topology.validate_locations()?;
+        let domain_count = topology.get_domain_count() as u32;
+        ensure!(
+            scenario.domain_routing.is_none()
+                || [topology.schedulers, topology.gateways] == [domain_count; 2],
+            "--independent-domains needs one scheduler and one gateway for each of the {domain_count} domains, so it cannot be used with --find fleet"
+        );
         let hot_chain = plan.hot_time.as_ref().map(|_| {
             let namespace = derive_namespace(&config.model, &plan.tenants[0].name, None);
             E::build_prompt(&workload.get_hot_prefix(), namespace, &config.model).chain

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use common::{create_scenario, run_scenario};
 use kvfleet_config::PolicyName;
-use kvfleet_sim::{Scenario, check_fault_run};
+use kvfleet_sim::{DomainRouting, Scenario, check_fault_run};
 
 /// Returns 8+12 workers in two zones of two domains, with a policy that ignores their locations.
 fn create_zoned_scenario(seconds: u64, faults: &[&str]) -> Scenario {
@@ -96,4 +96,20 @@ fn the_fleet_recovers_from_the_loss_and_the_isolation_of_a_domain_and_a_zone() {
     let report = run_scenario(&scenario);
     check_fault_run(&scenario, &report).unwrap();
     assert!(report.figures["worker_failures"] > 0.0);
+}
+
+#[test]
+fn independent_domains_reuse_their_sessions_blocks_without_their_uplinks() {
+    let mut scenario = create_zoned_scenario(20, &[]);
+    (scenario.topology.schedulers, scenario.topology.gateways) = (4, 4);
+    scenario.config.policy.name = PolicyName::Mooncake;
+    scenario.domain_routing = Some(DomainRouting::Hash);
+    let report = run_scenario(&scenario);
+    report.require_no_violations().unwrap();
+    assert_eq!(report.cross_domain_bytes_per_prompt_byte, Some(0.0));
+    assert!(
+        report.total.hit_ratio > 0.95 * report.reference_hit_ratio,
+        "{report}"
+    );
+    assert!(report.total.good_share > 0.97, "{report}");
 }

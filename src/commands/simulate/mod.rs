@@ -16,8 +16,8 @@ use kvfleet_bench::{FleetSize, Report, ReportOptions, WorkloadOptions};
 use kvfleet_config::{ConfigArgs, PolicyName};
 use kvfleet_model::duration::parse_duration;
 use kvfleet_sim::{
-    FaultTarget, LocationOptions, Objective, Scenario, ScriptedFault, Search, Topology,
-    add_random_faults, check_fault_run, choose_thread_count, estimate_busy_workers,
+    DomainRouting, FaultTarget, LocationOptions, Objective, Scenario, ScriptedFault, Search,
+    Topology, add_random_faults, check_fault_run, choose_thread_count, estimate_busy_workers,
     generate_scenario, parse_share, run_simulation,
 };
 use rayon::prelude::*;
@@ -30,7 +30,8 @@ const MAX_REAL_PAYLOAD_WORKERS: u32 = 100;
 const SEED_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The flags and groups of flags that `--seeds` replaces.
-const SCENARIO_FLAGS: [&str; 24] = [
+const SCENARIO_FLAGS: [&str; 25] = [
+    "independent_domains",
     "LocationOptions",
     "oversubscription",
     "zone_link_share",
@@ -83,6 +84,10 @@ pub struct Args {
     /// The rate of a zone's link, as a share of its workers' total link rate [default: 1%]
     #[arg(long, value_name = "SHARE", value_parser = parse_share)]
     zone_link_share: Option<f64>,
+    /// Run one independent fleet in each domain, behind a load balancer that keeps each session in
+    /// one domain
+    #[arg(long, value_name = "ROUTING", conflicts_with_all = ["gateways", "schedulers", "gateway_zones", "has_single_role_domains"])]
+    independent_domains: Option<DomainRouting>,
     /// One-way network latency
     #[arg(long, value_name = "TIME", default_value = "500us", value_parser = parse_duration)]
     latency: Duration,
@@ -370,6 +375,9 @@ fn create_base_scenario(args: &Args, seed: u64) -> anyhow::Result<Scenario> {
     if let Some(worker_count) = args.workers {
         topology.set_fleet(FleetSize::from_elastic_workers(worker_count));
     }
+    if args.independent_domains.is_some() {
+        [topology.schedulers, topology.gateways] = [topology.get_domain_count() as u32; 2];
+    }
     let mut config = args.config.load_config()?;
     config.worker.jitter = args.jitter.unwrap_or(config.worker.jitter);
     config
@@ -391,6 +399,7 @@ fn create_base_scenario(args: &Args, seed: u64) -> anyhow::Result<Scenario> {
     (network.latency, network.report_delay) = (args.latency, args.report_delay);
     network.oversubscription = args.oversubscription.unwrap_or(network.oversubscription);
     network.zone_link_share = args.zone_link_share.unwrap_or(network.zone_link_share);
+    scenario.domain_routing = args.independent_domains;
     scenario.straggler_share = args.stragglers;
     scenario.straggler_speed = args.straggler_speed;
     scenario.faults = scripts.clone();

@@ -67,6 +67,8 @@ fn describe_conditions(args: &Args, scenario: &Scenario) -> String {
                 "zones": topology.locations.zones,
                 "domain_size": topology.locations.domain_size,
                 "single_role_domains": topology.locations.has_single_role_domains,
+                "gateway_zones": topology.locations.gateway_zones,
+                "independent_domains": scenario.domain_routing.map(|routing| format!("{routing:?}")),
                 "oversubscription": network.oversubscription,
                 "zone_link_share": network.zone_link_share,
                 "stream_interval": config.worker.stream_interval.as_secs_f64(),
