@@ -21,6 +21,11 @@ fn read_stdout(output: Output) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
+fn has_row(text: &str, name: &str, content: &str) -> bool {
+    text.lines()
+        .any(|row| row.starts_with(name) && row.contains(content))
+}
+
 #[test]
 fn status_explains_a_request_and_survives_the_loss_of_nodes() {
     let cluster = TestCluster::start(&[]);
@@ -59,19 +64,41 @@ fn status_explains_a_request_and_survives_the_loss_of_nodes() {
     cluster.send_signal("decode-1", Signal::SIGKILL);
     wait_until("status shows both losses", || {
         let text = read_stdout(run_status(&cluster, &[]));
-        let has_row = |name, state| {
-            text.lines()
-                .any(|row| row.starts_with(name) && row.contains(state))
-        };
-        (has_row("http", "no status")
-            && has_row("decode-1", "disconnected")
-            && has_row("scheduler-0", "lost")
-            && has_row("gateway-0", "active")
+        (has_row(&text, "http", "no status")
+            && has_row(&text, "decode-1", "disconnected")
+            && has_row(&text, "scheduler-0", "lost")
+            && has_row(&text, "gateway-0", "active")
             && text.contains("with impaired nodes")
-            && has_row("decode ", "2 / 3"))
+            && has_row(&text, "decode ", "2 / 3"))
         .then_some(())
     });
     let status: Value =
         serde_json::from_str(&read_stdout(run_status(&cluster, &["--json"]))).unwrap();
     assert_eq!(status["workers"].as_array().unwrap().len(), 5);
+}
+
+#[test]
+fn status_and_the_manifest_show_zones_and_domains() {
+    let cluster = TestCluster::start(&["--zones=2", "--domain-size=2"]);
+    let manifest = std::fs::read(cluster.state_directory.path().join("cluster.json")).unwrap();
+    let manifest: Value = serde_json::from_slice(&manifest).unwrap();
+    let process = &manifest["processes"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .find(|process| process["name"] == "decode-1")
+        .unwrap();
+    assert_eq!(
+        [&process["zone"], &process["domain"]],
+        ["zone-1", "domain-3"]
+    );
+    cluster.send_signal("decode-1", Signal::SIGKILL);
+    wait_until("status shows the loss in its zone and domain", || {
+        let text = read_stdout(run_status(&cluster, &[]));
+        (has_row(&text, "zone-0", "2 / 2")
+            && has_row(&text, "zone-1", "0 / 1")
+            && has_row(&text, "  domain-3", "0 / 1")
+            && has_row(&text, "decode-1 (zone-1/domain-3)", "disconnected"))
+        .then_some(())
+    });
 }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use kvfleet_config::PolicyName;
-use kvfleet_protocol::{OutcomeTotals, Role};
+use kvfleet_protocol::{Location, LocationName, OutcomeTotals, Role};
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
@@ -32,6 +32,8 @@ pub struct SchedulerStatus {
     /// The recent ones, the newest first.
     #[serde(default)]
     pub role_switches: Vec<RoleSwitchStatus>,
+    /// Each zone, followed by its domains. Empty if no worker has a location.
+    pub areas: Vec<AreaStatus>,
     /// The most requested first.
     pub hot_prefixes: Vec<HotPrefix>,
     /// The last 15 s.
@@ -135,6 +137,8 @@ impl GatewayCondition {
 pub struct GatewayStatus {
     pub name: String,
     pub address: SocketAddr,
+    #[serde(flatten)]
+    pub location: Location,
     pub condition: GatewayCondition,
     /// The time since the last report, if that is not current.
     pub absent_seconds: Option<f64>,
@@ -256,6 +260,8 @@ impl WorkerCondition {
 pub struct WorkerStatus {
     pub name: Arc<str>,
     pub address: SocketAddr,
+    #[serde(flatten)]
+    pub location: Location,
     pub role: Role,
     /// Its deployment, unless this scheduler plans that. `role` is then `auto`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -279,6 +285,42 @@ pub struct WorkerStatus {
 impl WorkerStatus {
     pub fn can_take_requests(&self) -> bool {
         self.condition.is_available() && !self.is_excluded
+    }
+}
+
+/// A domain, or without `domain` a whole zone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AreaStatus {
+    pub zone: LocationName,
+    pub domain: Option<LocationName>,
+    pub prefill: PoolStatus,
+    pub decode: PoolStatus,
+}
+
+/// The workers of one role, except those that were stopped.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct PoolStatus {
+    pub worker_count: u32,
+    /// Those that take requests and are not degraded.
+    pub available_count: u32,
+    /// Over those that report.
+    pub mean_load_ratio: f32,
+}
+
+impl PoolStatus {
+    pub fn new<'a>(workers: impl IntoIterator<Item = &'a WorkerStatus>, role: Role) -> Self {
+        let (mut pool, mut reporting_count, mut load_sum) = (Self::default(), 0, 0.0);
+        for worker in workers {
+            if worker.role == role && worker.condition != WorkerCondition::Stopped {
+                let is_degraded = worker.condition == WorkerCondition::Degraded;
+                pool.worker_count += 1;
+                pool.available_count += u32::from(worker.can_take_requests() && !is_degraded);
+                reporting_count += u32::from(worker.condition.is_available());
+                load_sum += worker.usage.load_ratio;
+            }
+        }
+        pool.mean_load_ratio = load_sum / reporting_count.max(1) as f32;
+        pool
     }
 }
 

@@ -5,10 +5,10 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clap::ValueEnum;
 use comfy_table::{CellAlignment, Table, presets};
-use kvfleet_protocol::Role;
+use kvfleet_protocol::{Location, LocationName, Role};
 use kvfleet_scheduler::deletion::DeletionStatus;
 use kvfleet_scheduler::status::{
-    SchedulerCondition, SchedulerStatus, WorkerCondition, WorkerStatus,
+    PoolStatus, SchedulerCondition, SchedulerStatus, WorkerCondition, WorkerStatus,
 };
 
 /// The workers that are listed without `--all`, unless more are impaired.
@@ -35,6 +35,7 @@ pub fn format_status(
         format_schedulers(status, urls, results),
         format_gateways(status),
         format_roles(&status.workers) + &format_split(status),
+        format_areas(status),
         format_switches(status, is_all),
         format_workers(&status.workers, is_all),
         format_deletions(&status.deletions),
@@ -108,7 +109,7 @@ fn format_refusals(status: &SchedulerStatus) -> String {
 fn format_gateways(status: &SchedulerStatus) -> String {
     let rows = status.gateways.iter().map(|gateway| {
         [
-            escape_controls(&gateway.name),
+            format_node_name(&gateway.name, &gateway.location),
             format_state(gateway.condition, gateway.absent_seconds),
             format_count(gateway.connected_worker_count),
             format_count(gateway.active_request_count),
@@ -252,29 +253,67 @@ fn format_traffic(status: &SchedulerStatus) -> String {
     )
 }
 
+fn format_availability(pool: PoolStatus) -> String {
+    format!("{} / {}", pool.available_count, pool.worker_count)
+}
+
+fn format_area_name(name: &LocationName) -> &str {
+    Some(name.as_str())
+        .filter(|name| !name.is_empty())
+        .unwrap_or("(unnamed)")
+}
+
+/// Appends the location to the name of a node that has one.
+fn format_node_name(name: &str, location: &Location) -> String {
+    match *location == Location::default() {
+        true => escape_controls(name),
+        false => format!(
+            "{} ({}/{})",
+            escape_controls(name),
+            location.zone,
+            location.domain
+        ),
+    }
+}
+
+fn format_areas(status: &SchedulerStatus) -> String {
+    if status.areas.is_empty() {
+        return String::new();
+    }
+    let rows = status.areas.iter().map(|area| {
+        [
+            match &area.domain {
+                Some(domain) => format!("  {}", format_area_name(domain)),
+                None => format_area_name(&area.zone).to_owned(),
+            },
+            format_availability(area.prefill),
+            format_ratio(area.prefill.mean_load_ratio),
+            format_availability(area.decode),
+            format_ratio(area.decode.mean_load_ratio),
+        ]
+    });
+    format_table(
+        ["ZONE AND DOMAIN", "PREFILL", "LOAD", "DECODE", "LOAD"],
+        1,
+        rows,
+    )
+}
+
 fn format_roles(workers: &[WorkerStatus]) -> String {
     let rows = [Role::Prefill, Role::Decode].map(|role| {
-        let members = || {
-            workers.iter().filter(move |worker| {
-                worker.role == role && worker.condition != WorkerCondition::Stopped
-            })
-        };
-        let available_count = members()
-            .filter(|worker| worker.can_take_requests())
-            .filter(|worker| worker.condition != WorkerCondition::Degraded)
-            .count();
-        let usages: Vec<_> = members()
-            .filter(|worker| worker.condition.is_available())
+        let pool = PoolStatus::new(workers, role);
+        let usages: Vec<_> = workers
+            .iter()
+            .filter(|worker| worker.role == role && worker.condition.is_available())
             .map(|worker| worker.usage)
             .collect();
-        let load_sum: f32 = usages.iter().map(|usage| usage.load_ratio).sum();
         let link_ratios = usages
             .iter()
             .map(|usage| usage.egress_ratio.max(usage.ingress_ratio));
         [
             role.as_str().to_owned(),
-            format!("{} / {}", available_count, members().count()),
-            format_ratio(load_sum / usages.len().max(1) as f32),
+            format_availability(pool),
+            format_ratio(pool.mean_load_ratio),
             format_ratio(link_ratios.fold(0.0, f32::max)),
             format_capacity(
                 usages.iter().map(|usage| usage.dram_used_bytes).sum(),
@@ -353,11 +392,18 @@ fn format_workers(workers: &[WorkerStatus], is_all: bool) -> String {
             DEFAULT_WORKER_ROWS.max(workers.iter().filter(|worker| is_impaired(worker)).count()),
         );
     }
-    listed.sort_by_key(|worker| (worker.role, worker.name.len(), &worker.name));
+    listed.sort_by_key(|worker| {
+        (
+            &worker.location,
+            worker.role,
+            worker.name.len(),
+            &worker.name,
+        )
+    });
     let rows = listed.iter().map(|worker| {
         let usage = worker.usage;
         let mut row = [
-            escape_controls(&worker.name),
+            format_node_name(&worker.name, &worker.location),
             worker.address.to_string(),
             match (&worker.other_deployment, worker.next_role) {
                 (Some(deployment), _) => escape_controls(deployment),

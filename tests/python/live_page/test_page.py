@@ -118,3 +118,17 @@ def test_1000_workers_fit_and_a_selection_survives_refreshes(start_cluster, page
     expect(page.locator("#workers td:first-child")).to_have_text(["decode-123"])
     page.set_viewport_size({"width": 400, "height": 800})
     assert page.evaluate("document.documentElement.scrollWidth") <= 400
+
+
+def test_workers_are_grouped_by_zone_and_domain(start_cluster, page):
+    cluster = start_cluster("--prefill=4", "--decode=4", "--zones=2", "--domain-size=2")
+    page.goto(cluster.get_page_url())
+    expect(page.locator("#areas td:first-child")).to_have_text(
+        ["zone-0", "domain-0", "domain-2", "zone-1", "domain-1", "domain-3"]
+    )
+    expect(find_row(page, "areas", "zone-1").locator("td").nth(1)).to_have_text(
+        "2 of 2"
+    )
+    save_screenshot(page, "zones")
+    page.fill("#filter", "domain-3")
+    expect(page.locator("#worker-caption")).to_have_text("Showing 2 of 8")

@@ -15,7 +15,7 @@ use crate::status::{
     GatewayStatus, HotPrefix, Overview, RefusalCount, SchedulerStatus, Targets, Totals, Verdict,
     WorkerCondition, WorkerCounts, WorkerStatus, WorkerUsage,
 };
-use crate::telemetry::{DecisionRecord, LookupReply, compute_verdict};
+use crate::telemetry::{DecisionRecord, LookupReply, compute_verdict, summarize_areas};
 use crate::workers::{RoleCounts, Suspension, WorkerState};
 
 /// The share of requests that must be good.
@@ -47,6 +47,7 @@ pub(super) fn get_worker_status(
     let mut status = WorkerStatus {
         name: session.name.clone(),
         address: state.id.to_address(),
+        location: session.location.clone(),
         role: state.role,
         other_deployment: session.other_deployment.as_ref().map(ToString::to_string),
         next_role: (session.role_status.switch.as_ref()).map(|switch| switch.target),
@@ -178,6 +179,7 @@ impl Scheduler {
             gateway_names: connected.map(|(_, name)| name.to_owned()).collect(),
             refusals: count_refusals(&gateways, &refusal_rates),
             gateways,
+            areas: summarize_areas(&workers),
             other_schedulers: self.telemetry.gateway_monitor.list_schedulers(now),
             workers,
             role_switches: self.telemetry.switch_log.list_switches(now),

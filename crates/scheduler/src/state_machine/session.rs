@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use kvfleet_model::ModelConfig;
 use kvfleet_protocol::{
-    Deployment, NodeInfo, Role, RoleAuthority, RoleStatus, Timestamp, WorkerProfile, WorkerReport,
+    Deployment, Location, NodeInfo, Role, RoleAuthority, RoleStatus, Timestamp, WorkerProfile,
+    WorkerReport,
 };
 
 use super::report_stream::{ReportStream, StreamSettings};
@@ -15,6 +16,7 @@ const MAX_SLOW_SSD_PERCENT: f64 = 50.0;
 
 pub(super) struct Session {
     pub name: Arc<str>,
+    pub location: Location,
     pub incarnation: u64,
     /// Its deployment, unless this scheduler plans that. Such a worker only holds blocks here.
     pub other_deployment: Option<Box<Deployment>>,
@@ -48,6 +50,7 @@ impl Session {
         };
         Self {
             name: peer.name.as_str().into(),
+            location: peer.location.clone(),
             incarnation: peer.incarnation,
             other_deployment,
             first_seen_at,

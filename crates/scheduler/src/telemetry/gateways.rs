@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    GatewayReport, Message, NetworkCommand, NodeId, NodeInfo, OutcomeTotals, SchedulerContact,
-    Timestamp,
+    GatewayReport, Location, Message, NetworkCommand, NodeId, NodeInfo, OutcomeTotals,
+    SchedulerContact, Timestamp,
 };
 
 use super::departures::{DEPARTURE_RETENTION, can_be_successor};
@@ -21,6 +21,7 @@ const MAX_GATEWAY_COUNT: usize = 1000;
 
 struct Gateway {
     name: String,
+    location: Location,
     is_connected: bool,
     /// The first connection from its address.
     first_seen_at: Timestamp,
@@ -78,6 +79,7 @@ impl GatewayMonitor {
         }
         let gateway = Gateway {
             name: peer.name.clone(),
+            location: peer.location.clone(),
             is_connected: true,
             first_seen_at: first_seen_at.unwrap_or(now),
             last_seen_at: now,
@@ -207,6 +209,7 @@ impl GatewayMonitor {
             let current = gateway.get_current_report(now);
             GatewayStatus {
                 name: gateway.name.clone(),
+                location: gateway.location.clone(),
                 address: id.to_address(),
                 condition: gateway.get_condition(now),
                 absent_seconds: current

@@ -1,5 +1,6 @@
 //! What the scheduler records for operators. Nothing here affects a plan.
 
+mod areas;
 mod decisions;
 mod departures;
 mod gateways;
@@ -10,6 +11,7 @@ mod usage;
 mod verdict;
 
 pub use crate::planner::{Explanation, ShedCause};
+pub(crate) use areas::summarize_areas;
 pub(crate) use decisions::DecisionLog;
 pub use decisions::{DecisionRecord, DecisionResult, PlanState};
 pub(crate) use departures::{Departures, can_be_successor};

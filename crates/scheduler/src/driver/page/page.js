@@ -16,7 +16,12 @@ const formatTime = (time) => new Date(time).toLocaleTimeString("en-GB");
 const divide = (amount, limit) => (limit > 0 ? amount / limit : 0);
 const addNumbers = (values) => values.reduce((sum, value) => sum + value, 0);
 const compareText = new Intl.Collator("en", { numeric: true }).compare;
-const sortByName = (nodes) => nodes.toSorted((left, right) => compareText(left.name, right.name));
+const describeLocation = ({ zone, domain }) => [zone, domain].filter(Boolean).join("/");
+const sortNodes = (nodes) =>
+  nodes.toSorted((left, right) => compareAreas(left, right) || compareText(left.name, right.name));
+// A zone precedes its domains.
+const compareAreas = (left, right) =>
+  compareText(left.zone ?? "", right.zone ?? "") || compareText(left.domain ?? "", right.domain ?? "");
 
 // The states of workers, gateways and schedulers that are not normal.
 const SEVERITIES = {
@@ -97,8 +102,10 @@ const WORKER_METRICS = {
 const isSwitching = (worker) => worker.next_role !== null && !isAbsent(worker);
 const describeRole = (worker) => (isSwitching(worker) ? `${worker.role} → ${worker.next_role}` : worker.role);
 
+const describeNode = (node) => [node.name, describeLocation(node)].filter(Boolean).join(" · ");
+
 const createNodeTable = (kind, textColumns, figureColumns) => ({
-  columns: { Name: (node) => node.name, ...textColumns, State: describeState, ...figureColumns },
+  columns: { Name: describeNode, ...textColumns, State: describeState, ...figureColumns },
   textColumnCount: Object.keys(textColumns).length + 2,
   getKey: (node) => node.address,
   getClassName: getSeverity,
@@ -138,6 +145,28 @@ const GATEWAY_TABLE = createNodeTable(
 );
 
 const SCHEDULER_TABLE = createNodeTable("scheduler", {}, { Workers: (node) => formatCount(node.active_worker_count) });
+
+const formatAvailability = (pool) => `${formatCount(pool.available_count)} of ${formatCount(pool.worker_count)}`;
+
+function getAreaSeverity({ prefill, decode }) {
+  const availableCount = prefill.available_count + decode.available_count;
+  if (availableCount === prefill.worker_count + decode.worker_count) return "";
+  return availableCount === 0 ? "critical" : "warning";
+}
+
+const AREA_TABLE = {
+  columns: {
+    Name: (area) => (area.domain ?? area.zone) || "(unnamed)",
+    "Prefill available": (area) => formatAvailability(area.prefill),
+    "Prefill load": (area) => formatRatio(area.prefill.mean_load_ratio),
+    "Decode available": (area) => formatAvailability(area.decode),
+    "Decode load": (area) => formatRatio(area.decode.mean_load_ratio),
+  },
+  textColumnCount: 1,
+  getKey: (area) => JSON.stringify([area.zone, area.domain]),
+  getClassName: (area) => `${area.domain === null ? "zone" : "domain"} ${getAreaSeverity(area)}`,
+  emptyText: "No worker has a zone or a domain.",
+};
 
 const REFUSAL_CAUSES = {
   prefill_overload: "Prefill queues, links or SSDs would make the first token late.",
@@ -195,7 +224,7 @@ function renderCells(role, workers, metric) {
     const cell = createElement("i", `cell ${getSeverity(worker)}`);
     const ratio = formatRatio(WORKER_METRICS[metric](worker));
     cell.style.setProperty("--ratio", ratio);
-    cell.title = `${worker.name} (${worker.condition})${isAbsent(worker) ? "" : `: ${metric} ${ratio}`}`;
+    cell.title = `${describeNode(worker)} (${worker.condition})${isAbsent(worker) ? "" : `: ${metric} ${ratio}`}`;
     cell.dataset.key = worker.address;
     return cell;
   });
@@ -214,7 +243,7 @@ function renderCells(role, workers, metric) {
 }
 
 function renderWorkers() {
-  const workers = sortByName(latestStatus?.workers ?? []);
+  const workers = sortNodes(latestStatus?.workers ?? []);
   const cellSize = workers.length <= 100 ? 26 : workers.length <= 2000 ? 13 : 6;
   getElement("fleet").style.setProperty("--size", `${cellSize}px`);
   for (const role of ["prefill", "decode"]) {
@@ -225,7 +254,7 @@ function renderWorkers() {
   const getRatio = WORKER_METRICS[getElement("order").value] ?? (() => 0);
   const getRank = (worker) => ({ critical: 4, warning: 3, draining: 2, muted: -1 })[getSeverity(worker)] ?? getRatio(worker);
   const matches = workers
-    .filter((worker) => `${worker.name} ${worker.address} ${worker.condition}`.toLowerCase().includes(filter))
+    .filter((worker) => `${describeNode(worker)} ${worker.address} ${worker.condition}`.toLowerCase().includes(filter))
     .sort((left, right) => getRank(right) - getRank(left));
   patchTable(getElement("workers"), WORKER_TABLE, matches);
   patchText(getElement("worker-caption"), `Showing ${formatCount(matches.length)} of ${formatCount(workers.length)}`);
@@ -278,8 +307,10 @@ function renderStatus() {
     condition: overview.is_index_complete ? "ready" : overview.is_ready ? "incomplete" : "unready",
     active_worker_count: overview.prefill_workers.active + overview.decode_workers.active,
   };
-  patchTable(getElement("gateways"), GATEWAY_TABLE, sortByName(latestStatus.gateways));
-  patchTable(getElement("schedulers"), SCHEDULER_TABLE, sortByName([ownRow, ...latestStatus.other_schedulers]));
+  patchTable(getElement("gateways"), GATEWAY_TABLE, sortNodes(latestStatus.gateways));
+  patchTable(getElement("schedulers"), SCHEDULER_TABLE, sortNodes([ownRow, ...latestStatus.other_schedulers]));
+  getElement("area-section").hidden = latestStatus.areas.length === 0;
+  patchTable(getElement("areas"), AREA_TABLE, latestStatus.areas.toSorted(compareAreas));
   renderWorkers();
   renderRoles(latestStatus);
   patchTable(getElement("refusals"), REFUSAL_TABLE, latestStatus.refusals);
