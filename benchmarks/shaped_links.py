@@ -3,17 +3,22 @@
 
     cargo build --release
     sudo benchmarks/shaped_links.py --rates 100 -- --load 0.9 --duration 60s
+    sudo benchmarks/shaped_links.py --prefill 24 --zones 3 -- --load 0.9 --warm-up 40s
 
 Each worker runs with TLS in its own network namespace, and is told no link rate. A token bucket
 filter shapes each direction of its link. At 18 bytes a token, 200 Mbit/s is the link of the default
 hardware profile. Arguments after `--` go to `kvfleet bench`. The last line of output is a JSON
 summary. Runs share no address or file, so several can run at once.
 
+With --zones, the workers of a zone share one more shaped link to the other zones' workers. The
+traffic of schedulers and gateways bypasses it, because it does not shrink with --bytes-per-token.
+
 Needs Linux, root, iproute2 and util-linux, and nftables for --loss.
 """
 
 import argparse
 import ctypes
+import itertools
 import json
 import os
 import random
@@ -70,6 +75,20 @@ def parse_arguments() -> argparse.Namespace:
         metavar="SECONDS:MBIT,...",
         help="new rates at this time after the start of the load; may repeat",
     )
+    add(
+        "--zones",
+        type=int,
+        default=1,
+        choices=range(1, 10),
+        metavar="N",
+        help="zones, which the nodes take in turn (1)",
+    )
+    add(
+        "--zone-link-share",
+        type=float,
+        default=0.01,
+        help="rate of a zone's link over the total rate of its workers (0.01)",
+    )
     add("--buffer", default="20ms", help="queue length of each link (20ms)")
     add("--burst", default="64kb", help="size of each token bucket (64kb)")
     add("--mtu", type=int, default=9000)
@@ -85,6 +104,10 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     arguments.decode = arguments.decode or (3 * arguments.prefill + 1) // 2
     arguments.worker_count = arguments.prefill + arguments.decode
+    if arguments.zones > arguments.worker_count:
+        parser.error(f"--zones exceeds the {arguments.worker_count} workers")
+    if not 0 < arguments.zone_link_share <= 1:
+        parser.error("--zone-link-share must be above 0 and at most 1")
     return arguments
 
 
@@ -128,15 +151,43 @@ def get_mac_address(host: str) -> str:
     return (b"\x02\x00" + socket.inet_aton(host)).hex(":")
 
 
+def create_zone_bridges(arguments: argparse.Namespace) -> list[str]:
+    """Returns the bridge of each zone, which has one trunk to `switch` and one to `core`."""
+    if arguments.zones == 1:
+        return ["switch"]
+    bridges = [f"zone{zone}" for zone in range(arguments.zones)]
+    commands = [f"link add name {name} up type bridge" for name in ["core", *bridges]]
+    for bridge, hub in itertools.product(bridges, ["switch", "core"]):
+        outbound, inbound = f"{bridge}-{hub}", f"{hub}-{bridge}"
+        # No frame passes between two isolated ports, so the trunks form no loop.
+        isolated_ports = [outbound, inbound] if hub == "switch" else [outbound]
+        commands += [
+            f"link add name {outbound} type veth peer name {inbound}",
+            f"link set {outbound} master {bridge}",
+            f"link set {inbound} master {hub}",
+            *(
+                f"link set {port} type bridge_slave isolated on"
+                for port in isolated_ports
+            ),
+            *(
+                f"link set {port} mtu {arguments.mtu} up"
+                for port in [outbound, inbound]
+            ),
+        ]
+    run_command("ip -batch -", "\n".join(commands))
+    return bridges
+
+
 def create_network(arguments: argparse.Namespace) -> None:
     Path("/run/netns").mkdir(exist_ok=True)
     run_command("mount -t tmpfs tmpfs /run/netns")
     run_command("ip link add name switch type bridge")
+    bridges = create_zone_bridges(arguments)
     for index in range(arguments.worker_count):
-        name = f"worker{index}"
+        name, bridge = f"worker{index}", bridges[index % arguments.zones]
         run_command(f"ip netns add {name}")
         run_command(f"ip link add name {name} type veth peer name uplink netns {name}")
-        run_command(f"ip link set {name} mtu {arguments.mtu} master switch up")
+        run_command(f"ip link set {name} mtu {arguments.mtu} master {bridge} up")
         host = get_worker_host(index)
         configure_interface(arguments, f"ip netns exec {name}", "uplink", host)
     configure_interface(arguments, "", "switch", CONTROL_HOST)
@@ -144,11 +195,25 @@ def create_network(arguments: argparse.Namespace) -> None:
 
 
 def set_rates(arguments: argparse.Namespace, rates: list[float]) -> None:
-    for index in range(arguments.worker_count):
-        rate = rates[index % len(rates)]
-        shaper = f"root tbf rate {rate}mbit burst {arguments.burst} latency {arguments.buffer}"
-        run_command(f"tc qdisc replace dev worker{index} {shaper}")
-        run_command(f"tc -netns worker{index} qdisc replace dev uplink {shaper}")
+    def shape_device(device: str, rate: float, options: str = "") -> None:
+        shaper = (
+            f"tbf rate {rate}mbit burst {arguments.burst} latency {arguments.buffer}"
+        )
+        run_command(f"tc {options} qdisc replace dev {device} root {shaper}")
+
+    worker_rates = [
+        rates[index % len(rates)] for index in range(arguments.worker_count)
+    ]
+    for index, rate in enumerate(worker_rates):
+        shape_device(f"worker{index}", rate)
+        shape_device("uplink", rate, f"-netns worker{index}")
+    if arguments.zones > 1:
+        for zone in range(arguments.zones):
+            rate = arguments.zone_link_share * sum(
+                worker_rates[zone :: arguments.zones]
+            )
+            shape_device(f"zone{zone}-core", rate)
+            shape_device(f"core-zone{zone}", rate)
 
 
 class DelayProbe:
@@ -238,12 +303,21 @@ class Cluster:
             "--stream-interval=100ms",
             *(f"--set={assignment}" for assignment in arguments.set),
         ]
+
+        def get_zone_flags(index: int) -> list[str]:
+            return (
+                [f"--zone=zone-{index % arguments.zones}"]
+                if arguments.zones > 1
+                else []
+            )
+
         for index in range(SCHEDULER_COUNT):
-            self.start_node(f"scheduler-{index}", CONTROL_HOST, index, ["scheduler"])
+            command = ["scheduler", *get_zone_flags(index)]
+            self.start_node(f"scheduler-{index}", CONTROL_HOST, index, command)
         self.gateway_urls = []
-        for index in range((arguments.prefill + 19) // 20):
+        for index in range(max((arguments.prefill + 19) // 20, arguments.zones)):
             address = f"{CONTROL_HOST}:{8000 + index}"
-            command = ["gateway", f"--http-listen={address}"]
+            command = ["gateway", f"--http-listen={address}", *get_zone_flags(index)]
             self.start_node(f"gateway-{index}", CONTROL_HOST, 100 + index, command)
             self.gateway_urls.append(f"https://{address}")
         for index in range(arguments.worker_count):
@@ -253,6 +327,7 @@ class Cluster:
                 "worker",
                 f"--role={role}",
                 f"--data-dir={state_directory / name}",
+                *get_zone_flags(index),
             ]
             self.start_node(name, get_worker_host(index), 0, command, f"worker{index}")
 
