@@ -98,3 +98,20 @@ now touches its whole capacity. Three workers with 20 GB each are ready after 1.
 
 `kvfleet_buffer_pool_faulted_bytes_total` counts what is allocated beyond the resident memory, and
 `benchmarks/full_size.py` prints it. [Full-size blocks](full-size-blocks.md) has the runs.
+
+## Workers that share a memory limit
+
+Two workers under one cgroup limit of 2 GiB took 1,800 MiB each. Each compared its capacity with the whole limit, and the check
+between its steps read only the machine's memory. That check now also reads the cgroup's anonymous memory, which covers an engine in
+the same container too. Counting the other workers instead would miss such programs, and workers that start a moment later.
+
+Two constants also had to follow the limit: 32 threads passed the check at once with 64 MiB each, and the first GiB was unconditional.
+
+In three runs with 2,048 MiB free under a mocked limit, two simultaneous workers peaked at 1,683 to 1,726 MiB together, and each
+had at least 703 MiB. A mocked limit must exceed what the cgroup's other processes hold, or the workers get only their minimum.
+
+What remains:
+
+- A running worker returns no memory to a later one, which gets a thirtieth of the limit, up to 1 GiB.
+- Memory in sibling cgroups under a parent's limit is not counted, nor is shared memory.
+- Workers with scaled-down blocks take their memory gradually, and compare only their own capacity with the limit.

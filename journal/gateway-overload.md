@@ -97,3 +97,15 @@ sheds once its queue is as old as the cutoff allows. One HTTP thread, 350 KB bod
 | 25 ms, from when its first request was taken | 36 to 43; 38 to 48 ms | 612 to 889; 15 to 19 ms |
 
 The new versions were built without link-time optimization.
+
+## Fewer descriptors than connections
+
+With 1,024 file descriptors and 1,100 streams, a further request got its 429 after 11 s, and `/health` was as late. The streams held every
+descriptor long before `gateway.max_connections`, so new connections waited in the listener's backlog.
+
+The descriptor limit now bounds both the connections that may carry requests and all open ones, and leaves a reserve for the cluster's own.
+The same run gives a 429 and a healthy 200 in 2 ms each. The cost is that such a gateway holds only 513 connections with requests.
+
+The first version lowered `gateway.max_connections` itself, which also limits HTTP/2 streams, although they need no descriptor. It also
+reserved up to 8,192 descriptors for the cluster, which left 10,001 connections under a limit of 20,000. The reserve is now at most 2,048, so a fleet of
+more workers than that needs a limit above all of its connections.

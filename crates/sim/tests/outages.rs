@@ -201,3 +201,16 @@ fn clients_retry_through_an_outage_of_the_schedulers() {
     });
     assert!(fixed_count > 3 * sdk_count, "{fixed_count} and {sdk_count}");
 }
+
+/// Known issue: retries rank like new requests, so both are refused until the backlog has drained.
+#[test]
+#[should_panic(expected = "of the new arrivals are good")]
+fn new_arrivals_are_good_10_s_after_an_outage_at_rated_load_with_retries() {
+    let mut scenario = create_scenario(12, 50, &["15s:kill:schedulers:10s"]);
+    scenario.has_real_payloads = false;
+    (scenario.workload.load, scenario.workload.retries) = (1.0, 40);
+    let report = run_scenario(&scenario);
+    report.require_no_violations().unwrap();
+    let share = report.recovery.unwrap().healed.good_share;
+    assert!(share >= 0.97, "{share} of the new arrivals are good");
+}
