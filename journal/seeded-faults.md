@@ -47,3 +47,18 @@ simulated driver keeps replies in the holder while their reader is paused or cut
 that the store still has those blocks when they finally leave. The planted bug for P4 confirms the
 flush early, as a lease that ran out would. All four planted bugs are in the simulator's drivers, so
 the production crates contain no switch for them.
+
+## Frozen scenarios
+
+A test that names a seed loses its meaning when the generator draws anything new. The 28 scenarios that tests named are now data,
+in `crates/sim/tests/frozen_scenarios`. Each was compared with its seed's scenario, field by field, when it was written.
+
+A fixed scenario does not fix the history. Unrelated changes of the nodes made three of the seven known failures pass, with no
+fix. So each was run with 16 latencies, 1 us apart:
+
+| Seed | 6107516 | 7300926 | 9320012 | 8119152 | 8118821 | 12107892 | 15103569 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Failures in 16 | 16 | 16 | 16 | 7 | 2 | 1 | 0 |
+
+The first four are systematic, and are the ones to debug. 8119152 must now pass in all 16 histories. The last three share one expected
+failure over 64 histories each, which stops at the first failure. The tests match the kind of failure, and no longer its counts.

@@ -6,4 +6,4 @@
 
 **Status.** The cause was not traced, and no fix was tried, for lack of time.
 
-**Test.** `seed_15103569_recovers_from_its_faults` is an expected failure.
+**Test.** `small_fleets_recover_from_faults_in_every_history` is an expected failure.
