@@ -13,10 +13,10 @@ No case loses data. The tests are in `tests/up.rs`, and those of the open cases 
 
 **Tests.** `cluster_json_is_written_when_space_returns_although_a_node_has_exited` fails without the fix. `a_restart_reuses_the_inode_of_cluster_json` covers the earlier fix's reuse of the file, which had no test.
 
-## Open: a new roster stays unconfirmed after that exit
+## Fixed: a new roster stayed unconfirmed after that exit
 
-The cause is the same, and only a new deletion log is affected. Deletions get a 202 until the node restarts or the operator runs `kvfleet confirm-roster`.
-No fix was tried: a wrong confirmation can give a deletion a 200 too early, so it keeps its precondition.
+The cause is the same, and only a new deletion log is affected. `up` now checks the roster each second,
+and needs only its schedulers and workers for that (`../roster.md`).
 Test: `a_new_roster_is_confirmed_when_space_returns_although_a_node_has_exited`.
 
 ## Open: every start with vLLM needs space

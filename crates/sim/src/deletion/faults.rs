@@ -323,7 +323,7 @@ impl Faults {
     }
 
     /// The documented recovery from a lost or restored log: once every worker has rejoined, the
-    /// operator destroys the detached disks and confirms the roster.
+    /// operator destroys the detached disks and confirms the roster, but only if the status asks for that.
     pub fn recover_log(&mut self, cluster: &mut Cluster, checker: &mut Checker) {
         let is_early = cluster.setup.scenario.planted_bug == Some(PlantedBug::ConfirmRosterEarly);
         let node = self
@@ -338,7 +338,9 @@ impl Faults {
         let Some(service) = get_service(cluster, node) else {
             return;
         };
-        checker.detached_disks.clear();
+        if service.get_status().is_roster_unconfirmed {
+            checker.detached_disks.clear();
+        }
         service.confirm_roster();
     }
 
@@ -396,6 +398,21 @@ impl Faults {
             cluster.get_node_mut(node).saved_log = copy.disks[node].1.clone();
         }
         checker.record_restored_log(cluster, oldest.copied_at);
+        // With copies on the workers too, only their detached disks know the later joins.
+        if self.random.random() {
+            for (&node, history) in &oldest.histories {
+                let (disk, history) = (oldest.disks[node].0.clone(), history.clone());
+                self.replaced_workers.insert(node);
+                checker.attach_disk(
+                    cluster,
+                    DetachedDisk {
+                        node,
+                        history,
+                        disk,
+                    },
+                );
+            }
+        }
     }
 
     /// The cube gives mostly brief faults, which race with the protocol, and some that outlast a truncation.
