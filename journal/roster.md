@@ -66,7 +66,14 @@ can be rolled back to copies of different ages while every other node restarts.
 After a restore, the checker also exempted every deletion since the backup from its main checks. It now exempts only those that
 no listed scheduler's disk has kept. It counts a copy of a running worker as the same history, so only unit and process tests cover revisions.
 
-RESULTS
+That was not enough. Without the restart rule only 1 seed of 3,000 failed, because among other faults some node reveals the loss, or
+some worker is absent anyway. So a fifth of the seeds now end with a rollback of the healed cluster. With `benchmarks/deletion/safeguards.py`'s build:
+
+| Seeds 0..500 | False 200s |
+| --- | --- |
+| Without the restart rule | 22 |
+| With one id for each directory | 6 |
+| With both fixes | 0 |
 
 ## A removed directory
 

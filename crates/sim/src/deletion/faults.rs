@@ -193,22 +193,7 @@ impl Faults {
             Action::Partition | Action::Disconnect => {
                 self.split_nodes(cluster, checker.counts.fault_count as usize, action);
             }
-            Action::CopyDisks => {
-                let hosts = all_nodes.map(|node| cluster.get_node(node));
-                let copy_disks = |host: &Node<_>| {
-                    let mut disk = host.disk.clone();
-                    disk.set_full(false);
-                    (disk, host.saved_log.clone())
-                };
-                self.copies.push(Backup {
-                    copied_at: cluster.now,
-                    unlisted_schedulers: cluster.unlisted_schedulers.clone(),
-                    disks: hosts.map(copy_disks).collect(),
-                    histories: (self.topology.get_workers())
-                        .map(|node| (node, checker.copy_disk_history(cluster, node)))
-                        .collect(),
-                });
-            }
+            Action::CopyDisks => self.copy_disks(cluster, checker),
             Action::OldDisk | Action::EmptyDisk => {
                 self.replace_disk(cluster, checker, node, action)
             }
@@ -361,6 +346,30 @@ impl Faults {
         })
     }
 
+    fn copy_disks(&mut self, cluster: &Cluster, checker: &Checker) {
+        let hosts = (0..self.topology.get_node_count()).map(|node| cluster.get_node(node));
+        let copy_disks = |host: &Node<_>| {
+            let mut disk = host.disk.clone();
+            disk.set_full(false);
+            (disk, host.saved_log.clone())
+        };
+        self.copies.push(Backup {
+            copied_at: cluster.now,
+            unlisted_schedulers: cluster.unlisted_schedulers.clone(),
+            disks: hosts.map(copy_disks).collect(),
+            histories: (self.topology.get_workers())
+                .map(|node| (node, checker.copy_disk_history(cluster, node)))
+                .collect(),
+        });
+    }
+
+    /// Makes the only backup, and restarts the workers, so that the backup lacks their joins.
+    pub fn prepare_rollback(&mut self, cluster: &mut Cluster, checker: &Checker) {
+        self.copies.clear();
+        self.copy_disks(cluster, checker);
+        (self.topology.get_workers()).for_each(|node| cluster.restart_node(node));
+    }
+
     /// Restores a backup that was made with the present list of schedulers, if there is one.
     fn restore_log(&mut self, cluster: &mut Cluster, checker: &mut Checker) {
         let copies = std::mem::take(&mut self.copies).into_iter();
@@ -378,7 +387,7 @@ impl Faults {
     }
 
     /// No running node remembers the later log, and the other schedulers may lack it too.
-    fn roll_back_majority(&mut self, cluster: &mut Cluster, checker: &mut Checker) {
+    pub fn roll_back_majority(&mut self, cluster: &mut Cluster, checker: &mut Checker) {
         let mut copies = std::mem::take(&mut self.copies);
         copies.retain(|copy| copy.unlisted_schedulers == cluster.unlisted_schedulers);
         let Some(oldest) = copies.first() else {

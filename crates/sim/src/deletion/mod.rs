@@ -42,6 +42,8 @@ const FAULT_PHASE: Duration = Duration::from_secs(20);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
 /// The time between an operator's attempts to complete a deletion.
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
+/// How long documents are stored before the last rollback, and deleted after it.
+const ROLLBACK_PHASE: Duration = Duration::from_secs(2);
 const MAX_STEP: Duration = Duration::from_millis(60);
 const TENANTS: [&str; 2] = ["a", "b"];
 const SALTS: std::ops::Range<u64> = 0..6;
@@ -78,6 +80,7 @@ pub fn run_deletion_seed(
         random,
     };
     let result = run.inject_faults().and_then(|()| run.recover());
+    let result = result.and_then(|()| run.roll_back_healed_cluster());
     let result = result.and_then(|()| run.check_caching());
     result.with_context(|| format!("at {:.3} s", run.cluster.now.as_secs_f64()))?;
     Ok(run.checker.counts)
@@ -146,11 +149,40 @@ impl DeletionRun {
         Ok(())
     }
 
-    /// Lets the faults end, and acts as an operator until a deletion is complete.
-    fn recover(&mut self) -> anyhow::Result<()> {
+    /// Among other faults, only one seed in 3,000 has a rollback that no other node reveals.
+    fn roll_back_healed_cluster(&mut self) -> anyhow::Result<()> {
+        if !self.random.random_bool(0.2) {
+            return Ok(());
+        }
+        (self.faults).prepare_rollback(&mut self.cluster, &self.checker);
+        self.repeat_operation(Self::store_document)?;
+        (self.faults).roll_back_majority(&mut self.cluster, &mut self.checker);
+        self.repeat_operation(Self::request_deletion)?;
+        self.recover()
+    }
+
+    fn repeat_operation(&mut self, operation: fn(&mut Self)) -> anyhow::Result<()> {
+        self.wait_for_fault_ends()?;
+        let end = self.cluster.now + ROLLBACK_PHASE;
+        while self.cluster.now < end {
+            if self.random.random_bool(0.1) {
+                operation(self);
+            }
+            self.run_step()?;
+        }
+        Ok(())
+    }
+
+    fn wait_for_fault_ends(&mut self) -> anyhow::Result<()> {
         while self.faults.is_any_active() {
             self.run_step()?;
         }
+        Ok(())
+    }
+
+    /// Lets the faults end, and acts as an operator until a deletion is complete.
+    fn recover(&mut self) -> anyhow::Result<()> {
+        self.wait_for_fault_ends()?;
         let (healed_at, mut next_attempt_at) = (self.cluster.now, self.cluster.now);
         while !(self
             .checker
