@@ -105,6 +105,23 @@ pub(crate) fn validate_hardware(
     ] {
         require(value > 0, key, value, "positive")?;
     }
+    if let Some(budget) = hardware.ssd_drive_writes_per_day {
+        require(
+            budget > 0.0,
+            "hardware.ssd_drive_writes_per_day",
+            budget,
+            "positive",
+        )?;
+    }
+    let period = hardware.ssd_wear_period;
+    let is_period_valid =
+        (Duration::from_secs(1)..=Duration::from_hours(24 * 31)).contains(&period);
+    require(
+        is_period_valid,
+        "hardware.ssd_wear_period",
+        period,
+        "from 1s to 31 days",
+    )?;
     let full_block_bytes = u64::from(model.block_tokens) * u64::from(hardware.full_bytes_per_token);
     require(
         hardware.dram_capacity.as_u64() >= full_block_bytes,

@@ -56,6 +56,13 @@ pub struct HardwareProfile {
         deserialize_with = "deserialize_rate"
     )]
     pub ssd_write_rate: ByteSize,
+    /// The wear budget: how many times a worker may write `ssd_capacity` in any day. It writes most
+    /// in the busiest hours. Unlimited by default, because a budget lowers the capacity; set it to the
+    /// drive's rating if the drive must last. See journal/wear-budget.md.
+    pub ssd_drive_writes_per_day: Option<f64>,
+    /// The length of that day, which should be the period of the traffic.
+    #[serde(with = "crate::duration")]
+    pub ssd_wear_period: Duration,
     /// Emulates a link and an SSD of these rates. Turn it off on real servers. Either way, workers
     /// start from these rates and then measure their own.
     pub rate_limiters: bool,
@@ -107,6 +114,8 @@ impl Default for HardwareProfile {
             link_rate: ByteSize::gb(50),
             ssd_read_rate: ByteSize::gb(7),
             ssd_write_rate: ByteSize::gb(3),
+            ssd_drive_writes_per_day: None,
+            ssd_wear_period: Duration::from_hours(24),
             rate_limiters: true,
         }
     }

@@ -136,6 +136,8 @@ pub struct WorkerLoad {
     pub ssd_used_bytes: u64,
     /// What the SSD tier can hold now: less than the profile's after disk errors.
     pub ssd_usable_bytes: u64,
+    /// The writes of the last day, over the profile's SSD capacity.
+    pub ssd_drive_writes_per_day: f32,
     /// The time since the last use of the home copy that the worker would lose next.
     pub oldest_home_age: Duration,
 }

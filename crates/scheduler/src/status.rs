@@ -339,6 +339,8 @@ pub struct WorkerUsage {
     pub dram_capacity_bytes: u64,
     pub ssd_used_bytes: u64,
     pub ssd_capacity_bytes: u64,
+    /// Over the last day.
+    pub ssd_drive_writes_per_day: f32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

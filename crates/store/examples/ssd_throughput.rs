@@ -51,6 +51,8 @@ fn main() -> anyhow::Result<()> {
         ssd_bytes: args.total_size.as_u64(),
         max_idle_age: std::time::Duration::MAX,
         share_protection: std::time::Duration::ZERO,
+        wear_budget_bytes: None,
+        wear_period: std::time::Duration::from_hours(24),
     };
     let directory = tempfile::tempdir_in(&args.directory)?;
     let (disk, recovered) = FileDisk::open(directory.path(), options, Timestamp::ZERO)?;

@@ -76,6 +76,15 @@ impl Span {
         self.ssd == SsdState::Stored
     }
 
+    /// Returns whether these are home copies, in either tier.
+    pub fn is_home(&self) -> bool {
+        self.dram == DramState::Home || self.is_on_ssd()
+    }
+
+    pub fn count_bytes(&self, blocks: &BlockRange) -> u64 {
+        u64::from(count_blocks(blocks)) * u64::from(self.block_bytes)
+    }
+
     /// Returns whether only the keys are left.
     pub fn is_vacant(&self) -> bool {
         !self.is_in_dram() && self.ssd == SsdState::Absent && self.pin_count == 0

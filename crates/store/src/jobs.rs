@@ -10,6 +10,7 @@ use crate::pin::Pin;
 use crate::ssd_space::SizedSlots;
 use crate::store::ReservedBytes;
 use crate::table::ExtentRange;
+use crate::wear::WearHistory;
 
 /// The most bytes of one SSD job, unless one block is larger.
 pub const MAX_JOB_BYTES: u64 = 16 << 20;
@@ -55,6 +56,8 @@ pub struct SsdWrite<P> {
     pub(crate) last_use: Timestamp,
     /// The key before `keys` in the same extent.
     pub(crate) parent: Option<BlockKey>,
+    /// Saved before the blocks.
+    pub(crate) wear_history: Option<Box<WearHistory>>,
     pub(crate) extent_range: ExtentRange,
     pub(crate) byte_count: u64,
     pub(crate) pin: Pin,

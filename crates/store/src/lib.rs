@@ -20,6 +20,7 @@ mod ssd_space;
 mod start_revision;
 mod store;
 mod table;
+mod wear;
 
 pub use accounting::StoreCounters;
 pub use disk::{

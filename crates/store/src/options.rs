@@ -19,6 +19,9 @@ pub struct StoreOptions {
     pub max_idle_age: Duration,
     /// How much longer than plain LRU the blocks of a tenant within its share are kept.
     pub share_protection: Duration,
+    /// The most bytes that are written to the SSD in any `wear_period`.
+    pub wear_budget_bytes: Option<u64>,
+    pub wear_period: Duration,
 }
 
 impl StoreOptions {
@@ -30,6 +33,9 @@ impl StoreOptions {
             dram_bytes: profile.dram_bytes,
             charges_bookkeeping: true,
             ssd_bytes: profile.ssd_bytes,
+            wear_budget_bytes: (config.hardware.ssd_drive_writes_per_day)
+                .map(|drive_writes| (drive_writes * profile.ssd_bytes as f64) as u64),
+            wear_period: config.hardware.ssd_wear_period,
         }
     }
 

@@ -194,8 +194,8 @@ impl Queues {
     /// Restores the invariant after a change to the extent's spans.
     pub fn enqueue_extent<P>(&mut self, id: ExtentId, extent: &mut Extent<P>) {
         let held_bytes = (extent.iter_spans())
-            .filter(|(_, span)| span.dram == DramState::Home || span.is_on_ssd())
-            .map(|(blocks, span)| u64::from(count_blocks(&blocks)) * u64::from(span.block_bytes))
+            .filter(|(_, span)| span.is_home())
+            .map(|(blocks, span)| span.count_bytes(&blocks))
             .sum();
         let positions = &mut extent.queue_positions;
         let tenant_index = *positions.tenant_index.get_or_insert_with(|| {

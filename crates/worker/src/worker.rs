@@ -265,6 +265,11 @@ impl<E: Engine> Worker<E> {
         });
     }
 
+    /// The disk has written `byte_count` bytes other than payloads.
+    pub fn handle_metadata_writes(&mut self, byte_count: u64) {
+        (self.blocks.get_store_mut()).record_metadata_writes(byte_count);
+    }
+
     pub fn begin_put(
         &mut self,
         now: Timestamp,

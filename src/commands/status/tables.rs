@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clap::ValueEnum;
 use comfy_table::{CellAlignment, Table, presets};
+use kvfleet_model::{RATED_DRIVE_WRITES_PER_DAY, RATED_DRIVE_YEARS, project_drive_life_years};
 use kvfleet_protocol::{Location, LocationName, Role};
 use kvfleet_scheduler::deletion::DeletionStatus;
 use kvfleet_scheduler::status::{
@@ -34,7 +35,7 @@ pub fn format_status(
         format_refusals(status),
         format_schedulers(status, urls, results),
         format_gateways(status),
-        format_roles(&status.workers) + &format_split(status),
+        format_roles(&status.workers) + &format_split(status) + &format_wear(&status.workers),
         format_areas(status),
         format_switches(status, is_all),
         format_workers(&status.workers, is_all),
@@ -352,6 +353,28 @@ fn format_split(status: &SchedulerStatus) -> String {
         roles.recommended_prefill_workers,
         roles.recommended_decode_workers,
     )
+}
+
+/// Returns a line with its leading newline, or nothing if no SSD has noticeable wear.
+fn format_wear(workers: &[WorkerStatus]) -> String {
+    let most_worn = (workers.iter())
+        .map(|worker| {
+            (
+                f64::from(worker.usage.ssd_drive_writes_per_day),
+                &worker.name,
+            )
+        })
+        .max_by(|left, right| left.0.total_cmp(&right.0));
+    if let Some((wear @ 0.01.., name)) = most_worn
+        && let Some(years) = project_drive_life_years(wear)
+    {
+        return format!(
+            "\nThe most worn SSD, of {}, takes {wear:.2} drive writes a day. A drive rated for \
+             {RATED_DRIVE_WRITES_PER_DAY} over {RATED_DRIVE_YEARS} years would last {years:.1} years.",
+            escape_controls(name)
+        );
+    }
+    String::new()
 }
 
 fn format_switches(status: &SchedulerStatus, is_all: bool) -> String {

@@ -245,6 +245,7 @@ impl WorkloadOptions {
     pub fn adjust_config(&self, config: &mut Config) {
         if self.short_run {
             let hardware = &mut config.hardware;
+            hardware.ssd_wear_period /= SHORT_RUN_DIVISOR;
             for capacity in [&mut hardware.dram_capacity, &mut hardware.ssd_capacity] {
                 *capacity = ByteSize(capacity.as_u64() / u64::from(SHORT_RUN_DIVISOR));
             }

@@ -82,6 +82,7 @@ impl UsageMeter {
             dram_capacity_bytes: self.profile.dram_bytes,
             ssd_used_bytes: load.ssd_used_bytes,
             ssd_capacity_bytes: load.ssd_usable_bytes,
+            ssd_drive_writes_per_day: load.ssd_drive_writes_per_day,
         };
         let count_hits = |counters: &WorkerCounters| {
             (counters.ssd_hit_blocks).saturating_add(counters.remote_ssd_hit_blocks)

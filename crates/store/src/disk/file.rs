@@ -24,8 +24,9 @@ use super::recovery::{RecoveredDisk, rebuild_extents};
 use super::reserve::{VolumeSpace, is_out_of_space, retry_with_freed_space};
 use super::slot_files::{LARGE_BLOCK_BYTES, SlotFiles};
 use super::starts::{record_start, save_start};
+use super::wear_file;
 use super::worker_log::{LogIdentity, open_worker_log};
-use crate::ssd_space::SizedSlots;
+use crate::ssd_space::{PAGE_BYTES, SizedSlots};
 use crate::{SsdErasure, SsdRead, SsdWrite, StoreOptions};
 
 #[derive(Debug, thiserror::Error)]
@@ -66,6 +67,8 @@ pub struct FileDisk {
     files_by_slot_bytes: Mutex<BTreeMap<u32, Arc<SlotFiles>>>,
     log_file: Mutex<LogFile<LogIdentity>>,
     is_log_out_of_space: AtomicBool,
+    /// See [`Self::take_metadata_bytes`].
+    metadata_bytes: AtomicU64,
     /// [`LogIdentity::first_sequence_number`].
     first_sequence_number: u64,
     next_sequence_number: AtomicU64,
@@ -122,12 +125,14 @@ impl FileDisk {
             files_by_slot_bytes: files_by_slot_bytes.into(),
             log_file: log_file.into(),
             is_log_out_of_space: false.into(),
+            metadata_bytes: 0.into(),
             first_sequence_number,
             next_sequence_number: next_sequence_number.max(first_sequence_number).into(),
         };
         let recovered = RecoveredDisk {
             extents,
             written_slots,
+            wear_history: wear_file::read_history(directory).unwrap_or_default(),
             needs_scrub: !was_closed,
             directory: DataDirectory::Open(record_start(directory, &mut saved.metadata)?),
             saved,
@@ -168,6 +173,9 @@ impl FileDisk {
             // The store does not count preallocated space, and gives other sizes the whole capacity.
             self.end_preallocation()?;
         }
+        if let Some(history) = &job.wear_history {
+            self.count_metadata_write(wear_file::write_history(&self.directory, history)?);
+        }
         let sequence_number = self.next_sequence_number.fetch_add(1, Ordering::Relaxed);
         (self.get_or_open_files(job.slot_bytes)?).write(job, sequence_number)
     }
@@ -175,6 +183,7 @@ impl FileDisk {
     pub fn erase(&self, job: &SsdErasure) -> io::Result<()> {
         for SizedSlots { slot_bytes, slots } in &job.slots {
             self.get_or_open_files(*slot_bytes)?.erase(slots)?;
+            self.count_metadata_write(1);
         }
         for (SizedSlots { slot_bytes, slots }, owner) in &job.revealed_owners {
             self.get_or_open_files(*slot_bytes)?.save_owner(
@@ -194,6 +203,7 @@ impl FileDisk {
             let is_log_out_of_space = result.as_ref().is_err_and(is_out_of_space);
             (self.is_log_out_of_space).store(is_log_out_of_space, Ordering::Relaxed);
             result?;
+            self.count_metadata_write(1);
         }
         Ok(())
     }
@@ -219,6 +229,21 @@ impl FileDisk {
             true => space.reserve_bytes,
             false => space.reserve_bytes.saturating_sub(space.available_bytes),
         })
+    }
+
+    /// Returns the bytes other than payloads that were written since the last call. A hole and an
+    /// append to the log count as one page each.
+    pub fn take_metadata_bytes(&self) -> u64 {
+        let files = self.files_by_slot_bytes.lock().expect("no holder panics");
+        let record_bytes: u64 = files.values().map(|files| files.take_record_bytes()).sum();
+        record_bytes + self.metadata_bytes.swap(0, Ordering::Relaxed)
+    }
+
+    fn count_metadata_write(&self, byte_count: u64) {
+        (self.metadata_bytes).fetch_add(
+            byte_count.next_multiple_of(PAGE_BYTES.into()),
+            Ordering::Relaxed,
+        );
     }
 
     fn end_preallocation(&self) -> io::Result<()> {

@@ -14,6 +14,7 @@ use rustc_hash::FxHashSet;
 use super::recovery::{RecoveredDisk, SlotRecord, WrittenSlot, link_records, rebuild_extents};
 use super::{LogIdentity, SavedLog};
 use crate::ssd_space::SizedSlots;
+use crate::wear::WearHistory;
 use crate::{SsdErasure, SsdRead, SsdWrite};
 
 /// A slot size in the upper half and a slot in the lower, so that one map holds every size.
@@ -57,6 +58,7 @@ pub struct MemoryDisk<P> {
     /// The starts that a directory has files for, the latest last.
     starts: Vec<DirectoryStart>,
     saved: SavedLog<LogIdentity>,
+    wear_history: WearHistory,
     next_sequence_number: u64,
     is_full: bool,
 }
@@ -69,6 +71,7 @@ impl<P> Default for MemoryDisk<P> {
             hidden_blocks: Vec::new(),
             starts: Vec::new(),
             saved: SavedLog::default(),
+            wear_history: WearHistory::default(),
             next_sequence_number: 0,
             is_full: false,
         }
@@ -117,6 +120,7 @@ impl<P: Payload> MemoryDisk<P> {
             saved,
             directory: (self.starts.last())
                 .map_or(DataDirectory::Absent, |start| DataDirectory::Open(start.id)),
+            wear_history: self.wear_history.clone(),
         }
     }
 
@@ -151,6 +155,9 @@ impl<P: Payload> MemoryDisk<P> {
             return Err(io::ErrorKind::StorageFull.into());
         }
         self.erase_slots(slots.clone());
+        if let Some(history) = &job.wear_history {
+            self.wear_history.clone_from(history);
+        }
         self.next_sequence_number += 1;
         let run = Arc::new(WrittenRun {
             first_slot: slots.start,

@@ -12,6 +12,7 @@ mod released_log;
 mod reserve;
 mod slot_files;
 mod starts;
+mod wear_file;
 mod worker_log;
 
 pub use file::{DiskError, FileDisk, lock_directory};

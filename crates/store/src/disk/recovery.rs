@@ -9,6 +9,7 @@ use super::{LogIdentity, SavedLog};
 use crate::SsdWrite;
 use crate::extent::MAX_EXTENDABLE_SPANS;
 use crate::ssd_space::SizedSlots;
+use crate::wear::WearHistory;
 
 /// The chain position of the block in one slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,6 +70,7 @@ pub struct RecoveredDisk {
     pub needs_scrub: bool,
     pub(crate) saved: SavedLog<LogIdentity>,
     pub(crate) directory: DataDirectory,
+    pub(crate) wear_history: WearHistory,
 }
 
 impl RecoveredDisk {

@@ -5,6 +5,7 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::ops::{Deref, Range};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, RwLock};
 use std::time::Duration;
 
@@ -51,6 +52,7 @@ pub(super) struct SlotFiles {
     /// Keeps reads from seeing a record whose checksummed fields are being rewritten.
     record_lock: RwLock<()>,
     renewal_interval: Duration,
+    written_record_bytes: AtomicU64,
 }
 
 impl SlotFiles {
@@ -74,6 +76,7 @@ impl SlotFiles {
                 (is_model_size && direct_file.is_some()).then_some(data_bytes..data_bytes),
             ),
             record_lock: RwLock::default(),
+            written_record_bytes: 0.into(),
             record_file,
             data_file,
             direct_file,
@@ -266,6 +269,11 @@ impl SlotFiles {
         Ok(())
     }
 
+    /// Returns the bytes of the records that were written since the last call.
+    pub fn take_record_bytes(&self) -> u64 {
+        self.written_record_bytes.swap(0, Ordering::Relaxed)
+    }
+
     pub fn sync(&self) -> io::Result<()> {
         self.record_file.sync_all()?;
         self.data_file.sync_all()
@@ -280,6 +288,7 @@ impl SlotFiles {
         for (record, slot) in records.zip(first_slot..) {
             encode_record(&record, self.slot_bytes as u32, slot, &mut bytes);
         }
+        (self.written_record_bytes).fetch_add(bytes.len() as u64, Ordering::Relaxed);
         (self.record_file).write_all_at(&bytes, u64::from(first_slot) * RECORD_BYTES as u64)
     }
 

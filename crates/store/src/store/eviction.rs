@@ -1,6 +1,6 @@
 //! Frees DRAM and SSD space.
 
-use kvfleet_protocol::{MARGINAL_AGE_SHARE, Payload, Timestamp};
+use kvfleet_protocol::{Payload, Timestamp};
 
 use super::{Store, StoreFull, UnindexedSlots};
 use crate::extent::{DramState, SsdState, count_blocks};
@@ -18,22 +18,6 @@ const MIN_SEPARATE_SLOT_BYTES: u32 = 4 * PAGE_BYTES;
 impl<P: Payload> Store<P> {
     pub(super) fn peek_queue(&mut self, queue: Queue) -> Option<Candidate> {
         self.queues.peek(&mut self.table, queue)
-    }
-
-    /// Counts the blocks of `extent_range`, which are about to be used, that were close to eviction.
-    pub(super) fn count_marginal_hits(&mut self, now: Timestamp, extent_range: &ExtentRange) {
-        let Some(evicted_last_use) = self.evicted_last_use else {
-            return;
-        };
-        let min_age_seconds = (now - evicted_last_use).as_secs_f64() * MARGINAL_AGE_SHARE;
-        for (blocks, span) in
-            (self.table.get(extent_range.id)).iter_spans_in(extent_range.blocks.clone())
-        {
-            if span.get_tier().is_some() && (now - span.last_use).as_secs_f64() > min_age_seconds {
-                self.accounting.counters.marginal_hit_bytes +=
-                    u64::from(count_blocks(&blocks)) * u64::from(span.block_bytes);
-            }
-        }
     }
 
     /// Returns the next span to evict, and how many of the `excess_bytes` it should provide.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, CacheScope, HomeRun, Payload, Timestamp};
 
 use super::Store;
-use crate::extent::{DramState, Span, count_blocks};
+use crate::extent::{Span, count_blocks};
 use crate::jobs::MAX_JOB_BYTES;
 use crate::table::ExtentRange;
 
@@ -50,7 +50,7 @@ impl<P: Payload> Store<P> {
         for (_, extent) in (self.table.extents.iter()).filter(|(_, extent)| !extent.is_covered) {
             let mut groups = Vec::<(BlockRange, u64, Timestamp)>::new();
             for (blocks, span) in extent.iter_spans() {
-                if span.dram != DramState::Home && !span.is_on_ssd() {
+                if !span.is_home() {
                     continue;
                 }
                 let block_bytes = u64::from(span.block_bytes);

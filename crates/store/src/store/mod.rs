@@ -10,6 +10,7 @@ mod insertion;
 mod removal;
 mod scrub;
 mod ssd_transfers;
+mod uses;
 
 use kvfleet_protocol::{
     BlockKey, BlockOwner, BlockRange, DataDirectory, ExtentEvent, Payload, Retention, StoreDigest,
@@ -34,6 +35,7 @@ use crate::queues::{Queue, Queues};
 use crate::slots::SlotRange;
 use crate::ssd_space::{SlotClassIndex, SsdSpace};
 use crate::table::{ExtentId, ExtentRange, ExtentRanges, ExtentTable};
+use crate::wear::WearBudget;
 
 /// Recovery keeps this much whatever the DRAM capacity, which may be a mistake.
 const MIN_RECOVERED_BOOKKEEPING_BYTES: u64 = 128 << 20;
@@ -97,6 +99,7 @@ pub struct Store<P> {
     emptying_round: Option<u64>,
     directory: DataDirectory,
     write_backoff: WriteBackoff,
+    wear: WearBudget,
     /// The last use of the home copy that was last evicted for lack of space.
     evicted_last_use: Option<Timestamp>,
     next_idle_scan_at: Timestamp,
@@ -123,6 +126,7 @@ impl<P: Payload> Store<P> {
             emptying_round: None,
             directory: recovered.directory,
             write_backoff: WriteBackoff::default(),
+            wear: WearBudget::new(&options, recovered.wear_history),
             evicted_last_use: None,
             next_idle_scan_at: Timestamp::ZERO,
             idle_scan_allowed_at: Timestamp::ZERO,
@@ -295,6 +299,8 @@ impl<P: Payload> Store<P> {
         load.dram_home_bytes = self.accounting.home_bytes;
         load.dram_dirty_bytes = self.accounting.dirty_bytes;
         load.dram_pinned_bytes = self.accounting.pinned_bytes + self.accounting.reserved_bytes;
+        load.ssd_drive_writes_per_day =
+            (self.wear.measure_daily_bytes(now) / self.options.ssd_bytes.max(1) as f64) as f32;
         load.ssd_used_bytes = self.ssd_space.get_used_bytes();
         load.ssd_usable_bytes = self.ssd_space.get_usable_bytes();
     }
@@ -343,7 +349,7 @@ impl<P: Payload> Store<P> {
     ) -> ExtentRanges {
         let extent_ranges = self.table.find_extent_ranges(chain, blocks.end);
         for extent_range in &extent_ranges {
-            self.count_marginal_hits(now, extent_range);
+            self.count_hits(now, extent_range);
             let extent = self.table.get_mut(extent_range.id);
             extent.refresh_prefix(now, extent_range.blocks.end);
         }
@@ -384,6 +390,9 @@ impl<P: Payload> Store<P> {
             let blocks = std::mem::replace(&mut start, before.end)..before.end;
             self.accounting
                 .record_change(extent.get_keys(&blocks), &before, &after);
+            if !before.is_home() && after.is_dirty() {
+                self.wear.record_demand(after.count_bytes(&blocks), 0);
+            }
             if before.is_in_dram() && !after.is_in_dram() {
                 let offsets = extent.to_offsets(&blocks);
                 extent.payloads[offsets].fill(None);

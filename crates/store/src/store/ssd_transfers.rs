@@ -157,13 +157,14 @@ impl<P: Payload> Store<P> {
     ///
     /// While the SSD has free space every idle home copy is due. After that copies are due only
     /// shortly before DRAM needs their space, so that the tiers hold different blocks, or when
-    /// the worker `is_draining`.
+    /// the worker `is_draining`. No write exceeds the wear budget.
     pub fn begin_demotion(
         &mut self,
         now: Timestamp,
         max_blocks: u32,
         is_draining: bool,
     ) -> Option<SsdWrite<P>> {
+        self.wear.advance_time(now);
         let backoff = &mut self.write_backoff;
         if now < backoff.retry_at || !self.is_verified || !self.purge.allows_write(now) {
             return None;
@@ -193,6 +194,12 @@ impl<P: Payload> Store<P> {
         let mut extent_range = candidate.extent_range;
         let block_count = (u64::from(max_blocks) * model_bytes / u64::from(slot_bytes))
             .clamp(1, count_blocks(&extent_range.blocks).into());
+        let block_count =
+            (self.wear).limit_write(now, block_count * u64::from(slot_bytes), is_draining)
+                / u64::from(slot_bytes);
+        if block_count == 0 {
+            return None;
+        }
         // An evicted copy that is also in DRAM becomes due again. Displacing only copies of a lower
         // rank keeps two such blocks from replacing each other forever.
         let required_bytes = block_count * charged_bytes + spare_bytes;
@@ -214,6 +221,8 @@ impl<P: Payload> Store<P> {
             span.slot_offset = slots.start.wrapping_sub(extent_range.blocks.start);
         });
         self.purge.record_write_start();
+        let byte_count = u64::from(count_blocks(&slots)) * u64::from(slot_bytes);
+        self.wear.record_write(byte_count);
         let mut pin = Pin::default();
         self.pin_extent_range(extent_range.clone(), &mut pin);
         let extent = self.table.get(extent_range.id);
@@ -228,7 +237,8 @@ impl<P: Payload> Store<P> {
             root: extent.root,
             owner: extent.owner,
             last_use: candidate.time,
-            byte_count: u64::from(count_blocks(&slots)) * u64::from(slot_bytes),
+            wear_history: self.wear.take_unsaved_history(),
+            byte_count,
             extent_range,
             pin,
         })
@@ -250,6 +260,11 @@ impl<P: Payload> Store<P> {
             self.write_backoff.retry_at = now + WRITE_RETRY_DELAY;
             self.quarantine_free_slots(now);
         }
+    }
+
+    /// Charges the wear budget for writes that no [`SsdWrite`] counts. They never wait for it.
+    pub fn record_metadata_writes(&mut self, byte_count: u64) {
+        self.wear.record_write(byte_count);
     }
 
     /// Returns `byte_count` bytes of the least recently used copies, and all free slots, to the

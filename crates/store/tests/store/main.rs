@@ -15,3 +15,4 @@ mod small_volume;
 mod support;
 mod torn_writes;
 mod value_sizes;
+mod wear;

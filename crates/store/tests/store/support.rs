@@ -30,6 +30,8 @@ pub fn create_options(dram_blocks: u64, ssd_blocks: u64) -> StoreOptions {
         ssd_bytes: ssd_blocks * BLOCK_BYTES,
         max_idle_age: Duration::from_hours(24),
         share_protection: Duration::from_mins(30),
+        wear_budget_bytes: None,
+        wear_period: Duration::from_hours(24),
     }
 }
 

@@ -40,15 +40,23 @@ pub(super) fn start_scrub(
     }
 }
 
-/// Shrinks the tier whenever other files have taken a part of the volume's reserve.
+/// Shrinks the tier whenever other files have taken a part of the volume's reserve, and
+/// reports the disk's writes of metadata.
 pub(super) async fn maintain_reserve(node: Arc<Node<impl ProcessEngine>>) {
     while node.has_disk() {
-        _ = (node.spawn_ssd_job(|node, disk| match disk.measure_volume_shortfall() {
-            Ok(0) => {}
-            Ok(byte_count) => node.complete_ssd_job(move |worker, now| {
-                worker.handle_volume_shortfall(now, byte_count)
-            }),
-            Err(error) => tracing::warn!(%error, "cannot measure the free space of the SSD tier"),
+        _ = (node.spawn_ssd_job(|node, disk| {
+            if let byte_count @ 1.. = disk.take_metadata_bytes() {
+                node.complete_ssd_job(move |worker, _| worker.handle_metadata_writes(byte_count));
+            }
+            match disk.measure_volume_shortfall() {
+                Ok(0) => {}
+                Ok(byte_count) => node.complete_ssd_job(move |worker, now| {
+                    worker.handle_volume_shortfall(now, byte_count)
+                }),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot measure the free space of the SSD tier")
+                }
+            }
         }))
         .await;
         tokio::time::sleep(RESERVE_CHECK_INTERVAL).await;

@@ -114,6 +114,9 @@ impl<E: ProcessEngine> Collector for WorkerCollector<E> {
             "Time in prefill chunks or decode steps",
             busy_seconds,
         )?;
+        let wear = ConstGauge::new(f64::from(load.ssd_drive_writes_per_day));
+        let help = "All writes to the SSD in the last day, over its capacity";
+        encode_metric(&mut encoder, "ssd_drive_writes_per_day", help, wear)?;
         let rates = load.rates.unwrap_or_default();
         #[rustfmt::skip]
         let gauges = [

@@ -1,0 +1,32 @@
+//! The file that holds a [`WearHistory`]: its XXH3-64 checksum, then MessagePack.
+
+use std::io::{self, Write};
+use std::path::Path;
+
+use twox_hash::XxHash3_64;
+
+use super::log_file::read_regular_file;
+use super::open::open_regular_file;
+use crate::wear::WearHistory;
+
+const FILE_NAME: &str = "kvfleet-v1.wear";
+
+/// Returns `None` if the file is missing or damaged.
+pub(super) fn read_history(directory: &Path) -> Option<WearHistory> {
+    let path = Some(directory.join(FILE_NAME)).filter(|path| path.exists())?;
+    let bytes = read_regular_file(&path).ok()?;
+    let (checksum, payload) = bytes.split_first_chunk()?;
+    (u64::from_le_bytes(*checksum) == XxHash3_64::oneshot(payload))
+        .then(|| rmp_serde::from_slice(payload).ok())?
+}
+
+/// Overwrites the file in place, which needs no free space, and returns its length.
+pub(super) fn write_history(directory: &Path, history: &WearHistory) -> io::Result<u64> {
+    let payload = rmp_serde::to_vec(history).map_err(io::Error::other)?;
+    let bytes = [&XxHash3_64::oneshot(&payload).to_le_bytes()[..], &payload].concat();
+    let mut file = open_regular_file(&directory.join(FILE_NAME))?;
+    file.write_all(&bytes)?;
+    file.set_len(bytes.len() as u64)?;
+    file.sync_data()?;
+    Ok(bytes.len() as u64)
+}

@@ -1,0 +1,108 @@
+//! The wear budget.
+
+use std::time::Duration;
+
+use kvfleet_protocol::{Block, Retention, WorkerLoad};
+use kvfleet_store::{FileDisk, MemoryDisk, Store, StoreOptions};
+
+use crate::support::*;
+
+const DAY_SECONDS: u64 = 960;
+const BUDGET_BLOCKS: u64 = 3000;
+
+fn create_budget_options() -> StoreOptions {
+    StoreOptions {
+        wear_budget_bytes: Some(BUDGET_BLOCKS * BLOCK_BYTES),
+        wear_period: Duration::from_secs(DAY_SECONDS),
+        ..create_options(200, 1000)
+    }
+}
+
+/// Inserts `count_blocks(second)` new blocks in each second of three days, and returns the blocks
+/// that were written in each. The store crashes after every `crash_interval` seconds.
+fn count_writes(crash_interval: u64, count_blocks: impl Fn(u64) -> usize) -> Vec<u64> {
+    let mut disk = MemoryDisk::default();
+    let mut store = Store::new(create_budget_options(), disk.recover());
+    let run_second = |second| {
+        let (now, mut written_count) = (convert_seconds(second), 0);
+        if second % crash_interval == 0 {
+            store = Store::new(create_budget_options(), disk.recover());
+        }
+        let chain = extend_chain(&[], second, count_blocks(second));
+        insert_chain(&mut store, now, &chain, Retention::Home);
+        let is_draining = (second + 1) % crash_interval == 0;
+        while let Some(job) = store.begin_demotion(now, 8, is_draining) {
+            disk.write(&job).unwrap();
+            written_count += job.get_byte_count() / BLOCK_BYTES;
+            store.finish_demotion(now, job, true);
+        }
+        written_count
+    };
+    (0..3 * DAY_SECONDS).map(run_second).collect()
+}
+
+#[test]
+fn no_day_exceeds_the_budget_despite_drains_and_restarts_and_the_last_uses_it() {
+    let demands: [fn(u64) -> usize; 3] = [
+        |_| 20,
+        |second| 1 + second as usize / 30,
+        |second| 1 + (second % 400 / 300) as usize * 60,
+    ];
+    for count_blocks in demands {
+        for crash_interval in [7, 500, u64::MAX] {
+            let writes = count_writes(crash_interval, count_blocks);
+            let days: Vec<u64> = (writes
+                .windows(DAY_SECONDS as usize)
+                .map(|day| day.iter().sum()))
+            .collect();
+            assert!(days.iter().all(|&count| count <= BUDGET_BLOCKS));
+            assert!(
+                days.last() > Some(&(BUDGET_BLOCKS * 3 / 4)),
+                "{:?}",
+                days.last()
+            );
+        }
+    }
+}
+
+#[test]
+fn the_budget_goes_to_the_busiest_hours_and_does_not_limit_light_traffic() {
+    let is_peak = |second| (400..600).contains(&(second % DAY_SECONDS));
+    let writes = count_writes(u64::MAX, |second| if is_peak(second) { 60 } else { 10 });
+    let peak_count: u64 = writes[2 * DAY_SECONDS as usize..][400..600].iter().sum();
+    assert!(peak_count > BUDGET_BLOCKS * 8 / 10, "{peak_count}");
+    let light_count: u64 = count_writes(u64::MAX, |_| 2).iter().sum();
+    assert!(light_count >= 2 * 3 * DAY_SECONDS - 200, "{light_count}");
+}
+
+#[test]
+fn a_directory_keeps_its_used_budget_which_delays_no_erasure() {
+    let (directory, now) = (tempfile::tempdir().unwrap(), convert_seconds(1));
+    for (seed, expected_count) in [(0, BUDGET_BLOCKS / 97), (1, 0)] {
+        let (disk, recovered) =
+            FileDisk::open(directory.path(), create_budget_options(), now).unwrap();
+        let mut store = Store::<Block>::new(create_budget_options(), recovered);
+        insert_chain(
+            &mut store,
+            now,
+            &extend_chain(&[], seed, 100),
+            Retention::Home,
+        );
+        let mut written_count = 0;
+        while let Some(job) = store.begin_demotion(now, 8, true) {
+            disk.write(&job).unwrap();
+            written_count += job.get_byte_count() / BLOCK_BYTES;
+            store.finish_demotion(now, job, true);
+        }
+        assert_eq!(written_count, expected_count);
+        assert!(disk.take_metadata_bytes() >= 96 * written_count);
+        let mut load = WorkerLoad::default();
+        store.fill_load(now, &mut load);
+        assert!(
+            (2.8..3.3).contains(&load.ssd_drive_writes_per_day),
+            "{load:?}"
+        );
+        store.remove(&extend_chain(&[], 0, 100), 0..100, true);
+        assert!(store.begin_erasure(now).is_some());
+    }
+}
