@@ -22,6 +22,13 @@ pub enum HomePlacement {
     Divided,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum BlockOrder {
+    Lru,
+    Learned,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PoolConfig {
@@ -39,6 +46,12 @@ pub struct PoolConfig {
     /// so others' blocks are evicted first. Zero gives plain LRU.
     #[serde(with = "kvfleet_model::duration")]
     pub share_protection: Duration,
+    /// Which blocks leave a full worker first: `lru`, or `learned`, those with the fewest expected hits
+    /// for their space. See journal/learned-value.md.
+    pub eviction: BlockOrder,
+    /// Which blocks are written if the SSD or its wear budget cannot take all: `lru`, the next to leave
+    /// DRAM, or `learned`, those with the most expected hits.
+    pub ssd_admission: BlockOrder,
 }
 
 impl Default for PoolConfig {
@@ -48,6 +61,8 @@ impl Default for PoolConfig {
             stripe_blocks: 24,
             max_idle_age: Duration::from_hours(24),
             share_protection: Duration::from_mins(30),
+            eviction: BlockOrder::Lru,
+            ssd_admission: BlockOrder::Lru,
         }
     }
 }

@@ -67,6 +67,17 @@ impl PlanRequest {
     }
 }
 
+/// What a scheduler remembers of the requests before one, even if their blocks were evicted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainHistory {
+    /// The earlier turns of the request's session, or 0 if none is known.
+    pub use_count: u8,
+    /// The last of them had at least this many of the request's blocks.
+    pub reused_block_count: u32,
+    /// The time since that one.
+    pub idle_for: Duration,
+}
+
 /// Where the blocks of one range come from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FetchStep {
@@ -113,6 +124,7 @@ pub struct Plan {
     pub decode: Assignment,
     /// The blocks that prefill holds or fetches, and so does not compute.
     pub cached_blocks: u32,
+    pub history: ChainHistory,
     /// Whether a worker rejects a reservation that would be late or make accepted work late.
     pub is_admission_checked: bool,
     /// If the sequence does not fit its decode worker, that worker aborts sequences of this tenant,
@@ -220,6 +232,8 @@ pub enum PoolOrder {
         owner: BlockOwner,
         /// The time since a request used the blocks. The order itself is no use of them.
         idle_for: Duration,
+        /// That of the request whose blocks get a home.
+        history: ChainHistory,
     },
     /// Remove unpinned copies: surplus ones, and with `includes_home` those of every tier.
     Drop {

@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use bytesize::ByteSize;
 use clap::Parser;
+use kvfleet_config::BlockOrder;
 use kvfleet_model::{fill_block, mix};
 use kvfleet_protocol::{Block, BlockKey, BlockOwner, Retention, Timestamp};
 use kvfleet_store::{FileDisk, Insertion, ReservedBytes, Store, StoreOptions};
@@ -51,6 +52,8 @@ fn main() -> anyhow::Result<()> {
         ssd_bytes: args.total_size.as_u64(),
         max_idle_age: std::time::Duration::MAX,
         share_protection: std::time::Duration::ZERO,
+        eviction: BlockOrder::Lru,
+        ssd_admission: BlockOrder::Lru,
         wear_budget_bytes: None,
         wear_period: std::time::Duration::from_hours(24),
     };

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use crate::bookkeeping::Bookkeeping;
 use crate::events::ReportedRun;
 use crate::queues::QueuePositions;
+use crate::reuse::ReuseState;
 use crate::ssd_space::SlotClassIndex;
 
 /// An extent with this many spans is not extended. Values of unequal sizes take a span each, and an
@@ -46,6 +47,7 @@ pub(crate) struct Span {
     pub slot_offset: u32,
     pub slot_class_index: SlotClassIndex,
     pub last_use: Timestamp,
+    pub reuse: ReuseState,
     /// That of the keys. Transient blocks are never home copies.
     pub class: BlockClass,
     pub dram: DramState,
@@ -140,6 +142,9 @@ impl Span {
         }
         if self.ssd == SsdState::Absent {
             (self.slot_offset, self.slot_class_index, self.needs_scrub) = (0, 0, false);
+        }
+        if !self.is_home() {
+            self.reuse = ReuseState::default();
         }
         if self.is_vacant() {
             self.block_bytes = 0;
@@ -252,6 +257,20 @@ impl<P> Extent<P> {
             self.spans.insert(span_index, head);
         }
         span_index + 1
+    }
+
+    /// Makes the ends of `blocks` span boundaries, and returns the spans of home copies between them.
+    pub fn split_home_spans(
+        &mut self,
+        blocks: &BlockRange,
+    ) -> impl Iterator<Item = (BlockRange, &mut Span)> {
+        let (indices, mut start) = (
+            self.split_spans_at(blocks.start)..self.split_spans_at(blocks.end),
+            blocks.start,
+        );
+        (self.spans[indices].iter_mut())
+            .map(move |span| (std::mem::replace(&mut start, span.end)..span.end, span))
+            .filter(|(_, span)| span.is_home())
     }
 
     pub fn coalesce_spans(&mut self) {

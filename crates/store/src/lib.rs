@@ -5,6 +5,7 @@
 //! [`MemoryDisk`].
 
 mod accounting;
+mod bisection;
 mod bookkeeping;
 mod coverage;
 mod disk;
@@ -15,6 +16,7 @@ mod options;
 mod pin;
 mod purge;
 mod queues;
+mod reuse;
 mod slots;
 mod ssd_space;
 mod start_revision;

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use kvfleet_config::Config;
-use kvfleet_protocol::{BlockOwner, CacheScope, NO_POOL_SALT, WorkerProfile};
+use kvfleet_config::{BlockOrder, Config, PolicyName};
+use kvfleet_protocol::{BlockOwner, CacheScope, NO_POOL_SALT, Timestamp, WorkerProfile};
 
 use crate::disk::RECORD_BYTES;
+use crate::extent::Span;
 
 /// Capacities count payload bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,11 +23,19 @@ pub struct StoreOptions {
     /// The most bytes that are written to the SSD in any `wear_period`.
     pub wear_budget_bytes: Option<u64>,
     pub wear_period: Duration,
+    pub eviction: BlockOrder,
+    pub ssd_admission: BlockOrder,
 }
 
 impl StoreOptions {
     pub fn new(profile: &WorkerProfile, config: &Config) -> Self {
+        let select_order = |order| match config.policy.name {
+            PolicyName::Kvfleet => order,
+            _ => BlockOrder::Lru,
+        };
         Self {
+            eviction: select_order(config.pool.eviction),
+            ssd_admission: select_order(config.pool.ssd_admission),
             block_bytes: config.model.get_block_bytes(),
             max_idle_age: config.pool.max_idle_age,
             share_protection: config.pool.share_protection,
@@ -36,6 +45,14 @@ impl StoreOptions {
             wear_budget_bytes: (config.hardware.ssd_drive_writes_per_day)
                 .map(|drive_writes| (drive_writes * profile.ssd_bytes as f64) as u64),
             wear_period: config.hardware.ssd_wear_period,
+        }
+    }
+
+    /// Returns the time by which the last tier orders its evictions.
+    pub(crate) fn get_eviction_time(&self, span: &Span) -> Timestamp {
+        match self.eviction {
+            BlockOrder::Lru => span.last_use,
+            BlockOrder::Learned => span.last_use + span.reuse.get_lifetime(),
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use kvfleet_config::BlockOrder;
 use kvfleet_protocol::{TenantId, Timestamp};
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -14,7 +15,8 @@ use crate::table::{ExtentId, ExtentRange, ExtentTable};
 
 #[derive(Clone, Copy)]
 pub(crate) enum Queue {
-    /// Unpinned surplus copies, by expiry. The other queues are by last use.
+    /// Unpinned surplus copies, by expiry. The other queues are by last use, plus any learned
+    /// lifetime where an eviction from the last tier loses the blocks.
     Surplus,
     /// Unpinned home copies in DRAM with an SSD copy.
     CleanHome,
@@ -24,18 +26,21 @@ pub(crate) enum Queue {
     MemoryOnlyHome,
     /// Home copies that can be written to SSD.
     Demotion,
+    /// The same by their learned rank, and then the most recently used first.
+    Admission,
     /// Unpinned SSD copies.
     Ssd,
     /// Those of them that are neither model blocks nor in DRAM.
     SsdOnlyValue,
 }
 
-const QUEUES: [Queue; 7] = [
+const QUEUES: [Queue; 8] = [
     Queue::Surplus,
     Queue::CleanHome,
     Queue::DirtyHome,
     Queue::MemoryOnlyHome,
     Queue::Demotion,
+    Queue::Admission,
     Queue::Ssd,
     Queue::SsdOnlyValue,
 ];
@@ -55,7 +60,8 @@ impl Queue {
             Self::CleanHome => is_unpinned && is_home && span.is_on_ssd(),
             Self::DirtyHome => is_unpinned && span.is_dirty(),
             Self::MemoryOnlyHome => is_unpinned && span.is_memory_only_home(),
-            Self::Demotion => {
+            Self::Admission if options.ssd_admission == BlockOrder::Lru => false,
+            Self::Demotion | Self::Admission => {
                 span.is_dirty()
                     && span.ssd == SsdState::Absent
                     && !extent.is_covered
@@ -72,7 +78,17 @@ impl Queue {
                     && options.is_pool_value(extent.owner, span.block_bytes.into())
             }
         };
-        if is_member { span.last_use } else { NOT_QUEUED }
+        match self {
+            _ if !is_member => NOT_QUEUED,
+            Self::Admission => {
+                Timestamp(u64::from(span.reuse.admission_rank) << 56 | !span.last_use.0 >> 8)
+            }
+            Self::Ssd => options.get_eviction_time(span),
+            Self::DirtyHome | Self::MemoryOnlyHome if options.ssd_bytes == 0 => {
+                options.get_eviction_time(span)
+            }
+            _ => span.last_use,
+        }
     }
 }
 
@@ -168,6 +184,8 @@ impl Candidate {
 /// is at least an equal share, is not lowered by tenants with little data, and never includes the
 /// largest tenant, so a lone tenant has plain LRU.
 pub(crate) struct Queues {
+    /// Added to the protection of a share under learned eviction, so that no lifetime outweighs it.
+    pub max_lifetime: Duration,
     options: StoreOptions,
     tenants: Slab<TenantQueues>,
     index_by_tenant: FxHashMap<Option<TenantId>, u32>,
@@ -180,6 +198,7 @@ impl Queues {
     pub fn new(options: StoreOptions) -> Self {
         Self {
             options,
+            max_lifetime: Duration::ZERO,
             tenants: Slab::new(),
             index_by_tenant: FxHashMap::default(),
             charged_bytes: 0,
@@ -260,7 +279,7 @@ impl Queues {
                     (time, blocks, span)
                 })
                 .min_by_key(|(time, blocks, _)| match queue {
-                    Queue::Demotion => (*time, blocks.start),
+                    Queue::Demotion | Queue::Admission => (*time, blocks.start),
                     _ => (*time, !blocks.start),
                 })?;
             if time == queued_time {
@@ -288,7 +307,10 @@ impl Queues {
                 }),
             _ => (u128::from(self.charged_bytes), self.squared_charged_bytes),
         };
-        let protection = self.options.share_protection;
+        let mut protection = self.options.share_protection;
+        if self.options.eviction == BlockOrder::Learned && !protection.is_zero() {
+            protection = protection.saturating_add(self.max_lifetime);
+        }
         move |queues| match get_bytes(queues) * total_bytes < squared_bytes {
             true => protection,
             false => Duration::ZERO,

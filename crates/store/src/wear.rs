@@ -11,6 +11,7 @@ use kvfleet_protocol::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::StoreOptions;
+use crate::bisection::find_least_value;
 
 const INTERVALS_PER_DAY: usize = 96;
 /// The intervals that any 24 hours can overlap. Their writes together are within the budget.
@@ -171,22 +172,12 @@ impl Interval {
 
 /// Returns the threshold at which `intervals` write `total_bytes`, or `None` if they need less.
 fn find_threshold(intervals: &VecDeque<Interval>, total_bytes: f64) -> Option<f64> {
-    let is_over_budget = |threshold| {
+    let is_within_budget = |threshold| {
         let writes = (intervals.iter())
             .map(|interval| interval.plan_writes(threshold).min(interval.new_bytes));
-        writes.sum::<f64>() > total_bytes
+        writes.sum::<f64>() <= total_bytes
     };
-    let mut high = (intervals.iter().map(|interval| interval.demand_bytes)).fold(0.0, f64::max);
-    let mut low = -high / WRITES_PER_EXCESS_BYTE;
-    is_over_budget(low).then(|| {
-        for _ in 0..32 {
-            let middle = low.midpoint(high);
-            *if is_over_budget(middle) {
-                &mut low
-            } else {
-                &mut high
-            } = middle;
-        }
-        high
-    })
+    let high = (intervals.iter().map(|interval| interval.demand_bytes)).fold(0.0, f64::max);
+    let low = -high / WRITES_PER_EXCESS_BYTE;
+    (!is_within_budget(low)).then(|| find_least_value(low..high, is_within_budget))
 }

@@ -218,7 +218,7 @@ impl Pool {
                     &prefix.chain,
                     step,
                     retention,
-                    (prefix.owner, now - prefix.last_hot_at),
+                    (prefix.owner, now - prefix.last_hot_at, Default::default()),
                 );
             }
         }

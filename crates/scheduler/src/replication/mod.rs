@@ -6,6 +6,7 @@
 
 mod copies;
 mod demand;
+mod history;
 mod homes;
 mod layout;
 mod placement;
@@ -19,8 +20,8 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    AttemptId, BlockKey, BlockOwner, BlockRange, Chain, FetchStep, NodeId, Plan, PlanRequest,
-    PoolOrder, Retention, Timestamp, WorkerProfile, WorkerReport,
+    AttemptId, BlockKey, BlockOwner, BlockRange, Chain, ChainHistory, FetchStep, NodeId, Plan,
+    PlanRequest, PoolOrder, Retention, Timestamp, WorkerProfile, WorkerReport,
 };
 use smallvec::SmallVec;
 
@@ -31,6 +32,7 @@ use crate::table::{ShardedTable, hash_identifier};
 use crate::workers::{WorkerState, WorkerTable};
 use copies::Replicator;
 use demand::DemandTracker;
+use history::HistoryTable;
 use homes::{HomeDirectory, Stripe, StripeState, Stripes};
 use layout::LayoutSelector;
 use placement::Placement;
@@ -50,6 +52,8 @@ struct PreparedPlan {
     expires_at: Timestamp,
     chain: Chain,
     owner: BlockOwner,
+    /// `None` for a resumed request, which is no further turn.
+    history: Option<ChainHistory>,
     stripes: Stripes,
     /// Each with the number of `sources` that it tries.
     copies: SmallVec<[(WorkerIndex, BlockRange, Retention, usize); 8]>,
@@ -69,7 +73,7 @@ impl OrderQueue {
         chain: &Chain,
         step: FetchStep,
         retention: Retention,
-        (owner, idle_for): (BlockOwner, Duration),
+        (owner, idle_for, history): (BlockOwner, Duration, ChainHistory),
     ) {
         // The orders for one chain are queued together, with one owner and idle time.
         for (queued_worker, order) in self.0.iter_mut().rev() {
@@ -94,6 +98,7 @@ impl OrderQueue {
             retention,
             owner,
             idle_for,
+            history,
         };
         self.0.push_back((worker, order));
     }
@@ -119,6 +124,7 @@ pub struct Pool {
     homes: HomeDirectory,
     layouts: LayoutSelector,
     demand: DemandTracker,
+    histories: HistoryTable,
     replicator: Replicator,
     repair: RepairScan,
     /// By the hash of the attempt.
@@ -134,6 +140,7 @@ impl Pool {
             layouts: LayoutSelector::new(&config.pool),
             homes: HomeDirectory::new(config.pool.stripe_blocks),
             demand: DemandTracker::new(config.model.get_block_bytes()),
+            histories: HistoryTable::default(),
             replicator: Replicator::new(seed),
             repair: RepairScan::default(),
             prepared_plans: ShardedTable::default(),
@@ -234,6 +241,7 @@ impl Pool {
             expires_at: now + PREPARED_PLAN_TIMEOUT,
             chain: request.chain.clone(),
             owner: request.get_owner(),
+            history: self.find_history(now, request),
             stripes,
             copies,
             sources: sources.map(|assignment| assignment.worker).collect(),
@@ -282,6 +290,10 @@ impl Pool {
         stripes
     }
 
+    fn find_history(&self, now: Timestamp, request: &PlanRequest) -> Option<ChainHistory> {
+        (!request.is_resumed()).then(|| self.histories.find_history(now, &request.chain))
+    }
+
     fn take_prepared_plan(&mut self, attempt: AttemptId) -> Option<Box<PreparedPlan>> {
         self.prepared_plans
             .remove(hash_identifier(attempt), |other| {
@@ -304,8 +316,15 @@ impl Pool {
                 &prepared.chain,
                 step,
                 retention,
-                (prepared.owner, Duration::ZERO),
+                (
+                    prepared.owner,
+                    Duration::ZERO,
+                    prepared.history.unwrap_or_default(),
+                ),
             );
+        }
+        if let Some(history) = prepared.history {
+            self.histories.record_request(now, &prepared.chain, history);
         }
         for stripe in &prepared.stripes {
             if stripe.state == StripeState::New {
@@ -331,6 +350,9 @@ impl Pool {
     /// Another scheduler's plan. That scheduler orders its copies; this one only follows the
     /// demand, so that it can take over and can drop cold copies.
     pub fn handle_shared(&mut self, now: Timestamp, request: &PlanRequest, lookup: &ChainLookup) {
+        if let Some(history) = self.find_history(now, request) {
+            self.histories.record_request(now, &request.chain, history);
+        }
         if self.take_prepared_plan(request.attempt).is_none() {
             let demand = self.demand.record_request(now, &request.chain, lookup);
             self.replicator.observe_demand(now, request, &demand, false);

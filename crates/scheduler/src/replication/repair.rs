@@ -116,7 +116,7 @@ impl Pool {
                     &chain,
                     step,
                     Retention::Home,
-                    (owner, now - used_at),
+                    (owner, now - used_at, Default::default()),
                 );
             }
         }

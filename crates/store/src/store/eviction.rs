@@ -9,7 +9,7 @@ use crate::ssd_space::{PAGE_BYTES, SizedSlots};
 use crate::table::ExtentRange;
 
 /// Unexpired surplus copies beyond this share of DRAM are evicted before any home copy.
-const SURPLUS_PERCENT: u64 = 15;
+pub(super) const SURPLUS_PERCENT: u64 = 15;
 /// The share of DRAM that the bookkeeping of values which are only on SSD may take.
 const SSD_BOOKKEEPING_PERCENT: u64 = 50;
 /// A smaller slot may share most of its pages with its neighbors.
@@ -84,8 +84,10 @@ impl<P: Payload> Store<P> {
                 match self.ssd_space.get_usable_bytes() {
                     0 => self.evicted_last_use = Some(span.last_use),
                     _ => {
-                        counters.unwritten_evicted_bytes +=
-                            block_count * u64::from(span.block_bytes)
+                        let byte_count = span.count_bytes(&extent_range.blocks);
+                        counters.unwritten_evicted_bytes += byte_count;
+                        self.overflow.evicted_age = now - span.last_use;
+                        self.overflow.record_bytes(byte_count, true, &self.options);
                     }
                 }
             }
@@ -102,7 +104,7 @@ impl<P: Payload> Store<P> {
         for unindexed in std::mem::take(&mut self.unindexed_slots) {
             self.ssd_space.free(unindexed.class_index, unindexed.slots);
         }
-        self.evict_ssd(Timestamp::MAX, self.ssd_space.get_usable_bytes(), 0);
+        self.evict_ssd(None, self.ssd_space.get_usable_bytes(), 0);
         while self.evict_excess_value(0).is_some() {}
     }
 
@@ -124,11 +126,11 @@ impl<P: Payload> Store<P> {
         })
     }
 
-    /// Evicts copies that rank before `ranked_before` until at most `max_used_bytes` are used, if it can.
+    /// Evicts copies that `replacement` may displace until at most `max_used_bytes` are used, if it can.
     /// It frees up to `overshoot_bytes` more where that takes a span whole.
     pub(super) fn evict_ssd(
         &mut self,
-        ranked_before: Timestamp,
+        replacement: Option<&Candidate>,
         max_used_bytes: u64,
         overshoot_bytes: u64,
     ) {
@@ -137,12 +139,25 @@ impl<P: Payload> Store<P> {
             .get_used_bytes()
             .saturating_sub(max_used_bytes)
             && let Some(victim) = self.peek_queue(Queue::Ssd)
-            && (ranked_before == Timestamp::MAX || victim.time + victim.protection < ranked_before)
+            && replacement.is_none_or(|replacement| self.can_displace(replacement, &victim))
         {
             let victim_bytes = excess_bytes + overshoot_bytes;
             let slot_bytes = self.ssd_space.get_slot_bytes(victim.span.slot_class_index);
             self.evict_ssd_tail(victim, victim_bytes.div_ceil(slot_bytes.into()));
         }
+    }
+
+    /// An evicted copy that is also in DRAM becomes due again. Displacing only copies that rank lower
+    /// keeps two such blocks from replacing each other forever.
+    fn can_displace(&self, replacement: &Candidate, victim: &Candidate) -> bool {
+        let ranks_lower = |time: Timestamp, other: Timestamp| {
+            time + victim.protection < other + replacement.protection
+        };
+        ranks_lower(
+            victim.time,
+            self.options.get_eviction_time(&replacement.span),
+        ) || (!victim.span.is_in_dram()
+            && ranks_lower(victim.span.last_use, replacement.span.last_use))
     }
 
     /// Evicts in the order of [`Self::evict_ssd`] until at most `max_used_bytes` are used. A small value
@@ -217,7 +232,7 @@ impl<P: Payload> Store<P> {
     }
 
     fn evict_ssd_tail(&mut self, victim: Candidate, block_count: u64) {
-        self.evicted_last_use = Some(victim.time);
+        self.evicted_last_use = Some(victim.span.last_use);
         let extent_range = victim.take_tail(block_count);
         self.accounting.counters.evicted_ssd_blocks +=
             u64::from(count_blocks(&extent_range.blocks));

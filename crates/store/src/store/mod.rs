@@ -12,6 +12,7 @@ mod scrub;
 mod ssd_transfers;
 mod uses;
 
+use kvfleet_config::BlockOrder;
 use kvfleet_protocol::{
     BlockKey, BlockOwner, BlockRange, DataDirectory, ExtentEvent, Payload, Retention, StoreDigest,
     TenantId, Tier, Timestamp, WorkerLoad,
@@ -20,7 +21,7 @@ use smallvec::SmallVec;
 
 pub use handover::PendingRun;
 pub use insertion::Insertion;
-use ssd_transfers::WriteBackoff;
+use ssd_transfers::{WriteBackoff, WriteOverflow};
 
 use crate::accounting::{Accounting, StoreCounters};
 use crate::bookkeeping::Bookkeeping;
@@ -32,6 +33,7 @@ use crate::options::StoreOptions;
 use crate::pin::Pin;
 use crate::purge::PurgeState;
 use crate::queues::{Queue, Queues};
+use crate::reuse::ReuseModel;
 use crate::slots::SlotRange;
 use crate::ssd_space::{SlotClassIndex, SsdSpace};
 use crate::table::{ExtentId, ExtentRange, ExtentRanges, ExtentTable};
@@ -100,6 +102,11 @@ pub struct Store<P> {
     directory: DataDirectory,
     write_backoff: WriteBackoff,
     wear: WearBudget,
+    overflow: WriteOverflow,
+    /// `None` if both orders are LRU.
+    reuse: Option<ReuseModel>,
+    /// The extents that may have ranks from before the last update of `reuse`.
+    unranked_ids: std::ops::Range<ExtentId>,
     /// The last use of the home copy that was last evicted for lack of space.
     evicted_last_use: Option<Timestamp>,
     next_idle_scan_at: Timestamp,
@@ -111,6 +118,11 @@ impl<P: Payload> Store<P> {
     /// snapshots, not in events.
     pub fn new(options: StoreOptions, recovered: RecoveredDisk) -> Self {
         let needs_scrub = recovered.needs_scrub && !recovered.extents.is_empty();
+        let ranked_bytes = match options.ssd_bytes {
+            0 => options.dram_bytes / 100 * (100 - eviction::SURPLUS_PERCENT),
+            ssd_bytes => ssd_bytes,
+        };
+        let is_learning = [options.eviction, options.ssd_admission].contains(&BlockOrder::Learned);
         let mut store = Self {
             options,
             table: ExtentTable::new(),
@@ -127,6 +139,9 @@ impl<P: Payload> Store<P> {
             directory: recovered.directory,
             write_backoff: WriteBackoff::default(),
             wear: WearBudget::new(&options, recovered.wear_history),
+            overflow: WriteOverflow::default(),
+            reuse: is_learning.then(|| ReuseModel::new(ranked_bytes)),
+            unranked_ids: 0..0,
             evicted_last_use: None,
             next_idle_scan_at: Timestamp::ZERO,
             idle_scan_allowed_at: Timestamp::ZERO,
@@ -294,7 +309,7 @@ impl<P: Payload> Store<P> {
         let oldest_home = self
             .peek_queue(Queue::Ssd)
             .or_else(|| self.peek_queue(Queue::DirtyHome));
-        load.oldest_home_age = now - oldest_home.map_or(now, |candidate| candidate.time);
+        load.oldest_home_age = now - oldest_home.map_or(now, |candidate| candidate.span.last_use);
         load.dram_used_bytes = self.accounting.get_charged_bytes() + self.accounting.reserved_bytes;
         load.dram_home_bytes = self.accounting.home_bytes;
         load.dram_dirty_bytes = self.accounting.dirty_bytes;
@@ -386,13 +401,17 @@ impl<P: Payload> Store<P> {
             let mut after = before;
             change(&mut after);
             after.normalize();
-            extent.spans[span_index] = after;
             let blocks = std::mem::replace(&mut start, before.end)..before.end;
+            if !before.is_home() && after.dram == DramState::Home {
+                self.wear.record_demand(after.count_bytes(&blocks), 0);
+                if let Some(model) = &mut self.reuse {
+                    model.start_period(after.reuse, after.count_bytes(&blocks));
+                    model.assign_ranks(&mut after.reuse, extent.keys[0]);
+                }
+            }
+            extent.spans[span_index] = after;
             self.accounting
                 .record_change(extent.get_keys(&blocks), &before, &after);
-            if !before.is_home() && after.is_dirty() {
-                self.wear.record_demand(after.count_bytes(&blocks), 0);
-            }
             if before.is_in_dram() && !after.is_in_dram() {
                 let offsets = extent.to_offsets(&blocks);
                 extent.payloads[offsets].fill(None);

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use kvfleet_config::BlockOrder;
 use kvfleet_protocol::{BlockKey, BlockRange, Payload, Timestamp};
 
 use super::{ReservedBytes, Store};
+use crate::StoreOptions;
 use crate::extent::{Span, SsdState, count_blocks};
 use crate::jobs::{MAX_JOB_BYTES, SsdRead, SsdWrite};
 use crate::pin::Pin;
@@ -28,6 +30,24 @@ const SLOTS_PER_SPARE_SLOT: u64 = 512;
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How long the slots that were free at a failed write stay unused.
 const QUARANTINE_DURATION: Duration = Duration::from_secs(30);
+
+/// Admission selects what is written while more than this share of the home copies is lost unwritten.
+const MAX_UNSELECTED_LOSS_SHARE: f64 = 0.1;
+
+/// The home copies that leave DRAM before they are written.
+#[derive(Default)]
+pub(super) struct WriteOverflow {
+    /// Their share of the last copies that were written or lost, over about as many bytes as DRAM holds.
+    loss_share: f64,
+    pub evicted_age: Duration,
+}
+
+impl WriteOverflow {
+    pub fn record_bytes(&mut self, byte_count: u64, is_lost: bool, options: &StoreOptions) {
+        let weight = (byte_count as f64 / options.dram_bytes as f64).min(1.0);
+        self.loss_share += weight * (f64::from(is_lost) - self.loss_share);
+    }
+}
 
 #[derive(Default)]
 pub(super) struct WriteBackoff {
@@ -184,14 +204,21 @@ impl<P: Payload> Store<P> {
         if !is_urgent && free_bytes <= 2 * spare_bytes {
             return None;
         }
-        let candidate = self.peek_queue(Queue::Demotion)?;
+        let is_selective = self.options.ssd_admission == BlockOrder::Learned
+            && self.overflow.loss_share > MAX_UNSELECTED_LOSS_SHARE
+            && is_urgent;
+        let candidate = self.peek_queue(if is_selective {
+            Queue::Admission
+        } else {
+            Queue::Demotion
+        })?;
         let slot_bytes = compute_slot_bytes(candidate.span.block_bytes, model_bytes);
         let charged_bytes = self.options.get_charged_slot_bytes(slot_bytes);
         let has_free_slot = free_bytes >= 2 * spare_bytes + charged_bytes;
         if !is_urgent && (!has_free_slot || now < candidate.time + IDLE_DEMOTION_DELAY) {
             return None;
         }
-        let mut extent_range = candidate.extent_range;
+        let mut extent_range = candidate.extent_range.clone();
         let block_count = (u64::from(max_blocks) * model_bytes / u64::from(slot_bytes))
             .clamp(1, count_blocks(&extent_range.blocks).into());
         let block_count =
@@ -200,11 +227,9 @@ impl<P: Payload> Store<P> {
         if block_count == 0 {
             return None;
         }
-        // An evicted copy that is also in DRAM becomes due again. Displacing only copies of a lower
-        // rank keeps two such blocks from replacing each other forever.
         let required_bytes = block_count * charged_bytes + spare_bytes;
         self.evict_ssd(
-            candidate.time + candidate.protection,
+            Some(&candidate),
             self.ssd_space
                 .get_usable_bytes()
                 .saturating_sub(required_bytes),
@@ -223,6 +248,7 @@ impl<P: Payload> Store<P> {
         self.purge.record_write_start();
         let byte_count = u64::from(count_blocks(&slots)) * u64::from(slot_bytes);
         self.wear.record_write(byte_count);
+        self.overflow.record_bytes(byte_count, false, &self.options);
         let mut pin = Pin::default();
         self.pin_extent_range(extent_range.clone(), &mut pin);
         let extent = self.table.get(extent_range.id);

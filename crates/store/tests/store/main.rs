@@ -5,6 +5,7 @@ mod block_classes;
 mod collisions;
 mod disk;
 mod interleavings;
+mod learned_order;
 mod model;
 mod operations;
 mod purge;

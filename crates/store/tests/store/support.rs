@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kvfleet_config::BlockOrder;
 use kvfleet_protocol::{
     Block, BlockKey, BlockOwner, BlockRange, ExtentEvent, Payload, Retention, StoreDigest, Tier,
     Timestamp,
@@ -30,6 +31,8 @@ pub fn create_options(dram_blocks: u64, ssd_blocks: u64) -> StoreOptions {
         ssd_bytes: ssd_blocks * BLOCK_BYTES,
         max_idle_age: Duration::from_hours(24),
         share_protection: Duration::from_mins(30),
+        eviction: BlockOrder::Lru,
+        ssd_admission: BlockOrder::Lru,
         wear_budget_bytes: None,
         wear_period: Duration::from_hours(24),
     }

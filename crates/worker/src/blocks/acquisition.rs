@@ -1,8 +1,8 @@
 //! The blocks that one request or copy order needs in DRAM, and where each comes from.
 
 use kvfleet_protocol::{
-    AbortReason, BlockOwner, BlockRange, Chain, FetchStep, NodeId, Payload, RequestId, Retention,
-    Tier, Timestamp,
+    AbortReason, BlockOwner, BlockRange, Chain, ChainHistory, FetchStep, NodeId, Payload,
+    RequestId, Retention, Tier, Timestamp,
 };
 use kvfleet_store::{Insertion, Pin, ReservedBytes, Store};
 use smallvec::SmallVec;
@@ -37,6 +37,7 @@ pub(crate) struct AcquisitionOptions {
     pub fallback: Fallback,
     pub priority: Priority,
     pub retention: Retention,
+    pub history: ChainHistory,
     /// Unknown only for an adoption of blocks of SSD format 1.
     pub owner: Option<BlockOwner>,
     /// When a request last used the blocks of a copy, which keep their age.
@@ -237,6 +238,7 @@ impl Acquisition {
         for range in home_ranges {
             store.retain(used_at, chain, range.clone(), Retention::Home);
         }
+        store.apply_history(chain, options.blocks.clone(), options.history);
     }
 
     /// Returns the missing blocks that `chain` has too.

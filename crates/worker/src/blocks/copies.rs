@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    BlockOwner, Chain, FetchStep, HandoverOffer, HandoverResult, NetworkCommand, NodeId, Payload,
-    PoolOrder, Retention, Timestamp,
+    BlockOwner, Chain, ChainHistory, FetchStep, HandoverOffer, HandoverResult, NetworkCommand,
+    NodeId, Payload, PoolOrder, Retention, Timestamp,
 };
 
 use super::acquirer::Acquirer;
@@ -54,6 +54,7 @@ impl Copies {
                 retention,
                 owner,
                 idle_for,
+                history,
             } if ([&step].into_iter().chain(&further_steps))
                 .all(|step| is_within_chain(&step.blocks, &chain)) =>
             {
@@ -68,8 +69,15 @@ impl Copies {
                     }
                     let needs_dram =
                         retention != Retention::Home || step.sources.contains(&settings.id);
-                    let options =
-                        create_order_options(now, chain.clone(), step, retention, owner, used_at);
+                    let options = create_order_options(
+                        now,
+                        chain.clone(),
+                        step,
+                        retention,
+                        owner,
+                        used_at,
+                        history,
+                    );
                     let (id, shortfall) = acquirer.insert_entry(now, storage, options, needs_dram);
                     let byte_count = settings.get_byte_count(shortfall.unexpected.count_blocks());
                     if !acquirer.reserve_dram(now, storage, id, byte_count) {
@@ -168,6 +176,7 @@ fn create_order_options(
     retention: Retention,
     owner: BlockOwner,
     used_at: Timestamp,
+    history: ChainHistory,
 ) -> AcquisitionOptions {
     AcquisitionOptions {
         request: None,
@@ -179,6 +188,7 @@ fn create_order_options(
         retention,
         owner: Some(owner),
         used_at: Some(used_at),
+        history,
         adoption: None,
     }
 }
@@ -196,6 +206,7 @@ fn create_adoption_options(now: Timestamp, adoption: Adoption) -> AcquisitionOpt
         fallback: Fallback::Handoff(None),
         priority: Priority::new(now, None),
         retention: Retention::Home,
+        history: ChainHistory::default(),
         owner: adoption.run.owner,
         used_at: Some(adoption.last_use),
         adoption: Some(Box::new(adoption)),

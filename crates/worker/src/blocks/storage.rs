@@ -205,6 +205,7 @@ impl<P: Payload> Storage<P> {
         self.reads.record_busy_time(now);
         self.store.apply_deletions();
         self.store.expire_blocks(now);
+        self.store.update_ranks(now);
         let erasure = self.store.begin_erasure(now).map(Box::new);
         self.commands.extend(erasure.map(BlockCommand::EraseSsd));
         self.queue_demotions(now);

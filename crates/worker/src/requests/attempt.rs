@@ -165,6 +165,7 @@ impl Attempt {
             },
             priority: Priority::new(now, Some(assignment.due_after)),
             retention: assignment.retention,
+            history: self.reservation.plan.history,
             owner: Some(self.reservation.prompt.owner),
             used_at: None,
             adoption: None,

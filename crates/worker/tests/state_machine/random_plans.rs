@@ -79,6 +79,7 @@ fn draw_order(random: &mut Random, cluster: &Cluster) -> PoolOrder {
     let step = draw_step(random, start, chain.len() as u32);
     if random.random_bool(0.7) {
         PoolOrder::Copy {
+            history: Default::default(),
             further_steps: Vec::new(),
             owner: BlockOwner::default(),
             idle_for: Default::default(),

@@ -98,6 +98,7 @@ impl Request {
                 prefill: vec![create_assignment(prefill, block_count, steps)],
                 decode: create_assignment(decode, block_count, &[(0..block_count, &[prefill])]),
                 cached_blocks: 0,
+                history: Default::default(),
                 is_admission_checked: true,
                 preempted_tenant: None,
                 predicted_first_token_after: Duration::ZERO,

@@ -201,6 +201,7 @@ impl Harness {
             prefill: vec![create_assignment(get_prefill(worker_index))],
             decode: create_assignment(get_decode(worker_index)),
             cached_blocks: 0,
+            history: Default::default(),
             is_admission_checked: true,
             preempted_tenant: None,
             predicted_first_token_after: Duration::from_millis(100),

@@ -402,6 +402,7 @@ fn build_plan(
                 .as_slice(),
         ),
         cached_blocks: prefill.cached_blocks,
+        history: Default::default(),
         is_admission_checked: false,
         preempted_tenant: None,
         predicted_first_token_after: convert_to_duration(predicted_seconds),

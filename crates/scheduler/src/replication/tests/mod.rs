@@ -163,6 +163,7 @@ impl Fixture {
             prefill: vec![create_assignment(PREFILL)],
             decode: create_assignment(DECODE),
             cached_blocks: 0,
+            history: Default::default(),
             is_admission_checked: true,
             preempted_tenant: None,
             predicted_first_token_after: Duration::from_millis(500),

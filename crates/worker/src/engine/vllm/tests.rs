@@ -43,6 +43,7 @@ fn create_reservation() -> Arc<Reservation> {
             prefill: vec![assignment.clone()],
             decode: assignment,
             cached_blocks: 0,
+            history: Default::default(),
             is_admission_checked: true,
             preempted_tenant: None,
             predicted_first_token_after: Duration::ZERO,
