@@ -1,6 +1,5 @@
 //! `prompt_cache_retention` and `prompt_cache_options` on real processes.
 
-use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use crate::client::*;
@@ -18,18 +17,6 @@ fn count_hits(client: &Client, seed: u32, mut body: Value) -> u64 {
     assert_eq!(token_ids, compute_answer(&prompt, 8));
     let cached_tokens = &answer["usage"]["prompt_tokens_details"]["cached_tokens"];
     cached_tokens.as_u64().unwrap() / BLOCK_TOKENS
-}
-
-/// A drain writes every block that may be written.
-fn drain_workers(cluster: &TestCluster) {
-    for name in list_worker_names(cluster) {
-        cluster.send_signal(name, Signal::SIGTERM);
-        wait_for_exit(cluster, name);
-    }
-}
-
-fn list_worker_names(cluster: &TestCluster) -> impl Iterator<Item = &str> {
-    list_workers(cluster).map(|worker| worker["name"].as_str().unwrap())
 }
 
 fn wait_for_empty_dram(cluster: &TestCluster) {

@@ -182,3 +182,15 @@ pub fn wait_for_hit(client: &Client, seed: u32) {
         (complete_document(client, seed, None) == DOCUMENT_BLOCKS).then_some(())
     });
 }
+
+/// A drain writes every block that may be written.
+pub fn drain_workers(cluster: &TestCluster) {
+    for name in list_worker_names(cluster) {
+        cluster.send_signal(name, Signal::SIGTERM);
+        wait_for_exit(cluster, name);
+    }
+}
+
+pub fn list_worker_names(cluster: &TestCluster) -> impl Iterator<Item = &str> {
+    list_workers(cluster).map(|worker| worker["name"].as_str().unwrap())
+}

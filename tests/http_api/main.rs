@@ -25,6 +25,7 @@ mod stop;
 mod tenant_shares;
 mod tokens;
 mod upgrade;
+mod wear;
 
 use client::Client;
 use common::TestCluster;

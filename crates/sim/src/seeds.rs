@@ -7,7 +7,7 @@ use anyhow::ensure;
 use bytesize::ByteSize;
 use clap::ValueEnum;
 use kvfleet_bench::{WorkloadName, WorkloadOptions};
-use kvfleet_config::{Config, PolicyName, RoleControllerName};
+use kvfleet_config::{BlockOrder, Config, PolicyName, RoleControllerName};
 use kvfleet_protocol::Role;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -58,6 +58,13 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     scenario.estimate_share = pick(random, &[0.0, 0.1]);
     scenario.disconnect_share = pick(random, &[0.0, 0.1]);
     scenario.has_cache_policies = seed.is_multiple_of(10);
+    if seed.is_multiple_of(20) {
+        let Config { hardware, pool, .. } = &mut scenario.config;
+        (pool.eviction, pool.ssd_admission) = (BlockOrder::Learned, BlockOrder::Learned);
+        // A short run divides this by 10, so it has several such days.
+        hardware.ssd_wear_period = Duration::from_secs(100);
+        hardware.ssd_drive_writes_per_day = Some(0.5);
+    }
     let fault_count = pick(random, &[2, 5, 10, 20]);
     scenario.faults = generate_faults(random, topology, Duration::ZERO..FAULT_PHASE, fault_count);
     if topology.elastic_workers > 0 {
