@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::require;
+use crate::{Config, PolicyName, require};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -47,11 +47,14 @@ pub struct PoolConfig {
     #[serde(with = "kvfleet_model::duration")]
     pub share_protection: Duration,
     /// Which blocks leave a full worker first: `lru`, or `learned`, those with the fewest expected hits
-    /// for their space. See journal/learned-value.md.
+    /// for their space. That gains up to 8 points of hits in small caches, and is off because it loses up
+    /// to 1 in large ones. Use it against scans and loops. See journal/learned-value.md.
     pub eviction: BlockOrder,
-    /// Which blocks are written if the SSD or its wear budget cannot take all: `lru`, the next to leave
-    /// DRAM, or `learned`, those with the most expected hits.
-    pub ssd_admission: BlockOrder,
+    /// Which blocks are written if the SSD cannot take all: `lru`, the next to leave DRAM, or `learned`,
+    /// those with the most expected hits. The default is `learned` with a wear budget. Without one it is
+    /// `lru`, since `learned` gains 3 points of hits on average but can lose half a point. Use it for
+    /// slow SSDs. See the same entry.
+    pub ssd_admission: Option<BlockOrder>,
 }
 
 impl Default for PoolConfig {
@@ -62,7 +65,26 @@ impl Default for PoolConfig {
             max_idle_age: Duration::from_hours(24),
             share_protection: Duration::from_mins(30),
             eviction: BlockOrder::Lru,
-            ssd_admission: BlockOrder::Lru,
+            ssd_admission: None,
+        }
+    }
+}
+
+/// The baseline policies always use LRU.
+impl Config {
+    pub fn get_eviction_order(&self) -> BlockOrder {
+        match self.policy.name {
+            PolicyName::Kvfleet => self.pool.eviction,
+            _ => BlockOrder::Lru,
+        }
+    }
+
+    pub fn get_admission_order(&self) -> BlockOrder {
+        let has_budget = self.hardware.ssd_drive_writes_per_day.is_some();
+        match (self.policy.name, self.pool.ssd_admission) {
+            (PolicyName::Kvfleet, Some(order)) => order,
+            (PolicyName::Kvfleet, None) if has_budget => BlockOrder::Learned,
+            _ => BlockOrder::Lru,
         }
     }
 }

@@ -60,7 +60,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     scenario.has_cache_policies = seed.is_multiple_of(10);
     if seed.is_multiple_of(20) {
         let Config { hardware, pool, .. } = &mut scenario.config;
-        (pool.eviction, pool.ssd_admission) = (BlockOrder::Learned, BlockOrder::Learned);
+        pool.eviction = BlockOrder::Learned;
         // A short run divides this by 10, so it has several such days.
         hardware.ssd_wear_period = Duration::from_secs(100);
         hardware.ssd_drive_writes_per_day = Some(0.5);

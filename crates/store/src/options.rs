@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfleet_config::{BlockOrder, Config, PolicyName};
+use kvfleet_config::{BlockOrder, Config};
 use kvfleet_protocol::{BlockOwner, CacheScope, NO_POOL_SALT, Timestamp, WorkerProfile};
 
 use crate::disk::RECORD_BYTES;
@@ -29,13 +29,9 @@ pub struct StoreOptions {
 
 impl StoreOptions {
     pub fn new(profile: &WorkerProfile, config: &Config) -> Self {
-        let select_order = |order| match config.policy.name {
-            PolicyName::Kvfleet => order,
-            _ => BlockOrder::Lru,
-        };
         Self {
-            eviction: select_order(config.pool.eviction),
-            ssd_admission: select_order(config.pool.ssd_admission),
+            eviction: config.get_eviction_order(),
+            ssd_admission: config.get_admission_order(),
             block_bytes: config.model.get_block_bytes(),
             max_idle_age: config.pool.max_idle_age,
             share_protection: config.pool.share_protection,

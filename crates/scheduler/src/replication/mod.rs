@@ -18,7 +18,7 @@ mod tests;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kvfleet_config::Config;
+use kvfleet_config::{BlockOrder, Config};
 use kvfleet_protocol::{
     AttemptId, BlockKey, BlockOwner, BlockRange, Chain, ChainHistory, FetchStep, NodeId, Plan,
     PlanRequest, PoolOrder, Retention, Timestamp, WorkerProfile, WorkerReport,
@@ -52,7 +52,7 @@ struct PreparedPlan {
     expires_at: Timestamp,
     chain: Chain,
     owner: BlockOwner,
-    /// `None` for a resumed request, which is no further turn.
+    /// `None` under LRU, and for a resumed request, which is no further turn.
     history: Option<ChainHistory>,
     stripes: Stripes,
     /// Each with the number of `sources` that it tries.
@@ -125,6 +125,7 @@ pub struct Pool {
     layouts: LayoutSelector,
     demand: DemandTracker,
     histories: HistoryTable,
+    has_learned_order: bool,
     replicator: Replicator,
     repair: RepairScan,
     /// By the hash of the attempt.
@@ -141,6 +142,8 @@ impl Pool {
             homes: HomeDirectory::new(config.pool.stripe_blocks),
             demand: DemandTracker::new(config.model.get_block_bytes()),
             histories: HistoryTable::default(),
+            has_learned_order: [config.get_eviction_order(), config.get_admission_order()]
+                .contains(&BlockOrder::Learned),
             replicator: Replicator::new(seed),
             repair: RepairScan::default(),
             prepared_plans: ShardedTable::default(),
@@ -291,7 +294,8 @@ impl Pool {
     }
 
     fn find_history(&self, now: Timestamp, request: &PlanRequest) -> Option<ChainHistory> {
-        (!request.is_resumed()).then(|| self.histories.find_history(now, &request.chain))
+        (self.has_learned_order && !request.is_resumed())
+            .then(|| self.histories.find_history(now, &request.chain))
     }
 
     fn take_prepared_plan(&mut self, attempt: AttemptId) -> Option<Box<PreparedPlan>> {

@@ -262,7 +262,7 @@ impl<P: Payload> Store<P> {
             empty_slot_count,
             root: extent.root,
             owner: extent.owner,
-            last_use: candidate.time,
+            last_use: candidate.span.last_use,
             wear_history: self.wear.take_unsaved_history(),
             byte_count,
             extent_range,

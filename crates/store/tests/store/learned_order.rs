@@ -2,7 +2,7 @@
 
 use kvfleet_config::BlockOrder;
 use kvfleet_protocol::{Block, BlockOwner, CacheScope, ChainHistory, Retention, Timestamp};
-use kvfleet_store::{RecoveredDisk, Store, StoreOptions};
+use kvfleet_store::{MemoryDisk, RecoveredDisk, Store, StoreOptions};
 use rustc_hash::FxHashMap;
 
 use crate::support::*;
@@ -12,6 +12,7 @@ const DOCUMENT_BLOCKS: u32 = 4;
 /// A store that gets one request a second, and what a scheduler remembers of each document.
 struct Cache {
     store: Store<Block>,
+    disk: MemoryDisk<Block>,
     second: u64,
     uses: FxHashMap<u64, (u8, Timestamp)>,
     /// The SSD writes one document in this many seconds.
@@ -29,6 +30,7 @@ impl Cache {
         };
         Self {
             store: Store::new(options, RecoveredDisk::default()),
+            disk: MemoryDisk::default(),
             second: 0,
             uses: FxHashMap::default(),
             write_seconds: 1,
@@ -69,6 +71,7 @@ impl Cache {
                 && let Some(job) = store.begin_demotion(now, block_count, false)
             {
                 block_count -= job.get_blocks().len() as u32;
+                self.disk.write(&job).unwrap();
                 store.finish_demotion(now, job, true);
             }
         }
@@ -134,7 +137,12 @@ fn a_slow_ssd_gets_the_documents_that_return() {
             0 => 1_000_000 + index / 2000 * 200 + index % 200,
             _ => index,
         };
-        cache.measure_hit_ratio("a", (0..20_000).map(get_document))
+        let hit_ratio = cache.measure_hit_ratio("a", (0..20_000).map(get_document));
+        // The records have the blocks' last use, so none expires at a restart.
+        let mut restarted = Store::<Block>::new(*cache.store.get_options(), cache.disk.recover());
+        restarted.expire_blocks(convert_seconds(cache.second));
+        assert!(restarted.get_digest().ssd.block_count >= cache.store.get_digest().ssd.block_count);
+        hit_ratio
     });
     assert!(
         learned_ratio > 1.5 * lru_ratio,
