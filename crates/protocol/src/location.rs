@@ -2,8 +2,11 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, Timestamp};
 
 /// The limit of a Kubernetes label value, which is the usual source of these names.
 const MAX_LOCATION_NAME_BYTES: usize = 63;
@@ -20,21 +23,65 @@ pub struct Location {
 }
 
 /// The narrowest kind of link between two nodes. Nearer distances compare as less.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Distance {
     SameDomain,
     SameZone,
     OtherZone,
 }
 
+impl Distance {
+    pub fn new(is_same_zone: bool, is_same_domain: bool) -> Self {
+        match (is_same_zone, is_same_domain) {
+            (false, _) => Self::OtherZone,
+            (true, false) => Self::SameZone,
+            (true, true) => Self::SameDomain,
+        }
+    }
+}
+
 impl Location {
     pub fn get_distance(&self, other: &Self) -> Distance {
-        if self.zone != other.zone {
-            Distance::OtherZone
-        } else if self.domain != other.domain {
-            Distance::SameZone
-        } else {
-            Distance::SameDomain
+        Distance::new(self.zone == other.zone, self.domain == other.domain)
+    }
+}
+
+/// A source outside its reader's domain. Other workers share the links between the two, so the reader
+/// keeps only a few milliseconds of their rate in flight, and reports its [`PathDelivery`]s.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RemoteSource {
+    pub worker: NodeId,
+    pub distance: Distance,
+    /// The scheduler's estimate for the slowest of those links.
+    pub bytes_per_second: u64,
+}
+
+/// Bytes that arrived from a [`RemoteSource`] without a pause. It is frequent, so its keys are short.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PathDelivery<Time = Duration> {
+    #[serde(rename = "s")]
+    pub source: NodeId,
+    #[serde(rename = "b")]
+    pub byte_count: u64,
+    /// Of `byte_count`, those that arrived while both workers could have moved more.
+    #[serde(rename = "l")]
+    pub limited_byte_count: u64,
+    #[serde(rename = "d")]
+    pub duration: Duration,
+    /// When the last byte arrived. In a report, this is the time from then until it was written.
+    #[serde(rename = "e")]
+    pub end: Time,
+}
+
+impl PathDelivery<Timestamp> {
+    /// Returns the delivery for a report that is written at `now`.
+    pub fn to_reported(self, now: Timestamp) -> PathDelivery {
+        PathDelivery {
+            source: self.source,
+            byte_count: self.byte_count,
+            limited_byte_count: self.limited_byte_count,
+            duration: self.duration,
+            end: now - self.end,
         }
     }
 }

@@ -112,6 +112,9 @@ pub enum Message {
     /// Asks for a fetch of padding from `source`, which the worker reports like any fetch.
     Probe {
         source: NodeId,
+        /// The source is in another domain. The probe then has one byte, because padding that suits
+        /// the workers' own links would fill a shared one.
+        is_remote: bool,
     },
 
     // Between a scheduler and a gateway or a worker.
@@ -123,12 +126,10 @@ impl Message {
     /// Returns whether the message may be lost on a connection that stays open. Nothing waits for
     /// such a message, so a backlogged connection drops it to keep room for the others.
     pub fn is_droppable(&self) -> bool {
-        matches!(
-            self,
-            Self::PoolOrder(_)
-                | Self::PlanShared(..)
-                | Self::Preconnect { .. }
-                | Self::Probe { .. }
-        )
+        match self {
+            Self::PlanShared(request, _) => request.new_excluded_workers.is_none(),
+            Self::PoolOrder(_) | Self::Preconnect { .. } | Self::Probe { .. } => true,
+            _ => false,
+        }
     }
 }

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::{
     AttemptId, BlockOwner, BlockRange, CacheScope, Chain, DeploymentId, LogPosition, NodeId,
-    OutputLimits, Retention, TenantId,
+    OutputLimits, RemoteSource, Retention, TenantId,
 };
 
 /// The most prefill workers that compute one prompt.
@@ -45,8 +45,13 @@ pub struct PlanRequest {
     pub is_credited: bool,
     /// The gateway's mean round trip to schedulers and workers.
     pub round_trip: Duration,
-    /// Workers that this attempt must not use, as participants or as sources.
-    pub excluded_workers: Vec<NodeId>,
+    /// Workers that this attempt must not use, as participants or as sources. They are sorted. Most
+    /// requests repeat them, so a scheduler restores them from the last `new_excluded_workers`.
+    #[serde(skip)]
+    pub excluded_workers: Arc<[NodeId]>,
+    /// `excluded_workers`, if they differ from those of the previous request on the connection.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub new_excluded_workers: Option<Arc<[NodeId]>>,
     /// Workers that rejected or aborted an earlier attempt: sources, but not participants.
     pub busy_workers: Vec<NodeId>,
 }
@@ -105,6 +110,9 @@ pub struct Assignment {
     pub block_count: u32,
     /// Sorted and disjoint.
     pub fetches: Vec<FetchStep>,
+    /// The sources in `fetches` that are in other domains.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub remote_sources: Vec<RemoteSource>,
     pub retention: Retention,
     /// Ranges kept as home copies whatever `retention` says.
     pub home_ranges: Vec<BlockRange>,

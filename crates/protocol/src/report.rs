@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, ExtentEvent, FetchSample, OutputLimits, RoleStatus, TenantId};
+use crate::{
+    AttemptId, ExtentEvent, FetchSample, OutputLimits, PathDelivery, RoleStatus, TenantId,
+};
 
 /// A worker's capacities and nominal speeds, in scaled bytes. Speeds are only the scheduler's
 /// prior until reports measure them. A rate of `None` is unlimited.
@@ -212,4 +214,6 @@ pub struct WorkerReport {
     #[serde(deserialize_with = "crate::skip_unknown_variants")]
     pub events: Vec<ExtentEvent>,
     pub fetches: Vec<FetchSample>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub path_deliveries: Vec<PathDelivery>,
 }

@@ -14,6 +14,7 @@ mod state_machine;
 pub mod status;
 mod table;
 pub mod telemetry;
+mod topology;
 mod workers;
 
 pub use driver::run_scheduler;

@@ -28,6 +28,10 @@ pub struct DevicePrices {
 pub struct PriceForecast {
     pub prefill: DevicePrices,
     pub decode: DevicePrices,
+    /// The cost of one block on the shared links, if a later request of this session needs it from the
+    /// decode worker's domain on a prefill worker, or from the prefill worker in that domain.
+    pub path_to_prefill_cost: f64,
+    pub path_to_decode_cost: f64,
     /// The cost of computing one block.
     pub compute_cost: f64,
     /// The latency of a typical slow request.

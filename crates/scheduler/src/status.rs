@@ -27,6 +27,9 @@ pub struct SchedulerStatus {
     /// As the gateways see them.
     pub other_schedulers: Vec<PeerSchedulerStatus>,
     pub workers: Vec<WorkerStatus>,
+    /// Sorted by name. Empty while all workers are in one domain.
+    #[serde(default)]
+    pub links: Vec<SharedLinkStatus>,
     #[serde(default)]
     pub deletions: DeletionStatus,
     /// The recent ones, the newest first.
@@ -42,6 +45,28 @@ pub struct SchedulerStatus {
     pub refusals: Vec<RefusalCount>,
     /// One sample for each second, the newest last.
     pub history: Vec<TrafficSample>,
+}
+
+/// A domain's uplink, or without `domain` a zone's link to the other zones.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SharedLinkStatus {
+    pub zone: LocationName,
+    pub domain: Option<LocationName>,
+    pub outbound: LinkUsage,
+    pub inbound: LinkUsage,
+}
+
+/// One direction of a shared link.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LinkUsage {
+    /// The rate with which the scheduler plans.
+    pub bytes_per_second: u64,
+    /// False while that rate is only assumed, because no transfer has come near it.
+    pub is_measured: bool,
+    /// Nearly all fetches over it fail, so no plan uses it.
+    pub is_cut: bool,
+    /// The share of that rate which blocks have used in about the last second.
+    pub utilization: f32,
 }
 
 /// The pools' sizes against the demand. The counts cover active workers that do not drain.

@@ -38,8 +38,8 @@ fn plan_request_in_partition(rack_size: u16) -> Result<Arc<Plan>, RefusalReason>
     report_fetches(&mut harness, WORKER_COUNT);
     report_fetches(&mut harness, rack_size);
     let mut request = harness.create_request(&extend_chain(&[], 1, 4));
-    Arc::make_mut(&mut request).excluded_workers =
-        (rack_size + 1..=WORKER_COUNT).map(get_node_id).collect();
+    let excluded = (rack_size + 1..=WORKER_COUNT).map(get_node_id).collect();
+    Arc::make_mut(&mut request).new_excluded_workers = Some(excluded);
     harness.plan_request(request)
 }
 

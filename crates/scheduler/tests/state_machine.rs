@@ -203,7 +203,8 @@ fn a_worker_that_every_request_excludes_is_suspended_and_takes_no_part_in_probes
     let exclude_worker = |harness: &mut Harness, request_count| {
         for _ in 0..request_count {
             let mut request = harness.create_request(&[]);
-            std::sync::Arc::make_mut(&mut request).excluded_workers = vec![get_node_id(2)];
+            std::sync::Arc::make_mut(&mut request).new_excluded_workers =
+                Some([get_node_id(2)].into());
             harness.receive_message(GATEWAY, Message::PlanRequest(request));
             harness.advance_time(Duration::from_millis(100));
         }
@@ -221,7 +222,9 @@ fn a_worker_that_every_request_excludes_is_suspended_and_takes_no_part_in_probes
     assert!(!harness.get_messages_to(2).any(is_probe));
     assert_eq!(harness.scheduler.get_overview().totals.suspension_count, 1);
 
-    harness.plan(&[]).unwrap();
+    let mut request = harness.create_request(&[]);
+    std::sync::Arc::make_mut(&mut request).new_excluded_workers = Some([].into());
+    harness.plan_request(request).unwrap();
     harness.advance_time(Duration::from_millis(100));
     assert_eq!(harness.scheduler.get_overview().prefill_workers.active, 4);
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use kvfleet_config::WorkerConfig;
 use kvfleet_protocol::{
     AttemptUpdate, ExtentEvent, FetchSample, INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand,
-    NodeId, Payload, PingEcho, RoleStatus, Timestamp, WorkerCounters, WorkerLoad, WorkerProfile,
-    WorkerReport,
+    NodeId, PathDelivery, Payload, PingEcho, RoleStatus, Timestamp, WorkerCounters, WorkerLoad,
+    WorkerProfile, WorkerReport,
 };
 use kvfleet_store::{SnapshotCursor, Store};
 
@@ -34,6 +34,7 @@ struct ReportStream {
     updates: Vec<AttemptUpdate>,
     events: Vec<ExtentEvent>,
     fetches: Vec<FetchSample>,
+    path_deliveries: Vec<PathDelivery<Timestamp>>,
 }
 
 impl ReportStream {
@@ -51,6 +52,7 @@ pub(crate) struct ReportContents {
     /// Since the previous round.
     pub updates: Vec<AttemptUpdate>,
     pub fetches: Vec<FetchSample>,
+    pub path_deliveries: Vec<PathDelivery<Timestamp>>,
 }
 
 pub(crate) struct Reporter {
@@ -105,6 +107,7 @@ impl Reporter {
             updates: Vec::new(),
             events: Vec::new(),
             fetches: Vec::new(),
+            path_deliveries: Vec::new(),
         });
     }
 
@@ -150,6 +153,7 @@ impl Reporter {
             append_items(&mut stream.updates, updates);
             append_items(&mut stream.events, events);
             stream.fetches.extend_from_slice(&contents.fetches);
+            (stream.path_deliveries).extend_from_slice(&contents.path_deliveries);
             if !stream.is_due(tick_index) {
                 continue;
             }
@@ -160,6 +164,9 @@ impl Reporter {
                 updates: std::mem::take(&mut stream.updates),
                 events: std::mem::take(&mut stream.events),
                 fetches: std::mem::take(&mut stream.fetches),
+                path_deliveries: (stream.path_deliveries.drain(..))
+                    .map(|delivery| delivery.to_reported(now))
+                    .collect(),
                 ..WorkerReport::default()
             });
             if stream.next_sequence_number == 0 || contents.role.is_elastic {

@@ -521,7 +521,7 @@ impl<E: Engine> Worker<E> {
                 HandoverMessage::Reply(reply) => self.decommission.handle_reply(now, reply),
             },
             Message::Resync => self.start_report_stream(now, scheduler),
-            Message::Probe { source } => self.blocks.start_probe(now, source),
+            Message::Probe { source, is_remote } => self.blocks.start_probe(now, source, is_remote),
             Message::PoolOrder(order) => self.blocks.handle_pool_order(now, *order),
             Message::ProposeRole(proposal) if self.lifecycle.is_accepting() => {
                 match self.role.handle_proposal(now, scheduler, *proposal) {
@@ -584,6 +584,7 @@ impl<E: Engine> Worker<E> {
             role: self.role.get_status(now),
             updates: self.requests.take_updates(),
             fetches: self.blocks.take_fetch_samples(),
+            path_deliveries: self.blocks.get_paths_mut().take_deliveries(),
         };
         let (store, requests) = (self.blocks.get_store_mut(), &self.requests);
         (self.reporter).send_reports(now, tick_index, contents, store, || {

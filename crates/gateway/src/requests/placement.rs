@@ -72,12 +72,8 @@ impl<C> RequestManager<C> {
             is_admitted: request.is_admitted(),
             is_credited: request.is_admitted() && request.history.started_attempt_count == 0,
             round_trip: self.round_trip.get_mean(),
-            excluded_workers: self
-                .workers
-                .get_excluded_workers()
-                .iter()
-                .copied()
-                .collect(),
+            excluded_workers: self.workers.get_excluded_workers().clone(),
+            new_excluded_workers: None,
             busy_workers: request.history.avoided_workers.to_vec(),
         };
         request.attempt.placement = Some(Box::new(Placement {

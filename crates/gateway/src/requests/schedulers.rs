@@ -1,12 +1,12 @@
 //! The gateway's view of the scheduler replicas: their order of preference, and the plans that it
 //! shares with the standbys.
 
-use std::mem::take;
+use std::mem::{replace, take};
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    AttemptId, Message, NetworkCommand, NodeId, Plan, SchedulerHeartbeat, Timestamp,
+    AttemptId, Message, NetworkCommand, NodeId, Plan, PlanRequest, SchedulerHeartbeat, Timestamp,
 };
 
 use super::CommandQueue;
@@ -49,6 +49,8 @@ struct SchedulerLink {
     last_asked_at: Timestamp,
     /// The shared plans that wait for the next batch.
     unsent_plans: Vec<Message>,
+    /// What the scheduler has once it has received `unsent_plans`.
+    excluded_workers: Arc<[NodeId]>,
 }
 
 impl SchedulerLink {
@@ -65,6 +67,17 @@ impl SchedulerLink {
     fn should_receive_requests(&self, now: Timestamp) -> bool {
         (self.reply_overdue_since).is_none_or(|since| now - since < UNRESPONSIVE_TIMEOUT)
             || now - self.last_asked_at >= PROBE_INTERVAL
+    }
+
+    /// Returns `request` as the next one on this connection.
+    fn prepare_request(&mut self, mut request: Arc<PlanRequest>) -> Arc<PlanRequest> {
+        let workers = &request.excluded_workers;
+        if !Arc::ptr_eq(&self.excluded_workers, workers)
+            && replace(&mut self.excluded_workers, workers.clone()) != *workers
+        {
+            Arc::make_mut(&mut request).new_excluded_workers = Some(self.excluded_workers.clone());
+        }
+        request
     }
 
     fn send_unsent_plans(&mut self, commands: &mut CommandQueue) {
@@ -98,6 +111,7 @@ impl SchedulerSet {
             sampled_request: None,
             last_asked_at: Timestamp::ZERO,
             unsent_plans: Vec::new(),
+            excluded_workers: Arc::default(),
         });
     }
 
@@ -253,7 +267,7 @@ impl SchedulerSet {
         placement.asked_schedulers.push(link.id);
         placement.booking_schedulers.push(link.id);
         link.send_unsent_plans(commands);
-        let message = Message::PlanRequest(placement.plan_request.clone());
+        let message = Message::PlanRequest(link.prepare_request(placement.plan_request.clone()));
         commands.push_back(NetworkCommand::Send(link.id, message));
         true
     }
@@ -273,7 +287,10 @@ impl SchedulerSet {
                 commands.push_back(NetworkCommand::Send(link.id, message));
             } else if !link.is_silent(now) {
                 placement.booking_schedulers.push(link.id);
-                let message = Message::PlanShared(placement.plan_request.clone(), plan.clone());
+                let message = Message::PlanShared(
+                    link.prepare_request(placement.plan_request.clone()),
+                    plan.clone(),
+                );
                 link.unsent_plans.push(message);
                 self.has_unsent_plans = true;
             }

@@ -2,7 +2,9 @@
 //!
 //! A worker's [`LinkState`] alone decides whether this gateway's requests may use it.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
@@ -64,6 +66,8 @@ pub(super) struct WorkerLinks {
     connected_count: usize,
     /// The known workers that are not `Responsive`.
     excluded_workers: BTreeSet<NodeId>,
+    /// The same, shared by the plan requests until it changes.
+    excluded_list: OnceCell<Arc<[NodeId]>>,
     next_check_at: Option<Timestamp>,
     /// The time of the first reservation since any worker last answered one.
     unanswered_since: Option<Timestamp>,
@@ -83,8 +87,18 @@ impl WorkerLinks {
         (self.links.iter()).filter_map(|(&worker, link)| link.is_connected().then_some(worker))
     }
 
-    pub fn get_excluded_workers(&self) -> &BTreeSet<NodeId> {
-        &self.excluded_workers
+    pub fn get_excluded_workers(&self) -> &Arc<[NodeId]> {
+        (self.excluded_list).get_or_init(|| self.excluded_workers.iter().copied().collect())
+    }
+
+    fn set_excluded(&mut self, worker: NodeId, is_excluded: bool) {
+        let has_changed = match is_excluded {
+            true => self.excluded_workers.insert(worker),
+            false => self.excluded_workers.remove(&worker),
+        };
+        if has_changed {
+            self.excluded_list.take();
+        }
     }
 
     pub fn is_partitioned(&self) -> bool {
@@ -120,7 +134,7 @@ impl WorkerLinks {
         }
         for worker in update.added {
             if !self.links.contains_key(&worker) {
-                self.excluded_workers.insert(worker);
+                self.set_excluded(worker, true);
                 commands.push_back(NetworkCommand::Dial(worker));
             }
             let link = self.links.entry(worker).or_default();
@@ -150,7 +164,7 @@ impl WorkerLinks {
         {
             self.connected_count -= usize::from(link.is_connected());
             self.links.remove(&worker);
-            self.excluded_workers.remove(&worker);
+            self.set_excluded(worker, false);
             commands.push_back(NetworkCommand::Forget(worker));
         }
     }
@@ -163,10 +177,7 @@ impl WorkerLinks {
         self.connected_count -= usize::from(link.is_connected());
         link.state = state;
         self.connected_count += usize::from(link.is_connected());
-        match state {
-            LinkState::Responsive => self.excluded_workers.remove(&worker),
-            _ => self.excluded_workers.insert(worker),
-        };
+        self.set_excluded(worker, state != LinkState::Responsive);
     }
 
     pub fn mark_overdue(&mut self, worker: NodeId) {

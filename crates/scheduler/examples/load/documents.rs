@@ -59,11 +59,12 @@ impl Extent {
     }
 }
 
-/// Returns the number of documents and each worker's extents. Every stripe is on a random worker,
-/// and with `is_scattered` so is each follow-up's block.
+/// Returns the number of documents and each worker's extents. Every stripe is on a random worker
+/// of its document's domain, and with `is_scattered` so is each follow-up's block.
 pub fn distribute_documents(
     block_count: u64,
     worker_count: usize,
+    domain_size: usize,
     is_scattered: bool,
 ) -> (u64, Vec<Vec<Extent>>) {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
@@ -78,8 +79,10 @@ pub fn distribute_documents(
         let striped_length = if is_scattered { length } else { total_length };
         let stripes = (0..striped_length).step_by(stripe_blocks as usize);
         let stripes = stripes.map(|start| start..striped_length.min(start + stripe_blocks));
+        let first_worker = random.random_range(0..worker_count) / domain_size * domain_size;
+        let workers = first_worker..worker_count.min(first_worker + domain_size);
         for blocks in stripes.chain((striped_length..total_length).map(|start| start..start + 1)) {
-            extents[random.random_range(0..worker_count)].push(Extent {
+            extents[random.random_range(workers.clone())].push(Extent {
                 document,
                 blocks,
                 tier,

@@ -1,6 +1,7 @@
 //! A gateway that asks for plans on an open-loop schedule. It excludes some workers, and
 //! cancels some plans as if a worker had rejected them.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -68,40 +69,43 @@ impl FakeGateway {
                 .choose_multiple(&mut random, excluded_count)
                 .copied(),
         );
+        let mut new_excluded = None;
         let mut next_exclusion_at = next_arrival;
         let mut unsent_requests = Vec::new();
         loop {
             tokio::select! {
-                biased;
-                message = connection.read_frame(MAX_FRAME_BYTES) => {
-                    if let Message::PlanReply(reply) = message? {
-                        let open = open_requests.remove(&reply.attempt).unwrap();
-                        // The response leaves with the next request.
-                        let response = self.handle_reply(open, reply, &mut unsent_requests, &mut random);
-                        response.map_or(Ok(()), |message| connection.queue_frame(&message))?;
-                    }
-                }
-                () = &mut timer => {
-                    while next_arrival <= Instant::now() {
-                        let gap = Exp::new(self.rate).unwrap().sample(&mut random);
-                        next_arrival += Duration::from_secs_f64(gap);
-                        unsent_requests.push(self.create_request(&mut random));
-                    }
-                    if next_arrival >= next_exclusion_at {
-                        next_exclusion_at += EXCLUSION_CHANGE_INTERVAL;
-                        excluded.rotate_left(1);
-                        excluded[0] = *workers.choose(&mut random).unwrap();
-                    }
-                    for (mut request, cached_blocks) in unsent_requests.drain(..) {
-                        request.excluded_workers = excluded.clone();
-                        let (sent_at, request) = (Instant::now(), Arc::new(request));
-                        connection.queue_frame(&Message::PlanRequest(request.clone()))?;
-                        open_requests.insert(request.attempt, OpenRequest { sent_at, request, cached_blocks });
-                    }
-                    connection.flush().await?;
-                    timer.as_mut().reset(next_arrival.into());
-                }
-            }
+                            biased;
+                            message = connection.read_frame(MAX_FRAME_BYTES) => {
+                                if let Message::PlanReply(reply) = message? {
+                                    let open = open_requests.remove(&reply.attempt).unwrap();
+                                    // The response leaves with the next request.
+                                    let response = self.handle_reply(open, reply, &mut unsent_requests, &mut random);
+                                    response.map_or(Ok(()), |message| connection.queue_frame(&message))?;
+                                }
+                            }
+                            () = &mut timer => {
+                                while next_arrival <= Instant::now() {
+                                    let gap = Exp::new(self.rate).unwrap().sample(&mut random);
+                                    next_arrival += Duration::from_secs_f64(gap);
+                                    unsent_requests.push(self.create_request(&mut random));
+                                }
+                                if next_arrival >= next_exclusion_at {
+                                    next_exclusion_at += EXCLUSION_CHANGE_INTERVAL;
+                                    excluded.rotate_left(1);
+                                    excluded[0] = *workers.choose(&mut random).unwrap();
+                                    let sorted = BTreeSet::from_iter(excluded.iter().copied());
+                                    new_excluded = Some(sorted.into_iter().collect());
+                                }
+                                for (mut request, cached_blocks) in unsent_requests.drain(..) {
+            request.new_excluded_workers = new_excluded.take();
+                                    let (sent_at, request) = (Instant::now(), Arc::new(request));
+                                    connection.queue_frame(&Message::PlanRequest(request.clone()))?;
+                                    open_requests.insert(request.attempt, OpenRequest { sent_at, request, cached_blocks });
+                                }
+                                connection.flush().await?;
+                                timer.as_mut().reset(next_arrival.into());
+                            }
+                        }
         }
     }
 

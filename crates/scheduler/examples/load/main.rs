@@ -23,7 +23,7 @@ use clap::Parser;
 use gateway::{FakeGateway, PLAN_TIMEOUT, Samples};
 use kvfleet_admin::AdminClient;
 use kvfleet_model::ModelConfig;
-use kvfleet_protocol::{NodeInfo, Role};
+use kvfleet_protocol::{Location, NodeInfo, Role};
 use kvfleet_transport::{Connection, Connector, HandshakeRequest};
 use rustc_hash::FxHashMap;
 use worker::{FakeWorker, Inbox};
@@ -43,6 +43,9 @@ struct Args {
     kvfleet: PathBuf,
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u16).range(200..=20_000))]
     workers: u16,
+    /// Divide the workers into domains of this size, in three zones
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    domain_size: Option<u16>,
     /// New requests per second. Above 3 for each worker, the workers become faster to match
     #[arg(long, default_value_t = 3000.0)]
     rate: f64,
@@ -106,14 +109,19 @@ impl Target {
     }
 
     /// The node's address only names it: nothing listens there.
-    async fn connect(&self, role: Role, port: u16) -> Result<(NodeInfo, Connection)> {
+    async fn connect(
+        &self,
+        role: Role,
+        port: u16,
+        location: Location,
+    ) -> Result<(NodeInfo, Connection)> {
         let id = SocketAddr::from(([127, 0, 0, 2], port)).into();
         let node = NodeInfo {
             id,
             role,
             name: format!("{}-{port}", role.as_str()),
             incarnation: 1,
-            location: Default::default(),
+            location,
             deployment: Default::default(),
         };
         let handshake = HandshakeRequest::Control {
@@ -289,8 +297,12 @@ fn spawn_gateway(gateway: FakeGateway, seed: u64, mut connection: Connection) ->
 async fn main() -> Result<()> {
     let args = Args::parse();
     let target = Target::start(&args)?;
-    let (document_count, extents) =
-        documents::distribute_documents(args.blocks, args.workers.into(), args.scatter_follow_ups);
+    let (document_count, extents) = documents::distribute_documents(
+        args.blocks,
+        args.workers.into(),
+        args.domain_size.unwrap_or(args.workers).into(),
+        args.scatter_follow_ups,
+    );
     let extent_count: usize = extents.iter().map(Vec::len).sum();
     println!(
         "{document_count} documents in {extent_count} extents on {} workers",
@@ -307,7 +319,12 @@ async fn main() -> Result<()> {
         } else {
             Role::Decode
         };
-        let (node, connection) = target.connect(role, port).await?;
+        let mut location = Location::default();
+        if let Some(domain) = args.domain_size.map(|size| (port - 1) / size) {
+            [location.zone, location.domain] =
+                [domain % 3, domain].map(|index| index.to_string().parse().unwrap());
+        }
+        let (node, connection) = target.connect(role, port, location).await?;
         let inbox = Arc::<Mutex<Inbox>>::default();
         inboxes.insert(node.id, inbox.clone());
         let worker = FakeWorker::new(
@@ -329,7 +346,9 @@ async fn main() -> Result<()> {
 
     let inboxes = Arc::new(inboxes);
     for index in 0..GATEWAY_COUNT as u16 {
-        let (_, connection) = target.connect(Role::Gateway, u16::MAX - index).await?;
+        let (_, connection) = target
+            .connect(Role::Gateway, u16::MAX - index, Location::default())
+            .await?;
         let rate = args.rate / GATEWAY_COUNT as f64;
         let gateway = FakeGateway {
             rate,

@@ -175,7 +175,7 @@ impl FakeWorker {
                     Message::ReportInterval(interval) => requested_interval = interval,
                     Message::Resync => self.sequence_number = 0,
                     Message::SnapshotCredit(block_count) => self.snapshot_credit = block_count,
-                    Message::Probe { source } => self.inbox.lock().unwrap().add_fetch(source, 24),
+                    Message::Probe { source, .. } => self.inbox.lock().unwrap().add_fetch(source, 24),
                     Message::PoolOrder(order) => {
                         if let PoolOrder::Copy { step, .. } = *order {
                             self.inbox.lock().unwrap().add_fetches(&[step]);

@@ -5,11 +5,9 @@
 //! none. The worst outlier goes first, and then explains the bad fetches of its peers. A degraded
 //! worker returns when probes show that it has recovered (journal/peer-health.md).
 
-mod components;
 mod evidence;
-mod fallback;
-mod handoffs;
 mod outliers;
+mod reachability;
 mod stalls;
 #[cfg(test)]
 mod tests;
@@ -17,17 +15,20 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kvfleet_protocol::{FetchSample, NodeId, PlanRequest, Role, Timestamp};
+use kvfleet_protocol::{FetchSample, Timestamp};
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::WorkerIndex;
+use crate::topology::{AreaIndex, LocationIndex};
 use crate::workers::{Severity, WorkerMap, WorkerTable};
-use evidence::{BadFetch, Evidence, FetchEnd, FetchOutcome, SLOT_DURATION, Slot, Summary, to_slot};
-use fallback::{FallbackWorkers, HANDOFF_ROLES, is_active_in_role};
-use handoffs::HandoffMonitor;
+use evidence::{
+    BadFetch, Evidence, FetchEnd, FetchOutcome, MAX_SLOT_COUNT, SLOT_DURATION, Slot, Summary,
+    to_slot,
+};
 use outliers::{Baseline, FleetEvidence, SHORT_WINDOW_SLOTS, Suspect, assess_worker};
+pub(crate) use reachability::{ExcludedWorkers, GatewayExclusions, Reachability};
 use stalls::StallLog;
 
 /// A fetch is slow from this network delay plus a multiple of the median delay. It is below TCP's
@@ -70,6 +71,11 @@ const MAX_PARTNER_DRAWS: usize = 16;
 pub(crate) enum HealthAction {
     LogDegradation(WorkerIndex),
     LogRecovery(WorkerIndex),
+    /// Fetches to and from `area` have begun or ceased to fail.
+    SetAreaCut {
+        area: AreaIndex,
+        is_cut: bool,
+    },
     Probe {
         reader: WorkerIndex,
         source: WorkerIndex,
@@ -80,11 +86,13 @@ pub(crate) struct HealthMonitor {
     evidence: WorkerMap<Evidence>,
     stalls: StallLog,
     fleet: FleetEvidence,
-    handoffs: HandoffMonitor,
-    fallback: FallbackWorkers,
+    pub reachability: Reachability,
     /// The suspects of the last evaluation, and the workers with a bad fetch since. Only these can
     /// be outliers.
     suspects: BTreeSet<WorkerIndex>,
+    /// The ends of the slow fetches between domains since the last evaluation. A shared link may be
+    /// the cause, so only probes within their domains count against them.
+    remote_suspects: BTreeSet<WorkerIndex>,
     /// The workers that no peer has fetched from, with the probes that remain for each.
     joining_workers: BTreeMap<WorkerIndex, u32>,
     median_delay_seconds: f64,
@@ -100,9 +108,9 @@ impl HealthMonitor {
             evidence: WorkerMap::default(),
             stalls: StallLog::default(),
             fleet: FleetEvidence::default(),
-            handoffs: HandoffMonitor::default(),
-            fallback: FallbackWorkers::default(),
+            reachability: Reachability::default(),
             suspects: BTreeSet::new(),
+            remote_suspects: BTreeSet::new(),
             joining_workers: BTreeMap::new(),
             median_delay_seconds: 0.0,
             slot: 0,
@@ -124,7 +132,8 @@ impl HealthMonitor {
         self.stalls.remove_worker(worker);
         self.joining_workers.remove(&worker);
         self.suspects.remove(&worker);
-        self.fallback.remove_worker(worker);
+        self.remote_suspects.remove(&worker);
+        self.reachability.remove_worker(worker);
     }
 
     /// Call it when `worker` is suspended because it has stopped reporting.
@@ -148,12 +157,21 @@ impl HealthMonitor {
             return;
         };
         let (outcome, byte_count) = (self.classify_fetch(sample), u64::from(sample.byte_count));
-        if (self.fallback).is_unrestricted(workers, source, Role::Prefill)
-            && (self.fallback).is_unrestricted(workers, reader, Role::Decode)
+        (self.reachability).record_fetch(slot, [source, reader], outcome, workers);
+        if sample.is_failed
+            && self
+                .reachability
+                .has_failing_link([source, reader], workers)
         {
-            self.handoffs.record_fetch(slot, [source, reader], outcome);
-        } else {
-            (self.fallback).record_fetch(slot, [source, reader], outcome, workers);
+            return;
+        }
+        if workers[source].location != workers[reader].location
+            && matches!(outcome, FetchOutcome::Slow | FetchOutcome::Marginal)
+        {
+            let ends = [source, reader].into_iter();
+            (self.remote_suspects)
+                .extend(ends.filter(|&end| outcome.is_bad() && workers.is_healthy(end)));
+            return;
         }
         for (worker, peer, end) in [
             (source, reader, FetchEnd::Source),
@@ -197,70 +215,24 @@ impl HealthMonitor {
         self.degrade_outliers(Severity::Unusable, &candidates, workers);
         let baseline = self.degrade_outliers(Severity::Intermittent, &candidates, workers);
         let mut probed = self.review_degraded_workers(now, &baseline, workers);
-        self.fallback.remove_expired(self.slot, workers);
+        self.reachability.start_slot(self.slot, workers);
         for (worker, _) in workers.iter_degraded() {
-            if (self.slot + u64::from(worker)).is_multiple_of(FALLBACK_PROBE_SLOTS) {
-                self.probe_fallback_pair(worker, workers);
+            if (self.slot + u64::from(worker)).is_multiple_of(FALLBACK_PROBE_SLOTS)
+                && self
+                    .summarize_worker(worker, RECOVERY_SLOTS, workers)
+                    .failed_count
+                    > 0
+            {
+                let probe =
+                    (self.reachability).select_fallback_probe(worker, workers, &mut self.random);
+                self.actions.extend(probe);
             }
         }
         probed.extend(&self.suspects);
+        probed.append(&mut self.remote_suspects);
         self.probe_workers(&probed, workers);
-        if self.handoffs.evaluate_slot(self.slot, workers) {
-            self.probe_handoff(workers);
-        }
+        (self.reachability).evaluate_boundaries(workers, &mut self.random, &mut self.actions);
         std::mem::take(&mut self.actions)
-    }
-
-    /// Returns whether nearly all fetches of decode workers from prefill workers fail.
-    pub fn are_pools_partitioned(&self) -> bool {
-        self.handoffs.is_partitioned
-    }
-
-    /// Returns the workers that a partial partition keeps out of the plan for `request`.
-    pub fn list_excluded_workers(&self, request: &PlanRequest) -> Vec<NodeId> {
-        self.handoffs.list_excluded_workers(request)
-    }
-
-    /// Lets `request` use unusable workers if its gateway reaches no others. Returns those that only the
-    /// requests of other gateways may use.
-    pub fn select_fallback_workers(
-        &mut self,
-        request: &PlanRequest,
-        workers: &mut WorkerTable,
-    ) -> Vec<NodeId> {
-        self.fallback.select_workers(self.slot, request, workers)
-    }
-
-    /// Looks for a handoff that still works for a degraded `worker` whose fetches fail, or confirms the
-    /// known one. Its side of a partition is most likely to hold the other degraded workers.
-    fn probe_fallback_pair(&mut self, worker: WorkerIndex, workers: &WorkerTable) {
-        let Some(end) = (0..2).find(|&end| is_active_in_role(workers, worker, HANDOFF_ROLES[end]))
-        else {
-            return;
-        };
-        if (self.summarize_worker(worker, RECOVERY_SLOTS, workers)).failed_count == 0 {
-            return;
-        }
-        let pair = self.fallback.find_working_pair(worker).or_else(|| {
-            let mut ends = [worker; 2];
-            ends[1 - end] = (workers.iter_degraded().map(|entry| entry.0))
-                .filter(|&other| is_active_in_role(workers, other, HANDOFF_ROLES[1 - end]))
-                .choose(&mut self.random)?;
-            Some(ends)
-        });
-        (self.actions).extend(pair.map(|[source, reader]| HealthAction::Probe { reader, source }));
-    }
-
-    fn probe_handoff(&mut self, workers: &WorkerTable) {
-        let ends = [Role::Prefill, Role::Decode]
-            .map(|role| self.draw_worker(|worker| is_usable_in_role(workers, worker, role)));
-        match ends {
-            [Some(source), Some(reader)] => {
-                self.actions.push(HealthAction::Probe { reader, source })
-            }
-            // The loss of a pool explains the failures.
-            _ => self.handoffs = HandoffMonitor::default(),
-        }
     }
 
     fn classify_fetch(&mut self, sample: &FetchSample) -> FetchOutcome {
@@ -376,10 +348,10 @@ impl HealthMonitor {
             if has_recovered || workers.get_role_counts(workers[worker].role).healthy == 0 {
                 self.evidence[worker] = Evidence::default();
                 workers.restore_worker(now, worker);
-                self.fallback.remove_worker(worker);
+                self.reachability.remove_worker(worker);
                 self.actions.push(HealthAction::LogRecovery(worker));
             } else if severity == Severity::Intermittent
-                && !self.fallback.is_enabled(worker)
+                && !self.reachability.is_fallback(worker)
                 && recent.get_bad_count()
                     >= MIN_ESCALATION_BAD_FETCHES.max(recent.get_fetch_count() / 2)
             {
@@ -397,10 +369,28 @@ impl HealthMonitor {
     fn probe_workers(&mut self, probed: &BTreeSet<WorkerIndex>, workers: &WorkerTable) {
         for &worker in probed {
             let recent = self.summarize_worker(worker, SHORT_WINDOW_SLOTS, workers);
+            // Delays between domains prove nothing, but failures may occur only there.
+            let location = workers[worker].location;
+            let has_failures = || {
+                self.summarize_worker(worker, MAX_SLOT_COUNT, workers)
+                    .failed_count
+                    > 0
+            };
+            let needs_neighbor = location != LocationIndex::UNNAMED
+                && (self.slot.is_multiple_of(2) || !has_failures());
+            let is_partner = |other| {
+                other != worker && workers.is_healthy(other) && !self.suspects.contains(&other)
+            };
             for end in [FetchEnd::Source, FetchEnd::Reader] {
                 if recent.fetch_counts[end as usize] < PROBED_FETCHES_PER_SECOND {
-                    let is_partner = |other| workers.is_healthy(other) && !probed.contains(&other);
-                    self.send_probe(worker, end, is_partner);
+                    let neighbor = (workers.iter_area(location.domain))
+                        .take_while(|_| needs_neighbor)
+                        .filter(|&other| is_partner(other))
+                        .choose(&mut self.random);
+                    let partner =
+                        neighbor.or_else(|| draw_worker(workers, &mut self.random, is_partner));
+                    self.actions
+                        .extend(partner.map(|partner| create_probe(worker, end, partner)));
                 }
             }
         }
@@ -408,44 +398,42 @@ impl HealthMonitor {
         let mut joining_workers = std::mem::take(&mut self.joining_workers);
         joining_workers.retain(|&worker, remaining_count| {
             let is_partner = |other| workers.is_healthy(other) && other != worker;
-            if workers[worker].is_active() && self.send_probe(worker, FetchEnd::Source, is_partner)
+            if workers[worker].is_active()
+                && let Some(partner) = draw_worker(workers, &mut self.random, is_partner)
             {
+                self.actions
+                    .push(create_probe(worker, FetchEnd::Source, partner));
                 *remaining_count -= 1;
             }
             *remaining_count > 0
         });
         self.joining_workers = joining_workers;
     }
-
-    /// Orders a fetch with `worker` at `end`. Returns whether it found a worker for the other end.
-    fn send_probe(
-        &mut self,
-        worker: WorkerIndex,
-        end: FetchEnd,
-        is_partner: impl Fn(WorkerIndex) -> bool,
-    ) -> bool {
-        let (source, reader) = match (self.draw_worker(is_partner), end) {
-            (Some(partner), FetchEnd::Source) => (worker, partner),
-            (Some(partner), FetchEnd::Reader) => (partner, worker),
-            (None, _) => return false,
-        };
-        self.actions.push(HealthAction::Probe { reader, source });
-        true
-    }
-
-    fn draw_worker(&mut self, is_candidate: impl Fn(WorkerIndex) -> bool) -> Option<WorkerIndex> {
-        let limit = self.evidence.get_index_limit();
-        let mut draws = (0..MAX_PARTNER_DRAWS).map(|_| self.random.random_range(0..limit));
-        // Most indices are vacant in a fleet that has shrunk.
-        draws.find(|&worker| is_candidate(worker)).or_else(|| {
-            let candidates = (0..limit).filter(|&worker| is_candidate(worker));
-            candidates.choose(&mut self.random)
-        })
-    }
 }
 
-fn is_usable_in_role(workers: &WorkerTable, worker: WorkerIndex, role: Role) -> bool {
-    (workers.get(worker)).is_some_and(|state| state.role == role && state.can_serve_fetches())
+/// `is_candidate` also gets vacant indices.
+fn draw_worker(
+    workers: &WorkerTable,
+    random: &mut impl Rng,
+    is_candidate: impl Fn(WorkerIndex) -> bool,
+) -> Option<WorkerIndex> {
+    let limit = workers.index_limit.max(1);
+    let mut draws = (0..MAX_PARTNER_DRAWS).map(|_| random.random_range(0..limit));
+    // Most indices are vacant in a fleet that has shrunk.
+    (draws.find(|&worker| is_candidate(worker))).or_else(|| {
+        (0..limit)
+            .filter(|&worker| is_candidate(worker))
+            .choose(random)
+    })
+}
+
+/// Returns the order for a fetch with `worker` at `end`.
+fn create_probe(worker: WorkerIndex, end: FetchEnd, partner: WorkerIndex) -> HealthAction {
+    let (source, reader) = match end {
+        FetchEnd::Source => (worker, partner),
+        FetchEnd::Reader => (partner, worker),
+    };
+    HealthAction::Probe { reader, source }
 }
 
 fn describe_evidence(severity: Severity, summary: &Summary, baseline: &Baseline) -> String {

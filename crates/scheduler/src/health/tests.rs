@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use kvfleet_model::mix;
-use kvfleet_protocol::{BlockKey, NodeId, Role};
+use kvfleet_protocol::{BlockKey, Location, NodeId, PlanRequest, Role};
 use rand::seq::IndexedRandom;
 
 use super::*;
@@ -21,6 +21,8 @@ struct Fleet {
     serving_count: u32,
     /// How often any worker was degraded.
     degradation_count: u32,
+    domain_size: Option<u32>,
+    cut_areas: BTreeSet<AreaIndex>,
 }
 
 fn get_role(worker: WorkerIndex) -> Role {
@@ -33,6 +35,10 @@ fn get_id(worker: WorkerIndex) -> NodeId {
 
 impl Fleet {
     fn new(worker_count: u32) -> Self {
+        Self::with_domains(worker_count, None)
+    }
+
+    fn with_domains(worker_count: u32, domain_size: Option<u32>) -> Self {
         let mut fleet = Self {
             monitor: HealthMonitor::new(1),
             now: Timestamp::ZERO,
@@ -40,6 +46,8 @@ impl Fleet {
             workers: WorkerTable::default(),
             serving_count: worker_count,
             degradation_count: 0,
+            domain_size,
+            cut_areas: BTreeSet::new(),
         };
         (0..worker_count).for_each(|worker| fleet.add_worker(worker));
         fleet.run_for(10.0, |_, _, _| Some(NORMAL_DELAY));
@@ -47,7 +55,12 @@ impl Fleet {
     }
 
     fn add_worker(&mut self, worker: WorkerIndex) {
-        self.workers.insert(get_id(worker), get_role(worker));
+        let mut location = Location::default();
+        if let Some(size) = self.domain_size {
+            location.domain = (worker / size).to_string().parse().unwrap();
+        }
+        self.workers
+            .insert(get_id(worker), get_role(worker), &location);
         (self.workers).update_state(worker, |state| state.suspension = None);
         (self.monitor).add_worker(worker);
     }
@@ -66,6 +79,10 @@ impl Fleet {
                 match action {
                     HealthAction::LogDegradation(_) => self.degradation_count += 1,
                     HealthAction::LogRecovery(_) => {}
+                    HealthAction::SetAreaCut { area, is_cut: true } => {
+                        assert!(self.cut_areas.insert(area))
+                    }
+                    HealthAction::SetAreaCut { area, .. } => assert!(self.cut_areas.remove(&area)),
                     HealthAction::Probe { reader, source } => fetches.push((reader, source)),
                 }
             }
@@ -187,7 +204,7 @@ fn a_pause_or_a_broken_pair_is_no_partition_between_the_pools() {
     let mut fleet = Fleet::new(4);
     fleet.run_for(0.9, |_, _, _| None);
     for _ in 0..100 {
-        assert!(!fleet.monitor.are_pools_partitioned());
+        assert!(!fleet.monitor.reachability.are_pools_partitioned());
         fleet.run_for(0.1, |reader, source, _| {
             ((reader, source) != (1, 0)).then_some(NORMAL_DELAY)
         });
@@ -203,11 +220,17 @@ fn probes_follow_a_partition_between_the_pools_while_no_request_runs() {
         fleet.run_for(2.5, partition);
         fleet.serving_count = 0;
         for _ in 0..100 {
-            assert!(fleet.monitor.are_pools_partitioned(), "{worker_count}");
+            assert!(
+                fleet.monitor.reachability.are_pools_partitioned(),
+                "{worker_count}"
+            );
             fleet.run_for(0.1, partition);
         }
         fleet.run_for(0.5, |_, _, _| Some(NORMAL_DELAY));
-        assert!(!fleet.monitor.are_pools_partitioned(), "{worker_count}");
+        assert!(
+            !fleet.monitor.reachability.are_pools_partitioned(),
+            "{worker_count}"
+        );
     }
 }
 
@@ -228,7 +251,7 @@ fn a_degraded_worker_returns_in_a_fleet_that_has_shrunk() {
 #[test]
 fn a_partial_partition_leaves_each_request_a_group_that_it_can_use() {
     let workers = Fleet::new(4).workers;
-    let mut graph = components::HandoffGraph::default();
+    let mut graph = reachability::components::HandoffGraph::default();
     for ends in [[0, 1], [0, 3], [2, 1], [2, 3]] {
         graph.record_fetch(0, ends, ends[0] / 2 == ends[1] / 2);
     }
@@ -249,7 +272,7 @@ fn a_partial_partition_leaves_each_request_a_group_that_it_can_use() {
                 chain: [BlockKey::from_bits(bits << 64 | bits)]
                     .into_iter()
                     .collect(),
-                excluded_workers: list_ids(unreachable),
+                excluded_workers: list_ids(unreachable).into(),
                 busy_workers: list_ids(busy),
                 ..PlanRequest::default()
             })
@@ -266,9 +289,10 @@ impl Fleet {
             excluded_workers: (reachable_count..self.serving_count).map(get_id).collect(),
             ..PlanRequest::default()
         };
-        let excluded = (self.monitor).select_fallback_workers(&request, &mut self.workers);
+        let excluded =
+            (self.monitor.reachability).exclude_workers(get_id(1000), &request, &mut self.workers);
         Vec::from_iter((0..reachable_count).filter(|&worker| {
-            self.workers[worker].can_take_attempts() && !excluded.contains(&get_id(worker))
+            self.workers[worker].can_take_attempts() && !excluded.contains(get_id(worker))
         }))
     }
 }
@@ -335,4 +359,37 @@ fn a_worker_that_alone_stalls_is_degraded_at_its_second_stall() {
         fleet.run_for(1.0, |_, _, _| Some(NORMAL_DELAY));
         assert_eq!(fleet.list_degraded_workers(), expected_workers);
     }
+}
+
+#[test]
+fn a_congested_uplink_degrades_no_worker_but_a_slow_worker_behind_it_is_degraded() {
+    let mut fleet = Fleet::with_domains(60, Some(10));
+    for (slow_worker, expected_workers) in [(u32::MAX, &[][..]), (3, &[3]), (u32::MAX, &[])] {
+        fleet.run_for(10.0, |reader, source, _| {
+            let is_slow = (reader < 10) != (source < 10) || [reader, source].contains(&slow_worker);
+            Some(if is_slow {
+                RETRANSMISSION_DELAY
+            } else {
+                NORMAL_DELAY
+            })
+        });
+        assert_eq!(fleet.list_degraded_workers(), expected_workers);
+    }
+    assert_eq!(fleet.degradation_count, 1);
+}
+
+#[test]
+fn a_domain_that_fetches_cannot_leave_is_cut_and_keeps_its_workers() {
+    let mut fleet = Fleet::with_domains(60, Some(10));
+    fleet.run_for(3.0, |reader, source, _| {
+        ((reader < 10) == (source < 10)).then_some(NORMAL_DELAY)
+    });
+    assert_eq!(fleet.cut_areas, [fleet.workers[0].location.domain].into());
+    fleet.run_for(1.0, |_, _, _| Some(NORMAL_DELAY));
+    assert_eq!((fleet.cut_areas.len(), fleet.degradation_count), (0, 0));
+    fleet.run_for(3.0, |_, source, _| (source != 3).then_some(NORMAL_DELAY));
+    assert_eq!(
+        (fleet.cut_areas.len(), fleet.list_degraded_workers()),
+        (0, vec![3])
+    );
 }

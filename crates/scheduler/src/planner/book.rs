@@ -3,13 +3,14 @@
 //! Everything is derived from the plan, so a standby books a shared plan as its author did.
 
 use kvfleet_model::SPLIT_OVERHEAD;
-use kvfleet_protocol::{Assignment, FetchStep, NodeId, Plan, PlanRequest, Tier};
+use kvfleet_protocol::{Assignment, FetchStep, Plan, PlanRequest, Tier};
 use smallvec::SmallVec;
 
 use super::Planner;
 use super::bookings::{Booking, Participant};
 use super::context::{ChainSources, Delays};
-use super::load::{BookedSequence, Fleet, PrefillJob, Transfer};
+use super::links::{LinkIndex, iter_path};
+use super::load::{BookedSequence, PrefillJob, Transfer};
 use crate::WorkerIndex;
 
 /// An admitted booking that no report ends expires this long after twice its predicted time.
@@ -47,6 +48,7 @@ struct PlanBooking<'a> {
     /// The assignments that are booked so far.
     participants: SmallVec<[Participant; 4]>,
     senders: SmallVec<[WorkerIndex; 4]>,
+    shared_links: SmallVec<[LinkIndex; 4]>,
     /// The blocks that the participants compute, and the part of the last one.
     computed_blocks: u32,
     last_computed_blocks: u32,
@@ -57,12 +59,6 @@ struct PlanBooking<'a> {
 impl PlanBooking<'_> {
     fn get_ready_time(&self, assignment: &Assignment) -> f64 {
         self.origin_time + assignment.ready_after.as_secs_f64()
-    }
-
-    /// The views of the chain's sources are in the cache, unlike the table of all workers.
-    fn find_source(&self, fleet: &Fleet, id: NodeId) -> Option<WorkerIndex> {
-        let mut workers = self.sources.sources.iter().map(|source| source.worker);
-        (workers.find(|&worker| fleet[worker].state.id == id)).or_else(|| fleet.find_index(id))
     }
 
     fn iter_ssd_reads(&self, worker: WorkerIndex) -> impl Iterator<Item = &SsdRead> {
@@ -130,6 +126,7 @@ impl Planner {
             lendable_seconds,
             participants: SmallVec::new(),
             senders: SmallVec::new(),
+            shared_links: SmallVec::new(),
             computed_blocks: 0,
             last_computed_blocks: 0,
             ssd_reads: SmallVec::new(),
@@ -179,6 +176,7 @@ impl Planner {
             estimate_chain: request.estimate_chain.clone(),
             participants: booking.participants,
             senders: booking.senders,
+            shared_links: booking.shared_links,
             is_admitted,
             expiry_time: now + 2.0 * predicted_seconds + EXPIRY_SLACK_SECONDS,
             prediction: None,
@@ -254,7 +252,7 @@ impl Planner {
                 local_ssd_blocks = local_ssd_blocks.saturating_sub(recomputed_blocks);
             }
             let source =
-                (step.sources.first()).and_then(|&id| booking.find_source(&self.fleet, id));
+                (step.sources.first()).and_then(|&id| booking.sources.find_worker(&self.fleet, id));
             let Some(source) = source.filter(|&source| source != worker) else {
                 continue;
             };
@@ -264,7 +262,8 @@ impl Planner {
             missing_blocks = missing_blocks.saturating_sub(unheld_blocks);
             local_ssd_blocks = local_ssd_blocks.saturating_sub(block_count - unheld_blocks);
             if block_count > 0 {
-                let end_time = self.book_source(booking, assignment, step, source, block_count);
+                let end_time =
+                    self.book_source(booking, assignment, step, [source, worker], block_count);
                 received.block_count += block_count;
                 received.supply_time = received.supply_time.max(end_time);
             }
@@ -296,22 +295,21 @@ impl Planner {
         end_time
     }
 
-    /// Books `block_count` blocks of `step` on the link and the SSD of `source`. Returns when they
-    /// have left it.
+    /// Books `block_count` blocks of `step` on the SSD of `source` and on their path. Returns when they
+    /// can reach the reader's link.
     fn book_source(
         &mut self,
         booking: &mut PlanBooking,
         reader: &Assignment,
         step: &FetchStep,
-        source: WorkerIndex,
+        ends @ [source, _]: [WorkerIndex; 2],
         block_count: u32,
     ) -> f64 {
-        let now = booking.now;
         if !booking.senders.contains(&source) {
             booking.senders.push(source);
         }
         let mut transfer = booking.create_transfer(reader, block_count);
-        let view = &mut self.fleet[source];
+        let block_seconds = self.fleet[source].egress.seconds_per_block;
         let mut in_flight = booking.sources.get_in_flight_sources().iter();
         let in_flight =
             in_flight.find(|other| other.worker == source && other.blocks.end >= step.blocks.end);
@@ -319,7 +317,7 @@ impl Planner {
         let held_blocks = held.count_blocks(&step.blocks, None);
         let arrival_time = (in_flight.and_then(|in_flight| in_flight.ready_time))
             .filter(|_| held_blocks < step.blocks.len() as u32);
-        if let Some(participant) = booking
+        if let Some(&participant) = booking
             .participants
             .iter()
             .find(|other| other.worker == source)
@@ -337,20 +335,44 @@ impl Planner {
             let read_times = booking.iter_ssd_reads(source).map(|read| read.end_time);
             stored.supply_time =
                 (read_times.chain(arrival_time)).fold(stored.supply_time, f64::max);
-            let stored_end = view.egress.book_transfer(now, stored);
-            let burst_seconds = view.egress.convert_to_seconds(booking.last_computed_blocks);
+            let stored_end = self.book_path(booking, ends, stored);
+            let burst_seconds = f64::from(booking.last_computed_blocks) * block_seconds;
             transfer.block_count = computed_blocks;
             transfer.supply_time =
                 (participant.ready_time + burst_seconds).min(booking.get_ready_time(reader));
-            return view.egress.book_transfer(now, transfer).max(stored_end);
+            return self.book_path(booking, ends, transfer).max(stored_end);
         }
         if let Some(ready_time) = arrival_time {
-            let release_time = ready_time - view.egress.convert_to_seconds(block_count);
+            let release_time = ready_time - f64::from(block_count) * block_seconds;
             transfer.release_time = transfer.release_time.max(release_time);
         }
         let ssd_blocks = held_blocks - held.count_blocks(&step.blocks, Some(Tier::Dram));
         transfer.supply_time = self.book_ssd_read(booking, reader, source, ssd_blocks);
-        self.fleet[source].egress.book_transfer(now, transfer)
+        self.book_path(booking, ends, transfer)
+    }
+
+    /// Books `transfer` on every link before that of `reader`. Returns when it has passed them.
+    fn book_path(
+        &mut self,
+        booking: &mut PlanBooking,
+        [source, reader]: [WorkerIndex; 2],
+        transfer: Transfer,
+    ) -> f64 {
+        let mut end_time = self.fleet[source]
+            .egress
+            .book_transfer(booking.now, transfer);
+        let [source, reader] = [source, reader].map(|worker| self.fleet[worker].state.location);
+        for link in iter_path(source, reader) {
+            if !booking.shared_links.contains(&link) {
+                booking.shared_links.push(link);
+            }
+            end_time = end_time.max(
+                self.links[link]
+                    .calendar
+                    .book_transfer(booking.now, transfer),
+            );
+        }
+        end_time
     }
 
     /// Blocks that are in flight to the worker are pinned already.

@@ -8,6 +8,7 @@ use slotmap::{DefaultKey, SlotMap};
 use smallvec::SmallVec;
 
 use super::accuracy::Prediction;
+use super::links::LinkIndex;
 use crate::WorkerIndex;
 use crate::chain::count_common_blocks;
 use crate::prefetch::prefetch_value;
@@ -37,6 +38,7 @@ pub struct Booking {
     pub participants: SmallVec<[Participant; 4]>,
     /// The workers whose links or SSDs send blocks to the participants.
     pub senders: SmallVec<[WorkerIndex; 4]>,
+    pub shared_links: SmallVec<[LinkIndex; 4]>,
     pub is_admitted: bool,
     pub expiry_time: f64,
     /// For a new request that this scheduler planned.

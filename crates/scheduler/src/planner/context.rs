@@ -1,14 +1,16 @@
 //! What a policy sees of one request.
 
-use kvfleet_protocol::{BlockRange, PlanRequest, Role, Tier};
+use kvfleet_protocol::{BlockRange, NodeId, PlanRequest, Role, Tier};
 use parking_lot::RwLockReadGuard;
 use smallvec::SmallVec;
 
 use super::LocatedRequest;
 use super::bookings::Bookings;
+use super::links::SharedLinks;
 use super::load::{Fleet, get_certain_tokens};
 use crate::WorkerIndex;
 use crate::index::{BlockIndex, SharedIndex};
+use crate::topology::{AreaIndex, LocationIndex};
 use crate::workers::WorkerState;
 
 /// A decision can compare this many random workers of each role.
@@ -161,6 +163,12 @@ impl<'a> ChainSources<'a> {
         });
     }
 
+    /// The views of the chain's sources are in the cache, unlike the table of all workers.
+    pub fn find_worker(&self, fleet: &Fleet, id: NodeId) -> Option<WorkerIndex> {
+        let mut workers = self.sources.iter().map(|source| source.worker);
+        (workers.find(|&worker| fleet[worker].state.id == id)).or_else(|| fleet.find_index(id))
+    }
+
     pub fn get_in_flight_sources(&self) -> &[Source] {
         &self.sources[self.first_in_flight..]
     }
@@ -208,6 +216,7 @@ pub struct PlanContext<'a> {
     /// Requests are queueing for the planner.
     pub is_backlogged: bool,
     pub fleet: &'a Fleet,
+    pub links: &'a SharedLinks,
     pub sources: &'a ChainSources<'a>,
     pub sampled_workers: &'a [WorkerIndex],
     /// A worker is a candidate only if its weight exceeds this.
@@ -287,6 +296,36 @@ impl PlanContext<'_> {
             .get_ranking(role)
             .iter()
             .filter(move |&worker| self.is_candidate(worker, role))
+    }
+
+    /// The same within `area`. In a flat fleet there are none, since they would only repeat those.
+    pub fn iter_least_loaded_in(
+        &self,
+        role: Role,
+        area: AreaIndex,
+    ) -> impl Iterator<Item = WorkerIndex> {
+        (self.fleet.get_ranking(role).iter_area(area))
+            .take_while(|_| !self.links.is_flat())
+            .filter(move |&worker| self.is_candidate(worker, role))
+    }
+
+    /// Skips those of `workers` whose domain has had one. Otherwise the idle workers behind one slow
+    /// uplink would fill every list.
+    pub fn select_one_per_domain(
+        &self,
+        workers: impl Iterator<Item = WorkerIndex>,
+    ) -> impl Iterator<Item = WorkerIndex> {
+        let mut domains = SmallVec::<[AreaIndex; 8]>::new();
+        workers.filter(move |&worker| {
+            let domain = self.get_location(worker).domain;
+            let is_first = !domains.contains(&domain);
+            domains.extend(is_first.then_some(domain));
+            is_first || self.links.is_flat()
+        })
+    }
+
+    pub fn get_location(&self, worker: WorkerIndex) -> LocationIndex {
+        self.fleet[worker].state.location
     }
 
     /// Returns random candidates of `role`.

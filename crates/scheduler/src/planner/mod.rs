@@ -8,6 +8,7 @@ mod book;
 mod bookings;
 mod context;
 pub mod control;
+mod links;
 mod load;
 mod policies;
 mod task;
@@ -18,8 +19,8 @@ use std::time::Duration;
 
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
-    AttemptId, AttemptUpdate, Plan, PlanRequest, RefusalReason, Role, TenantId, Timestamp,
-    WorkerReport,
+    AttemptId, AttemptUpdate, Plan, PlanRequest, RefusalReason, RemoteSource, Role, TenantId,
+    Timestamp, WorkerProfile, WorkerReport,
 };
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
@@ -28,6 +29,9 @@ use smallvec::SmallVec;
 use crate::WorkerIndex;
 use crate::index::SharedIndex;
 use crate::prices::PriceForecast;
+use crate::status::LinkUsage;
+use crate::topology::AreaIndex;
+use crate::workers::WorkerState;
 pub use accuracy::PredictionErrors;
 use accuracy::{Accuracy, Prediction};
 use book::PlanOrigin;
@@ -35,6 +39,7 @@ use bookings::{Booking, Bookings};
 use context::{ChainSources, Delays, PlanContext, SAMPLED_WORKERS_PER_ROLE};
 use control::DemandTotals;
 pub use control::Headroom;
+use links::{LinkIndex, SharedLinks, iter_path};
 use load::Fleet;
 pub(crate) use load::{DecayingRate, RecentSamples};
 use policies::{CacheAwarePolicy, KvfleetPolicy, LeastLoadedPolicy};
@@ -113,6 +118,7 @@ pub struct Planner {
     forwarding_seconds: f64,
     accuracy: Accuracy,
     fleet: Fleet,
+    links: SharedLinks,
     bookings: Bookings,
     rng: PlannerRng,
 }
@@ -141,8 +147,34 @@ impl Planner {
             forwarding_seconds: config.worker.transfer_quantum.as_secs_f64(),
             accuracy: Accuracy::new(config.requests.first_token_target.as_secs_f64()),
             fleet: Fleet::new(config, rng.random()),
+            links: SharedLinks::new(
+                config.model.get_block_bytes(),
+                config.requests.first_token_target.as_secs_f64() / 2.0,
+            ),
             bookings: Bookings::default(),
             rng,
+        }
+    }
+
+    fn add_worker(
+        &mut self,
+        now: f64,
+        worker: WorkerIndex,
+        state: WorkerState,
+        profile: &WorkerProfile,
+    ) {
+        self.remove_worker(worker);
+        self.fleet.add_worker(now, worker, state, profile);
+        (self.links).add_worker(state.location, self.fleet.get_nominal_link_rate(worker));
+    }
+
+    fn remove_worker(&mut self, worker: WorkerIndex) {
+        if let Some(view) = self.fleet.get_worker(worker) {
+            (self.links).remove_worker(
+                view.state.location,
+                self.fleet.get_nominal_link_rate(worker),
+            );
+            self.fleet.remove_worker(worker);
         }
     }
 
@@ -156,8 +188,16 @@ impl Planner {
         let (now, report_time) = (now.as_secs_f64(), written_at.as_secs_f64());
         let is_booked = |attempt| self.bookings.contains(attempt);
         (self.fleet).reconcile_report(now, worker, report_time, report, is_booked);
-        let view = self.fleet.get_worker(worker);
-        if view.is_none_or(|view| view.state.role != Role::Decode) {
+        let Some(view) = self.fleet.get_worker(worker) else {
+            return;
+        };
+        for delivery in &report.path_deliveries {
+            if let Some(source) = self.fleet.find_index(delivery.source) {
+                let ends = [self.fleet[source].state.location, view.state.location];
+                self.links.record_delivery(now, report_time, ends, delivery);
+            }
+        }
+        if view.state.role != Role::Decode {
             return;
         }
         // A booking ends once its decode worker has all blocks, which the index then lists.
@@ -205,11 +245,15 @@ impl Planner {
             booking_count: self.bookings.get_count(),
             is_backlogged: now - located.received_at > BACKLOGGED_WAIT,
             fleet: &self.fleet,
+            links: &self.links,
             sources: &sources,
             sampled_workers: &sampled_workers,
             min_weight: min_weight.ok_or(RefusalReason::Unavailable)?,
         };
-        let plan = self.policy.plan(&context, &mut self.rng, explanation)?;
+        let mut plan = self.policy.plan(&context, &mut self.rng, explanation)?;
+        if !self.links.is_flat() {
+            self.add_remote_sources(&mut plan, &sources);
+        }
         let now = now.as_secs_f64();
         let budget_seconds = f64::from(explanation.first_token_budget_seconds);
         let origin = PlanOrigin::Own { budget_seconds };
@@ -220,6 +264,35 @@ impl Planner {
         });
         self.bookings.insert(now, booking);
         Ok(plan)
+    }
+
+    /// Tells the workers of `plan` which of their sources are behind shared links.
+    fn add_remote_sources(&self, plan: &mut Plan, sources: &ChainSources) {
+        let find_location = |id| {
+            Some(
+                self.fleet[sources.find_worker(&self.fleet, id)?]
+                    .state
+                    .location,
+            )
+        };
+        for assignment in plan.prefill.iter_mut().chain([&mut plan.decode]) {
+            let reader = find_location(assignment.worker);
+            let create_source = |worker| {
+                let (source, reader) = (find_location(worker)?, reader?);
+                let rates =
+                    iter_path(source, reader).map(|link| self.links[link].get_rate() as u64);
+                Some(RemoteSource {
+                    worker,
+                    distance: source.get_distance(reader),
+                    bytes_per_second: rates.min()?,
+                })
+            };
+            for &worker in assignment.fetches.iter().flat_map(|step| &step.sources) {
+                if (assignment.remote_sources.iter()).all(|other| other.worker != worker) {
+                    assignment.remote_sources.extend(create_source(worker));
+                }
+            }
+        }
     }
 
     /// Books an admitted plan of another scheduler, in place of any own one for its attempt.
@@ -252,6 +325,9 @@ impl Planner {
     }
 
     fn cancel_transfers(&mut self, booking: &Booking) {
+        for &link in &booking.shared_links {
+            self.links[link].calendar.cancel_transfers(booking.attempt);
+        }
         let participants = booking.participants.iter().map(|entry| &entry.worker);
         for &worker in participants.chain(&booking.senders) {
             let view = &mut self.fleet[worker];
@@ -261,9 +337,16 @@ impl Planner {
         }
     }
 
-    /// Call it on every tick.
-    pub fn remove_expired_bookings(&mut self, now: Timestamp) {
+    pub fn handle_tick(&mut self, now: Timestamp) {
         self.bookings.remove_expired(now.as_secs_f64());
+        self.links.handle_tick(now.as_secs_f64());
+    }
+
+    /// Returns the outbound and the inbound direction of the link of `area`, if that has a worker.
+    pub fn get_link_usage(&self, now: Timestamp, area: AreaIndex) -> Option<[LinkUsage; 2]> {
+        let [outbound, inbound] = [LinkIndex::leaving(area), LinkIndex::entering(area)]
+            .map(|link| self.links.get_usage(now.as_secs_f64(), link));
+        Some([outbound?, inbound?])
     }
 
     pub fn get_prediction_errors(&self) -> PredictionErrors {

@@ -11,16 +11,20 @@ use kvfleet_protocol::{
 
 use super::{Explanation, Planner};
 use crate::WorkerIndex;
+use crate::health::ExcludedWorkers;
 use crate::index::{BlockIndex, ChainLookup, SharedIndex};
 use crate::prefetch::{PrefetchStage, prefetch_value};
 use crate::prices::PriceForecast;
 use crate::table::hash_identifier;
-use crate::workers::{ExcludedWorkers, WorkerState};
+use crate::topology::AreaIndex;
+use crate::workers::WorkerState;
 
 pub enum PlannerTask {
     AddWorker(WorkerIndex, WorkerState, Box<WorkerProfile>),
     RemoveWorker(WorkerIndex),
     ApplyState(WorkerIndex, WorkerState),
+    /// With whether fetches to and from the area fail.
+    SetAreaCut(AreaIndex, bool),
     /// With the time at which the report was written.
     ApplyReport(WorkerIndex, Timestamp, Box<WorkerReport>),
     /// With the gateway that asks.
@@ -100,12 +104,13 @@ impl Planner {
             let seconds = now.as_secs_f64();
             match task {
                 PlannerTask::AddWorker(worker, state, profile) => {
-                    self.fleet.add_worker(seconds, *worker, *state, profile)
+                    self.add_worker(seconds, *worker, *state, profile)
                 }
-                PlannerTask::RemoveWorker(worker) => self.fleet.remove_worker(*worker),
+                PlannerTask::RemoveWorker(worker) => self.remove_worker(*worker),
                 PlannerTask::ApplyState(worker, state) => {
                     self.fleet.apply_state(seconds, *worker, *state)
                 }
+                PlannerTask::SetAreaCut(area, is_cut) => self.links.set_cut(*area, *is_cut),
                 PlannerTask::ApplyReport(worker, written_at, report) => {
                     self.handle_report(now, *worker, *written_at, report)
                 }

@@ -196,16 +196,29 @@ impl Pool {
             .min(MAX_ORDERS_PER_ROUND)
         {
             let key = self.replicator.rng.random();
-            let Some(worker) = self.placement.select_worker(key, |worker| {
+            // Only requests take a prefix to another domain, when that is worth its price.
+            let source = sources.pop();
+            let sender = source.or_else(|| {
+                home_steps
+                    .iter()
+                    .find_map(|step| step.sources.first().copied())
+            });
+            let find_domain = |id| self.placement.get_domain(workers.find_index(id)?);
+            let domain = sender.and_then(find_domain);
+            let Some(worker) = self.placement.select_worker(key, domain, |worker| {
                 workers
                     .get_active_id(worker)
                     .is_some_and(|id| !holders.contains(&id))
             }) else {
-                return CHECK_INTERVAL;
+                sources.retain(|&other| find_domain(other) != domain);
+                if sources.is_empty() {
+                    return CHECK_INTERVAL;
+                }
+                continue;
             };
             holders.extend(workers.get_active_id(worker));
             prefix.ordered_copies.push((worker, now));
-            let steps = match sources.pop() {
+            let steps = match source {
                 Some(source) => vec![FetchStep {
                     blocks: 0..block_count,
                     sources: smallvec![source],
@@ -220,6 +233,9 @@ impl Pool {
                     retention,
                     (prefix.owner, now - prefix.last_hot_at, Default::default()),
                 );
+            }
+            if sources.is_empty() {
+                break;
             }
         }
         prefix.transfer_time.max(MIN_ROUND_INTERVAL)

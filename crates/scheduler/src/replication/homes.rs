@@ -88,7 +88,7 @@ impl HomeDirectory {
     /// request `is_branch`: a popular prefix would collect every continuation on one worker.
     ///
     /// `select_layout` lays out the other new blocks, given their number, and names the request's
-    /// prefill and decode worker.
+    /// prefill and decode worker. Stripes stay in the domain of the decode worker, which sends them.
     pub fn assign_stripes(
         &self,
         now: Timestamp,
@@ -139,7 +139,9 @@ impl HomeDirectory {
                 while start < striped_end {
                     let key = chain[start as usize].to_head_fingerprint();
                     let end = get_stripe_end(start).min(striped_end);
-                    if let Some(worker) = placement.select_worker(key, |_| true) {
+                    if let Some(worker) =
+                        placement.select_worker(key, placement.get_domain(decode), |_| true)
+                    {
                         push_stripe(start..end, worker, StripeState::New);
                     }
                     start = end;

@@ -221,13 +221,17 @@ fn price_devices(prices: &PriceForecast, reads: Reads, layout: Layout) -> f64 {
     let price_part = |block_count: u32, link_cost: f64, ssd_cost: f64| {
         f64::from(block_count) * ((reads.dram + reads.ssd) * link_cost + reads.ssd * ssd_cost)
     };
-    let to_prefill = decode.egress.cost + prefill.ingress.cost;
+    let to_prefill = decode.egress.cost + prefill.ingress.cost + prices.path_to_prefill_cost;
     let to_decode = prefill.egress.cost + decode.ingress.cost;
     price_part(
         layout.striped,
         to_prefill + to_decode,
         prefill.ssd.cost.midpoint(decode.ssd.cost),
     ) + price_part(layout.decode_only, to_prefill, decode.ssd.cost)
-        + price_part(layout.prefill_only, to_decode, prefill.ssd.cost)
+        + price_part(
+            layout.prefill_only,
+            to_decode + prices.path_to_decode_cost,
+            prefill.ssd.cost,
+        )
         + price_part(layout.duplicated, 0.0, prefill.ssd.cost + decode.ssd.cost)
 }

@@ -29,6 +29,7 @@ use crate::WorkerIndex;
 use crate::index::{BlockIndex, ChainLookup};
 use crate::prices::PriceForecast;
 use crate::table::{ShardedTable, hash_identifier};
+use crate::topology::{AreaIndex, LocationIndex};
 use crate::workers::{WorkerState, WorkerTable};
 use copies::Replicator;
 use demand::DemandTracker;
@@ -152,8 +153,13 @@ impl Pool {
         }
     }
 
-    pub fn add_worker(&mut self, worker: WorkerIndex, profile: &WorkerProfile) {
-        self.placement.add_worker(worker, profile);
+    pub fn add_worker(
+        &mut self,
+        worker: WorkerIndex,
+        location: LocationIndex,
+        profile: &WorkerProfile,
+    ) {
+        self.placement.add_worker(worker, location, profile);
         self.demand.record_link_rate(profile.link_bytes_per_second);
     }
 
@@ -163,11 +169,12 @@ impl Pool {
         self.placement.clear_weight(worker);
     }
 
-    /// Depends on `first_key` alone, so that concurrent and successive puts of one stripe go to one
-    /// worker before any report has mentioned it.
-    pub fn select_home(&self, first_key: BlockKey) -> Option<WorkerIndex> {
+    /// Selects in the first of `areas` that takes copies, or else in the fleet. Depends on its arguments alone,
+    /// so that concurrent and successive puts of one stripe go to one worker before any report has mentioned it.
+    pub fn select_home(&self, first_key: BlockKey, areas: &[AreaIndex]) -> Option<WorkerIndex> {
         let key = first_key.to_head_fingerprint();
-        self.placement.select_worker(key, |_| true)
+        (areas.iter().copied().map(Some).chain([None]))
+            .find_map(|area| self.placement.select_worker(key, area, |_| true))
     }
 
     pub fn handle_report(
@@ -283,7 +290,8 @@ impl Pool {
         };
         let stripes =
             (self.homes).assign_stripes(now, request, lookup, is_branch, placement, select_layout);
-        if let Some(worker) = placement.select_worker(request.attempt.request.0, |_| true) {
+        let domain = placement.get_domain(participants[1]);
+        if let Some(worker) = placement.select_worker(request.attempt.request.0, domain, |_| true) {
             let loss = placement
                 .storage
                 .quote_worker(seconds, worker)

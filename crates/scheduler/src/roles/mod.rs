@@ -3,6 +3,7 @@
 //!
 //! A controller estimates the demand, and the [`RoleManager`] turns that into proposals.
 
+mod areas;
 mod balance;
 mod controller;
 mod decode_memory;
@@ -26,6 +27,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::planner::control::DecodeOccupancy;
 use crate::status::RoleSummary;
+use crate::topology::LocationIndex;
+use areas::AreaCounts;
 use balance::{Shortage, divide_workers, find_shortage};
 pub use controller::Observation;
 use controller::{DemandEstimate, POOLS, PerPool};
@@ -67,6 +70,7 @@ const CRITICAL_DEMAND_RATIO: f64 = 2.0;
 /// A worker that is active and does not drain.
 pub struct PoolMember<'a> {
     pub id: NodeId,
+    pub location: LocationIndex,
     pub status: &'a RoleStatus,
     /// Grows with the work that it would have to finish or migrate.
     pub load: f64,
@@ -99,6 +103,8 @@ pub struct RoleManager {
     proposals: FxHashMap<NodeId, SentProposal>,
     /// The pool that lacks workers, and since when.
     shortage: Option<(usize, Timestamp)>,
+    /// Since when two zones have had opposite surpluses in a balanced fleet.
+    zones_unbalanced_since: Option<Timestamp>,
     max_worker_count: usize,
     /// The pool that had no serving worker at the last observation.
     empty_pool: Option<usize>,
@@ -137,6 +143,7 @@ impl RoleManager {
             utilizations: [0.0; 2],
             proposals: FxHashMap::default(),
             shortage: None,
+            zones_unbalanced_since: None,
             max_worker_count: 0,
             empty_pool: None,
             empty_since: now,
@@ -191,14 +198,12 @@ impl RoleManager {
             estimate.compute_prefill_share()
         });
         let targets = divide_workers(members.len(), share);
-        let mut counts = self.predict_counts(now, members);
+        let mut area_counts = self.predict_area_counts(now, members);
         let mut proposals = Vec::new();
         for member in members {
             if self.predict_role(now, member) == Role::Auto {
-                // A pool without a spare worker, or else the one with the smaller share of its target.
-                let get_rank = |pool: usize| (counts[pool] > 1, counts[pool] * targets[1 - pool]);
-                let pool = usize::from(get_rank(0) > get_rank(1));
-                counts[pool] += 1;
+                let pool = area_counts.select_pool(member.location, targets);
+                area_counts.add_worker(member.location, pool);
                 let shortage = Shortage {
                     pool,
                     worker_count: 1,
@@ -236,6 +241,11 @@ impl RoleManager {
             self.empty_pool == Some(pool) || self.utilizations[1 - pool] < min_utilization
         });
         let previous = self.shortage.take().filter(|_| !has_grown);
+        let is_stable = is_planning
+            && !is_standby
+            && shortage.is_none()
+            && self.summary.switching_worker_count == 0;
+        proposals.extend(self.balance_zones(now, members, is_stable));
         let Some(shortage @ Shortage { pool, .. }) = shortage else {
             return proposals;
         };
@@ -261,6 +271,44 @@ impl RoleManager {
             }
         }
         proposals
+    }
+
+    /// Exchanges the roles of two workers whose zones have opposite surpluses, as after failures. The
+    /// pools keep their sizes, so this waits until the fleet `is_stable`.
+    fn balance_zones(
+        &mut self,
+        now: Timestamp,
+        members: &[PoolMember],
+        is_stable: bool,
+    ) -> Vec<(NodeId, RoleProposal)> {
+        let since = self.zones_unbalanced_since.take().unwrap_or(now);
+        let counts = self.predict_area_counts(now, members);
+        let has_surplus = |pool| {
+            members
+                .iter()
+                .any(|member| counts.has_zone_surplus(member.location, pool))
+        };
+        if !is_stable || !(0..2).all(has_surplus) {
+            return Vec::new();
+        } else if now - since < MAX_HOLD_TIME {
+            self.zones_unbalanced_since = Some(since);
+            return Vec::new();
+        }
+        let mut donors = Vec::from_iter((0..2).flat_map(|pool| {
+            (self.select_donors(now, members, pool, 1).pop())
+                .filter(|donor| counts.has_zone_surplus(donor.location, pool))
+        }));
+        self.limit_decode_donors(now, members, &mut donors);
+        let pair = <[_; 2]>::try_from(donors).into_iter().flatten();
+        Vec::from_iter(pair.zip([1, 0]).map(|(member, pool)| {
+            let shortage = Shortage {
+                pool,
+                worker_count: 1,
+                demand_ratio: 1.0,
+                reason: format!("its zone lacks {} workers", POOLS[pool].as_str()),
+            };
+            self.create_proposal(now, member, &shortage)
+        }))
     }
 
     /// Returns whether this scheduler has decided more of the recent requests than the others.
@@ -459,6 +507,17 @@ impl RoleManager {
         })
     }
 
+    fn predict_area_counts(&self, now: Timestamp, members: &[PoolMember]) -> AreaCounts {
+        let mut counts = AreaCounts::default();
+        for member in members {
+            let role = self.predict_role(now, member);
+            if let Some(pool) = POOLS.iter().position(|&other| other == role) {
+                counts.add_worker(member.location, pool);
+            }
+        }
+        counts
+    }
+
     fn record_utilizations(&mut self, observation: &Observation, members: &[PoolMember]) {
         for (pool, utilization) in self.utilizations.iter_mut().enumerate() {
             let count = count_serving_workers(members, pool);
@@ -540,6 +599,7 @@ impl RoleManager {
                 .unwrap_or(Ordering::Equal)
         });
         let emptying_count = donors.partition_point(|member| member.status.switch.is_some());
+        (self.predict_area_counts(now, members)).sort_donors(&mut donors[emptying_count..], pool);
         let count = count.min((emptying_count + serving_count).saturating_sub(1));
         donors.truncate(count);
         donors

@@ -23,6 +23,8 @@ struct TestFleet {
     shared_plan_count: f64,
     /// Running sequences of 100,000 tokens, spread evenly. A decode worker holds 40.
     sequence_count: usize,
+    /// Consecutive workers share a zone, and half as many share a domain.
+    zone_size: u32,
     second: u64,
     switch_count: usize,
     last_proposal: Option<RoleProposal>,
@@ -48,6 +50,7 @@ fn create_members(
     (workers.iter().zip(0..))
         .map(|((status, _), port)| PoolMember {
             id: SocketAddr::from(([127, 0, 0, 1], port)).into(),
+            location: LocationIndex::UNNAMED,
             status,
             load: 0.0,
             is_healthy: true,
@@ -79,6 +82,7 @@ impl TestFleet {
             decode_overestimate: 1.0,
             shared_plan_count: 0.0,
             sequence_count: 0,
+            zone_size: u32::MAX,
             second: 0,
             switch_count: 0,
             last_proposal: None,
@@ -122,7 +126,13 @@ impl TestFleet {
                 ..Observation::default()
             };
             let occupancy = create_occupancy(self.sequence_count / counts[1].max(1));
-            let members = create_members(&self.workers, occupancy);
+            let mut members = create_members(&self.workers, occupancy);
+            for (member, index) in members.iter_mut().zip(0..) {
+                member.location = LocationIndex {
+                    zone: 2 * (index / self.zone_size),
+                    domain: 2 * (2 * index / self.zone_size) + 1,
+                };
+            }
             let now = Timestamp::ZERO + Duration::from_secs(self.second);
             for (id, proposal) in self.manager.propose_roles(now, observation, true, &members) {
                 self.apply_proposal(id.to_address().port().into(), proposal);
@@ -598,4 +608,50 @@ fn a_fleet_of_three_keeps_its_spare_through_a_short_burst() {
         fleet.run_seconds(10, |_| [0.9, 0.3]);
         assert_eq!(fleet.switch_count, 0, "burst_seconds {burst_seconds}");
     }
+}
+
+impl TestFleet {
+    /// Returns the prefill workers among each `area_size` consecutive workers.
+    fn count_prefill_by_area(&self, area_size: usize) -> Vec<usize> {
+        let count_prefill = |workers: &[(RoleStatus, u64)]| {
+            workers
+                .iter()
+                .filter(|entry| entry.0.role == Role::Prefill)
+                .count()
+        };
+        self.workers.chunks(area_size).map(count_prefill).collect()
+    }
+}
+
+#[test]
+fn every_domain_gets_the_division_of_the_fleet_and_follows_its_changes() {
+    let mut fleet = TestFleet::new(
+        Config::default().roles.controller,
+        &[(120, Role::Auto, true)],
+    );
+    fleet.zone_size = 40;
+    for (demand, expected) in [([40.0, 60.0], 8), ([70.0, 30.0], 14), ([20.0, 80.0], 4)] {
+        fleet.run_seconds(200, |_| demand.map(|workers| workers * 1.1));
+        let counts = fleet.count_prefill_by_area(20);
+        assert!(
+            counts.iter().all(|count| count.abs_diff(expected) <= 1),
+            "{counts:?}"
+        );
+    }
+}
+
+#[test]
+fn zones_with_opposite_surpluses_exchange_roles() {
+    let groups = [
+        (12, Role::Prefill, true),
+        (24, Role::Decode, true),
+        (4, Role::Prefill, true),
+    ];
+    let mut fleet = TestFleet::new(Config::default().roles.controller, &groups);
+    fleet.zone_size = 20;
+    fleet.run_seconds(400, |_| [12.0, 18.0]);
+    assert_eq!(
+        (fleet.count_prefill_by_area(20), fleet.switch_count),
+        (vec![8, 8], 8)
+    );
 }

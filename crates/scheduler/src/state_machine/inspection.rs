@@ -12,8 +12,8 @@ use crate::WorkerIndex;
 use crate::deletion::DeletionService;
 use crate::index::ChainLookup;
 use crate::status::{
-    GatewayStatus, HotPrefix, Overview, RefusalCount, SchedulerStatus, Targets, Totals, Verdict,
-    WorkerCondition, WorkerCounts, WorkerStatus, WorkerUsage,
+    GatewayStatus, HotPrefix, Overview, RefusalCount, SchedulerStatus, SharedLinkStatus, Targets,
+    Totals, Verdict, WorkerCondition, WorkerCounts, WorkerStatus, WorkerUsage,
 };
 use crate::telemetry::{DecisionRecord, LookupReply, compute_verdict, summarize_areas};
 use crate::workers::{RoleCounts, Suspension, WorkerState};
@@ -94,6 +94,23 @@ impl Scheduler {
                 })
                 .collect(),
         }
+    }
+
+    fn list_shared_links(&self, now: Timestamp) -> Vec<SharedLinkStatus> {
+        let (planner, areas) = (
+            self.planner.lock(),
+            self.fleet.get_workers().topology.iter_areas(),
+        );
+        Vec::from_iter(areas.filter_map(|(area, name)| {
+            let ([outbound, inbound], (zone, domain)) =
+                (planner.get_link_usage(now, area)?, name.clone());
+            Some(SharedLinkStatus {
+                zone,
+                domain,
+                outbound,
+                inbound,
+            })
+        }))
     }
 
     pub fn get_deletions(&self) -> &DeletionService {
@@ -183,6 +200,7 @@ impl Scheduler {
             other_schedulers: self.telemetry.gateway_monitor.list_schedulers(now),
             workers,
             role_switches: self.telemetry.switch_log.list_switches(now),
+            links: self.list_shared_links(now),
             hot_prefixes: self.find_hot_prefixes(now),
             recent_traffic,
             history: self.telemetry.traffic.samples.iter().copied().collect(),

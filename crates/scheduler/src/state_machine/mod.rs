@@ -161,8 +161,11 @@ impl Scheduler {
         }
         match disposition {
             Disposition::Decide => {
-                let decision =
-                    Decision::new(self.fleet.locate_request(queued.received_at, request));
+                let decision = Decision::new(self.fleet.locate_request(
+                    queued.received_at,
+                    gateway,
+                    request,
+                ));
                 (self.fleet).queue_task(PlannerTask::Decide(gateway, decision.into()));
             }
             Disposition::Refuse(reason) => {
@@ -182,7 +185,9 @@ impl Scheduler {
         for task in tasks {
             let pool = &mut self.pool;
             match task {
-                PlannerTask::AddWorker(worker, _, profile) => pool.add_worker(worker, &profile),
+                PlannerTask::AddWorker(worker, state, profile) => {
+                    pool.add_worker(worker, state.location, &profile)
+                }
                 PlannerTask::ApplyState(worker, state) if !state.is_active() => {
                     pool.handle_suspension(now, worker)
                 }
@@ -202,6 +207,7 @@ impl Scheduler {
                 PlannerTask::Admit(attempt) => pool.handle_admitted(now, attempt),
                 PlannerTask::Cancel(attempt) => pool.handle_cancelled(attempt),
                 PlannerTask::RemoveWorker(_)
+                | PlannerTask::SetAreaCut(..)
                 | PlannerTask::ApplyState(..)
                 | PlannerTask::BookShared(..) => {}
             }
@@ -228,7 +234,6 @@ impl Scheduler {
         self.last_planned_at = now;
         (self.telemetry).record_decision(now, request, plan, explanation);
         self.roles.manager.record_decision(request, plan.err());
-        self.roles.record_exclusions(request);
     }
 
     fn send_reply(
@@ -370,7 +375,7 @@ impl Scheduler {
             }
             NetworkEvent::Received(peer, message) => {
                 if self.gateways.contains(peer) {
-                    self.handle_gateway_message(now, peer, &message);
+                    self.handle_gateway_message(now, peer, message);
                 }
             }
         }
@@ -442,6 +447,7 @@ impl Scheduler {
 
     fn handle_disconnection(&mut self, peer: NodeId) {
         self.gateways.remove(peer);
+        self.fleet.get_gateway_exclusions_mut().remove_gateway(peer);
         if let Some(worker) = self.fleet.get_workers().find_index(peer) {
             self.fleet.handle_disconnection(worker);
             (self.handovers).decline_lost_offers(self.fleet.get_workers(), &mut self.outputs);
@@ -450,6 +456,9 @@ impl Scheduler {
 
     fn add_gateway(&mut self, peer: &NodeInfo) {
         self.gateways.insert(peer.id);
+        self.fleet
+            .get_gateway_exclusions_mut()
+            .remove_gateway(peer.id);
         let update = MembershipUpdate {
             added: self
                 .fleet
@@ -504,24 +513,27 @@ impl Scheduler {
         }
     }
 
-    fn handle_gateway_message(&mut self, now: Timestamp, gateway: NodeId, message: &Message) {
+    fn handle_gateway_message(&mut self, now: Timestamp, gateway: NodeId, message: Message) {
         let fleet = &mut self.fleet;
-        match *message {
-            Message::PlanRequest(ref request) if self.deletions.is_obsolete(request) => {
-                let reply = Message::ObsoleteEpoch(request.attempt);
-                self.outputs.push_back(NetworkCommand::Send(gateway, reply));
+        (self.telemetry).handle_gateway_message(now, gateway, &message, fleet, &mut self.outputs);
+        match message {
+            Message::PlanRequest(request) => {
+                let request = fleet.receive_request(now, gateway, request);
+                match self.deletions.is_obsolete(&request) {
+                    true => self.send(gateway, Message::ObsoleteEpoch(request.attempt)),
+                    false => self.plan_queue.push(QueuedRequest {
+                        gateway,
+                        request,
+                        received_at: now,
+                    }),
+                }
             }
-            Message::PlanRequest(ref request) => self.plan_queue.push(QueuedRequest {
-                gateway,
-                request: request.clone(),
-                received_at: now,
-            }),
             Message::PlanAdmitted(attempt) => fleet.queue_task(PlannerTask::Admit(attempt)),
-            Message::PlanShared(ref request, ref plan) => {
+            Message::PlanShared(request, plan) => {
                 self.roles.manager.record_shared_plan();
-                self.roles.record_exclusions(request);
-                let located = fleet.locate_request(now, request.clone());
-                fleet.queue_task(PlannerTask::BookShared(located.into(), plan.clone()));
+                let request = fleet.receive_request(now, gateway, request);
+                let located = fleet.locate_request(now, gateway, request);
+                fleet.queue_task(PlannerTask::BookShared(located.into(), plan));
             }
             Message::PlanCancelled(attempt) => {
                 self.plan_queue.cancel_attempt(attempt);
@@ -529,7 +541,6 @@ impl Scheduler {
             }
             _ => {}
         }
-        (self.telemetry).handle_gateway_message(now, gateway, message, fleet, &mut self.outputs);
     }
 
     fn handle_tick(&mut self, now: Timestamp) {
@@ -552,7 +563,7 @@ impl Scheduler {
         (self.handovers).decline_lost_offers(self.fleet.get_workers(), &mut self.outputs);
         let (fleet, readiness) = (&self.fleet, &mut self.readiness);
         let mut planner = self.planner.lock();
-        planner.remove_expired_bookings(now);
+        planner.handle_tick(now);
         let headroom = planner.get_headroom(now);
         drop(planner);
         (self.roles).handle_tick(

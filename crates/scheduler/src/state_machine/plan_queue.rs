@@ -70,7 +70,6 @@ impl PlanQueue {
         if let Some(next) = self.requests.front() {
             prefetch_value(&*next.request);
         }
-        prefetch_value(&queued.request.excluded_workers[..]);
         prefetch_element(&queued.request.chain, 0);
         let gap = self.measure_gap(now).min(MAX_DECISION_GAP);
         self.busy_time = (self.busy_time + gap).min(2 * SATURATION_TIME);

@@ -7,6 +7,7 @@ use super::tracker::FleetTracker;
 use crate::chain::{append_fetch_step, visit_subranges};
 use crate::index::{ChainLookup, Holding};
 use crate::replication::Pool;
+use crate::topology::AreaIndex;
 use crate::workers::WorkerTable;
 
 type Sources = SmallVec<[NodeId; 2]>;
@@ -20,7 +21,13 @@ pub(super) fn answer_pool_query(
     stripe_blocks: u32,
     seed: u64,
 ) -> PoolAnswer {
-    let (PoolQuery::Locate { chain, .. } | PoolQuery::Place { chain, .. }) = query else {
+    let (PoolQuery::Locate {
+        chain, location, ..
+    }
+    | PoolQuery::Place {
+        chain, location, ..
+    }) = query
+    else {
         return None;
     };
     let (mut lookup, mut steps) = (ChainLookup::default(), Vec::new());
@@ -29,10 +36,11 @@ pub(super) fn answer_pool_query(
         .filter(|holding| is_holder(fleet.get_workers()[holding.worker].id))
         .map(|holding| (holding, holding.blocks.clone()));
     let (workers, block_count) = (fleet.get_workers(), chain.len() as u32);
+    let areas = workers.topology.find_areas(location);
     let PoolQuery::Place { blocks, .. } = query else {
         visit_subranges(holdings, 0..block_count, |blocks, covering| {
             if !covering.is_empty() {
-                let sources = select_sources(workers, covering, seed);
+                let sources = select_sources(workers, covering, &areas, seed);
                 append_fetch_step(&mut steps, FetchStep { blocks, sources });
             }
         });
@@ -46,7 +54,7 @@ pub(super) fn answer_pool_query(
         while !subrange.is_empty() {
             let stripe_start = subrange.start - subrange.start % stripe_blocks;
             let end = subrange.end.min(stripe_start.saturating_add(stripe_blocks));
-            let worker = home.or_else(|| pool.select_home(chain[stripe_start as usize]));
+            let worker = home.or_else(|| pool.select_home(chain[stripe_start as usize], &areas));
             let sources = Sources::from_iter(worker.and_then(|home| workers.get_active_id(home)));
             let blocks = std::mem::replace(&mut subrange.start, end)..end;
             append_fetch_step(&mut steps, FetchStep { blocks, sources });
@@ -55,11 +63,25 @@ pub(super) fn answer_pool_query(
     (steps.iter().all(|step| !step.sources.is_empty())).then_some(steps)
 }
 
-/// Prefers DRAM. Successive queries start at different replicas.
-fn select_sources(workers: &WorkerTable, holdings: &mut [(&Holding, u32)], seed: u64) -> Sources {
+/// Prefers the client's `areas`, and then DRAM. Successive queries start at different replicas.
+fn select_sources(
+    workers: &WorkerTable,
+    holdings: &mut [(&Holding, u32)],
+    areas: &[AreaIndex],
+    seed: u64,
+) -> Sources {
     holdings.sort_by_key(|(holding, _)| holding.worker);
     holdings.rotate_left(seed as usize % holdings.len());
-    holdings.sort_by_key(|(holding, _)| holding.tier);
+    holdings.sort_by_key(|(holding, _)| {
+        let own_areas = workers[holding.worker].location.get_areas();
+        (
+            areas
+                .iter()
+                .filter(|area| !own_areas.contains(area))
+                .count(),
+            holding.tier,
+        )
+    });
     let mut sources = Sources::new();
     for (holding, _) in holdings {
         let id = workers[holding.worker].id;
@@ -68,4 +90,34 @@ fn select_sources(workers: &WorkerTable, holdings: &mut [(&Holding, u32)], seed:
         }
     }
     sources
+}
+
+#[cfg(test)]
+mod tests {
+    use kvfleet_protocol::{Location, Role, Tier};
+
+    use super::*;
+
+    #[test]
+    fn a_client_reads_from_its_domain_and_then_from_its_zone() {
+        let locations = [["b", "1"], ["a", "2"], ["a", "1"]].map(|names| {
+            let [zone, domain] = names.map(|name| name.parse().unwrap());
+            Location { zone, domain }
+        });
+        let mut workers = WorkerTable::default();
+        let holdings = Vec::from_iter(locations.iter().zip(0..).map(|(location, port)| Holding {
+            worker: workers.insert((0, 0, port).into(), Role::Decode, location),
+            blocks: 0..1,
+            tier: Tier::Dram,
+            is_home: true,
+        }));
+        let areas = workers.topology.find_areas(&locations[2]);
+        for seed in 0..3 {
+            let mut covering = Vec::from_iter(holdings.iter().map(|holding| (holding, 1)));
+            assert_eq!(
+                *select_sources(&workers, &mut covering, &areas, seed),
+                [2, 1].map(|worker| workers[worker].id)
+            );
+        }
+    }
 }

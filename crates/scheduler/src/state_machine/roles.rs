@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use kvfleet_config::Config;
-use kvfleet_protocol::{
-    Message, NetworkCommand, NodeId, PlanRequest, Role, RoleAuthority, Timestamp,
-};
+use kvfleet_protocol::{Message, NetworkCommand, Role, RoleAuthority, Timestamp};
 use parking_lot::Mutex;
 
 use super::Outputs;
@@ -22,9 +20,6 @@ pub(super) struct RoleObserver {
     demand_meter: DemandMeter,
     /// What a prefill worker computes within the first-token target.
     target_tokens: f64,
-    /// The workers that every request since the last observation has excluded, sorted as gateways
-    /// send them. `None` without such a request.
-    excluded_workers: Option<Vec<NodeId>>,
 }
 
 impl RoleObserver {
@@ -34,26 +29,15 @@ impl RoleObserver {
             demand_meter: DemandMeter::default(),
             target_tokens: config.hardware.prefill_tokens_per_second
                 * config.requests.first_token_target.as_secs_f64(),
-            excluded_workers: None,
-        }
-    }
-
-    /// Call it for the requests that any scheduler plans.
-    pub fn record_exclusions(&mut self, request: &PlanRequest) {
-        let excluded = &request.excluded_workers;
-        let common = self
-            .excluded_workers
-            .get_or_insert_with(|| excluded.clone());
-        if common != excluded {
-            common.retain(|id| excluded.binary_search(id).is_ok());
         }
     }
 
     /// A pool that no gateway reaches serves nothing, although this scheduler hears it. Without its
     /// workers, the role manager refills it from those that gateways do reach.
-    fn remove_unreachable_pool(&mut self, members: &mut Vec<PoolMember>) {
-        let excluded = self.excluded_workers.take().unwrap_or_default();
-        let is_reachable = |member: &PoolMember| excluded.binary_search(&member.id).is_err();
+    fn remove_unreachable_pool(
+        members: &mut Vec<PoolMember>,
+        is_reachable: impl Fn(&PoolMember) -> bool,
+    ) {
         let [has_prefill, has_decode] = [Role::Prefill, Role::Decode].map(|role| {
             (members.iter()).any(|member| member.status.role == role && is_reachable(member))
         });
@@ -90,8 +74,9 @@ impl RoleObserver {
         let Some(elapsed) = self.manager.poll_observation(now) else {
             return;
         };
+        let exclusions = fleet.get_gateway_exclusions();
         let mut observation = Observation {
-            is_idle: self.excluded_workers.is_none(),
+            is_idle: !exclusions.has_requests(now - elapsed),
             ..Observation::default()
         };
         let mut members = Vec::with_capacity(fleet.get_workers().get_count());
@@ -110,6 +95,7 @@ impl RoleObserver {
             observation.queued_workers += queued_workers;
             members.push(PoolMember {
                 id: state.id,
+                location: state.location,
                 status: &session.role_status,
                 load: utilization + queued_workers,
                 is_healthy: state.is_healthy(),
@@ -124,7 +110,9 @@ impl RoleObserver {
                 .map(|member| member.occupancy.remaining_work_seconds)
                 .sum(),
         };
-        self.remove_unreachable_pool(&mut members);
+        Self::remove_unreachable_pool(&mut members, |member| {
+            !exclusions.is_excluded_by_all(now - elapsed, member.id)
+        });
         observation.offered_workers = (self.demand_meter).measure_demand(
             totals,
             decode_usage,

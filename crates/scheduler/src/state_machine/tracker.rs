@@ -11,8 +11,8 @@ use std::time::Duration;
 use kvfleet_config::Config;
 use kvfleet_model::ModelConfig;
 use kvfleet_protocol::{
-    INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeInfo, PlanRequest, Role, Timestamp,
-    WorkerReport,
+    INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeId, NodeInfo, PlanRequest, Role,
+    Timestamp, WorkerReport,
 };
 
 use super::Outputs;
@@ -22,7 +22,7 @@ use super::report_stream::{ReportStream, StreamSettings};
 use super::session::Session;
 use super::silence::{SilenceLimit, SilenceMonitor};
 use crate::WorkerIndex;
-use crate::health::{HealthAction, HealthMonitor};
+use crate::health::{GatewayExclusions, HealthAction, HealthMonitor};
 use crate::index::{SharedIndex, StreamEvents};
 use crate::planner::{LocatedRequest, PlannerTask};
 use crate::prefetch::{PrefetchStage, prefetch_value};
@@ -66,7 +66,7 @@ impl FleetTracker {
     }
 
     pub fn are_pools_partitioned(&self) -> bool {
-        self.health.are_pools_partitioned()
+        self.health.reachability.are_pools_partitioned()
     }
 
     pub fn get_session(&self, worker: WorkerIndex) -> &Session {
@@ -106,14 +106,40 @@ impl FleetTracker {
         self.index_feed.take_live_events()
     }
 
+    pub fn get_gateway_exclusions(&self) -> &GatewayExclusions {
+        &self.health.reachability.gateways
+    }
+
+    pub fn get_gateway_exclusions_mut(&mut self) -> &mut GatewayExclusions {
+        &mut self.health.reachability.gateways
+    }
+
+    /// Returns `request`, which has just arrived, with the workers that `gateway` excludes.
+    pub fn receive_request(
+        &mut self,
+        now: Timestamp,
+        gateway: NodeId,
+        mut request: Arc<PlanRequest>,
+    ) -> Arc<PlanRequest> {
+        let gateways = &mut self.health.reachability.gateways;
+        if let Some(workers) = &request.new_excluded_workers {
+            gateways.set_excluded_workers(now, gateway, workers.clone());
+        }
+        let excluded = gateways.record_request(now, gateway, self.workers.get_count());
+        if !(excluded.is_empty() && request.excluded_workers.is_empty()) {
+            Arc::make_mut(&mut request).excluded_workers = excluded.clone();
+        }
+        request
+    }
+
     pub fn locate_request(
         &mut self,
         received_at: Timestamp,
+        gateway: NodeId,
         request: Arc<PlanRequest>,
     ) -> LocatedRequest {
-        let mut excluded = (self.workers).record_exclusions(received_at, &request.excluded_workers);
-        excluded.add_workers(self.health.list_excluded_workers(&request));
-        excluded.add_workers((self.health).select_fallback_workers(&request, &mut self.workers));
+        let excluded =
+            (self.health.reachability).exclude_workers(gateway, &request, &mut self.workers);
         self.apply_changes();
         LocatedRequest::new(request, received_at, excluded, &self.get_index().read())
     }
@@ -138,8 +164,9 @@ impl FleetTracker {
         peer: &NodeInfo,
         first_seen_at: Option<Timestamp>,
     ) {
+        (self.get_gateway_exclusions_mut()).record_worker_start(now, peer.id);
         let session = Session::new(now, &self.model, peer, first_seen_at);
-        let worker = self.workers.insert(peer.id, session.role_status.role);
+        let worker = (self.workers).insert(peer.id, session.role_status.role, &peer.location);
         self.sessions.insert(worker, session);
         self.silence.record_message(worker);
     }
@@ -244,7 +271,8 @@ impl FleetTracker {
     }
 
     fn update_state(&mut self, now: Timestamp, worker: WorkerIndex, report: &WorkerReport) {
-        let is_unreachable = self.workers.is_unreachable(now, worker);
+        let is_unreachable =
+            (self.get_gateway_exclusions()).is_unreachable(now, self.workers[worker].id);
         if is_unreachable && self.workers[worker].is_active() {
             self.suspend_worker(worker, Suspension::Unreachable);
         }
@@ -304,9 +332,23 @@ impl FleetTracker {
                 HealthAction::LogRecovery(index) => {
                     tracing::info!(worker = ?self.sessions[index].name, "a degraded worker has recovered");
                 }
+                HealthAction::SetAreaCut { area, is_cut } => {
+                    let name = self.workers.topology.describe_area(area);
+                    match is_cut {
+                        true => tracing::warn!(
+                            "fetches to and from {name} fail, so plans avoid its link"
+                        ),
+                        false => tracing::info!("fetches to and from {name} succeed again"),
+                    }
+                    self.tasks.push(PlannerTask::SetAreaCut(area, is_cut));
+                }
                 HealthAction::Probe { reader, source } => {
-                    let [reader, source] = [reader, source].map(|index| self.workers[index].id);
-                    outputs.push_back(NetworkCommand::Send(reader, Message::Probe { source }));
+                    let [reader, source] = [reader, source].map(|index| &self.workers[index]);
+                    let probe = Message::Probe {
+                        source: source.id,
+                        is_remote: source.location != reader.location,
+                    };
+                    outputs.push_back(NetworkCommand::Send(reader.id, probe));
                 }
             }
         }

@@ -58,8 +58,21 @@ fn validate_request(request: &PlanRequest, model: &ModelConfig) -> Result<(), St
         let max_block_count = (MAX_CONTEXT_TOKENS / model.block_tokens) as usize;
         require_range("estimate_chain length", chain.len(), ..=max_block_count)?;
     }
-    let worker_count = (request.excluded_workers.len()).max(request.busy_workers.len());
-    require_range("worker list length", worker_count, ..=MAX_LISTED_WORKERS)
+    if let Some(workers) = &request.new_excluded_workers {
+        require_range(
+            "new_excluded_workers length",
+            workers.len(),
+            ..=MAX_LISTED_WORKERS,
+        )?;
+        if !workers.is_sorted() {
+            return Err("new_excluded_workers is not sorted".to_owned());
+        }
+    }
+    require_range(
+        "busy_workers length",
+        request.busy_workers.len(),
+        ..=MAX_LISTED_WORKERS,
+    )
 }
 
 fn validate_plan(plan: &Plan, chain_length: u32) -> Result<(), String> {

@@ -4,20 +4,18 @@
 //! as the planner's rankings, follow it through [`WorkerTable::poll_change`]. See
 //! `journal/worker-eligibility.md`.
 
-mod exclusions;
 mod map;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Index;
 
-use kvfleet_protocol::{NodeId, Role, Timestamp};
+use kvfleet_protocol::{Location, NodeId, Role, Timestamp};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use crate::WorkerIndex;
 use crate::prefetch::prefetch_value;
-pub use exclusions::ExcludedWorkers;
-use exclusions::Exclusions;
+use crate::topology::{AreaIndex, LocationIndex, Topology};
 pub use map::WorkerMap;
 
 /// A recovered worker's weight doubles each second for this long, so it starts at 1/32.
@@ -49,6 +47,7 @@ pub enum Severity {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct WorkerState {
     pub id: NodeId,
+    pub location: LocationIndex,
     /// `Auto` until an elastic worker has its first role. Such a worker is in neither pool.
     pub role: Role,
     pub suspension: Option<Suspension>,
@@ -124,11 +123,14 @@ pub struct WorkerTable {
     indices: FxHashMap<NodeId, WorkerIndex>,
     /// For each degraded worker, in words.
     evidence: BTreeMap<WorkerIndex, String>,
-    exclusions: Exclusions,
+    area_members: BTreeSet<(AreaIndex, WorkerIndex)>,
     counts: BTreeMap<Role, RoleCounts>,
     context_limits: BTreeSet<(Role, u32, WorkerIndex)>,
     changes: VecDeque<WorkerIndex>,
     pub suspension_count: u64,
+    pub topology: Topology,
+    /// Exceeds the index of every worker.
+    pub index_limit: WorkerIndex,
 }
 
 impl Index<WorkerIndex> for WorkerTable {
@@ -141,10 +143,10 @@ impl Index<WorkerIndex> for WorkerTable {
 
 impl WorkerTable {
     /// Adds a worker that has not reported yet.
-    pub fn insert(&mut self, id: NodeId, role: Role) -> WorkerIndex {
-        self.exclusions.forget_worker(id);
+    pub fn insert(&mut self, id: NodeId, role: Role, location: &Location) -> WorkerIndex {
         let worker = self.states.insert(WorkerState {
             id,
+            location: self.topology.add_location(location),
             role,
             suspension: Some(Suspension::Unsynchronized),
             degradation: None,
@@ -157,12 +159,17 @@ impl WorkerTable {
             max_context_tokens: 0,
         }) as WorkerIndex;
         self.indices.insert(id, worker);
+        self.index_limit = self.index_limit.max(worker + 1);
+        (self.area_members).extend(self[worker].location.get_areas().map(|area| (area, worker)));
         self.add_to_totals(worker, 1);
         worker
     }
 
     pub fn remove(&mut self, worker: WorkerIndex) {
         self.add_to_totals(worker, -1);
+        for area in self[worker].location.get_areas() {
+            self.area_members.remove(&(area, worker));
+        }
         self.evidence.remove(&worker);
         self.changes.retain(|&changed| changed != worker);
         self.indices.remove(&self.states.remove(worker as usize).id);
@@ -204,19 +211,9 @@ impl WorkerTable {
         self.changes.pop_front()
     }
 
-    /// Records the workers that the gateway of a request does not reach.
-    pub fn record_exclusions(&mut self, now: Timestamp, excluded: &[NodeId]) -> ExcludedWorkers {
-        (self.exclusions).record_request(now, excluded, self.states.len())
-    }
-
     /// `worker` need not exist.
     pub fn is_healthy(&self, worker: WorkerIndex) -> bool {
         self.get(worker).is_some_and(WorkerState::is_healthy)
-    }
-
-    /// Returns whether the gateways have all excluded `worker` for long enough to suspend it.
-    pub fn is_unreachable(&self, now: Timestamp, worker: WorkerIndex) -> bool {
-        self.exclusions.is_unreachable(now, self[worker].id)
     }
 
     /// Returns the evidence against a worker that is degraded or has a slow SSD.
@@ -264,6 +261,11 @@ impl WorkerTable {
 
     pub fn iter(&self) -> impl Iterator<Item = (WorkerIndex, &WorkerState)> {
         (self.states.iter()).map(|(worker, state)| (worker as WorkerIndex, state))
+    }
+
+    pub fn iter_area(&self, area: AreaIndex) -> impl Iterator<Item = WorkerIndex> {
+        let members = (area, 0)..=(area, WorkerIndex::MAX);
+        self.area_members.range(members).map(|entry| entry.1)
     }
 
     pub fn iter_degraded(&self) -> impl Iterator<Item = (WorkerIndex, Severity)> {

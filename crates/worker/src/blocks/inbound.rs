@@ -14,7 +14,7 @@ use super::command::{AcquisitionId, BlockCommand, FetchId};
 use super::fetch_meters::FetchMeters;
 use super::settings::Settings;
 use super::stream_ranges::split_into_streams;
-use crate::link::Ingress;
+use crate::link::{Ingress, RemotePaths};
 use crate::priority::Priority;
 use crate::range_set::RangeSet;
 
@@ -137,6 +137,10 @@ impl<P: Payload> InboundStreams<P> {
         self.link.get_rate()
     }
 
+    pub fn get_paths_mut(&mut self) -> &mut RemotePaths {
+        &mut self.link.paths
+    }
+
     fn compute_timeout_extension(&self) -> Duration {
         (MEAN_DELAY_FACTOR * self.meters.get_mean_delay())
             .min(MAX_MEASURED_DELAY)
@@ -194,9 +198,9 @@ impl<P: Payload> InboundStreams<P> {
         })
     }
 
-    pub fn open_probe(&mut self, now: Timestamp, source: NodeId) {
+    pub fn open_probe(&mut self, now: Timestamp, source: NodeId, is_remote: bool) {
         let link_bytes = (self.link.get_rate() * PROBE_TIME.as_secs_f64()) as u64;
-        let byte_count = link_bytes.clamp(1, MAX_PROBE_BYTES.into());
+        let byte_count = (u64::from(!is_remote) * link_bytes).clamp(1, MAX_PROBE_BYTES.into());
         let fetch = self.meters.open_meter(now, source);
         let opening = self.link.open_flow(now, fetch, source, Priority::HIGHEST);
         let probe = Probe {

@@ -46,6 +46,7 @@ pub(crate) use root_index::is_within_chain;
 use settings::Settings;
 use storage::Storage;
 
+use crate::link::RemotePaths;
 use crate::range_set::RangeSet;
 
 /// How long another worker's fetch waits for a reservation that it may have overtaken.
@@ -239,8 +240,12 @@ impl<P: Payload> BlockManager<P> {
         self.acquirer.fail_fetch(fetch);
     }
 
-    pub fn start_probe(&mut self, now: Timestamp, source: NodeId) {
-        self.acquirer.streams.open_probe(now, source);
+    pub fn start_probe(&mut self, now: Timestamp, source: NodeId, is_remote: bool) {
+        self.acquirer.streams.open_probe(now, source, is_remote);
+    }
+
+    pub fn get_paths_mut(&mut self) -> &mut RemotePaths {
+        self.acquirer.streams.get_paths_mut()
     }
 
     pub fn take_fetch_samples(&mut self) -> Vec<FetchSample> {

@@ -7,6 +7,7 @@ use kvfleet_model::mix;
 use kvfleet_protocol::{FlowDemand, FlowGrant, FlowId, FlowOpening, NodeId, Timestamp};
 
 use super::flow_queue::FlowQueue;
+use super::paths::{PathLimit, RemotePaths};
 use super::window::{LinkSettings, Window};
 use crate::priority::Priority;
 
@@ -48,6 +49,14 @@ impl<S> Flow<S> {
     }
 }
 
+/// Advance grants bypass the windows, so a flow on a shared `path` gets the least.
+fn get_advance_bytes(window: &Window, path: Option<PathLimit>) -> u64 {
+    match path {
+        Some(_) => window.get_unit_bytes(),
+        None => window.get_advance_bytes(),
+    }
+}
+
 /// `S` names the stream whose bytes a flow carries.
 ///
 /// A flow without announced bytes has an advance grant, which saves a round trip when its holder gets
@@ -56,6 +65,7 @@ pub(crate) struct Ingress<S> {
     reader: NodeId,
     next_id: FlowId,
     window: Window,
+    pub paths: RemotePaths,
     flows: FlowQueue<Flow<S>>,
     /// The priority of the most urgent flow that waits for the window.
     blocked_priority: Option<Priority>,
@@ -73,6 +83,7 @@ impl<S: Copy> Ingress<S> {
             reader,
             next_id: mix(seed),
             window: Window::new(settings),
+            paths: RemotePaths::default(),
             flows: FlowQueue::new(),
             blocked_priority: None,
             opening_grants: (Timestamp::ZERO, 0),
@@ -113,7 +124,9 @@ impl<S: Copy> Ingress<S> {
             || self.opening_grants.1 >= self.window.count_free_bytes(now);
         let granted_bytes = match is_blocked {
             true => 0,
-            false => self.window.get_advance_bytes(),
+            false => {
+                get_advance_bytes(&self.window, self.paths.compute_limit(holder, &self.window))
+            }
         };
         self.opening_grants.1 += granted_bytes;
         let flow = Flow {
@@ -165,9 +178,9 @@ impl<S: Copy> Ingress<S> {
         if demand.window_bytes == 0 {
             flow.issued_bytes = (demand.sent_bytes).clamp(flow.received_bytes, flow.issued_bytes);
             self.window.cancel_bytes(demand.flow, flow.issued_bytes);
-            flow.granted_bytes = flow
-                .granted_bytes
-                .min(flow.issued_bytes + self.window.get_advance_bytes());
+            let path = self.paths.compute_limit(flow.holder, &self.window);
+            flow.granted_bytes =
+                (flow.granted_bytes).min(flow.issued_bytes + get_advance_bytes(&self.window, path));
         } else if let end_offset = demand.ready_bytes.min(flow.granted_bytes)
             && end_offset > flow.issued_bytes
         {
@@ -194,7 +207,9 @@ impl<S: Copy> Ingress<S> {
                 (self.window).issue_bytes(now, (id, flow.holder), offsets, false);
             }
             flow.needs_grant |= is_reply_end && received_bytes > flow.acknowledged_bytes;
-            self.window.deliver_bytes(now, id, received_bytes);
+            if let Some(delivery) = self.window.deliver_bytes(now, id, received_bytes) {
+                self.paths.record_delivery(delivery, &self.window);
+            }
             self.schedule_at = Timestamp::ZERO;
         }
     }
@@ -224,15 +239,23 @@ impl<S: Copy> Ingress<S> {
 
     fn schedule_flows(&mut self, now: Timestamp) {
         let window = &mut self.window;
-        let slice_bytes = window.get_slice_bytes();
-        let mut issued_bytes = [0; 2];
+        self.paths.start_round();
+        let (mut issued_bytes, mut is_path_full) = ([0; 2], false);
         self.blocked_priority = None;
         for (id, priority, flow) in self.flows.iter_mut() {
+            let path = self.paths.compute_limit(flow.holder, window);
+            let slice_bytes =
+                (window.get_slice_bytes()).min(path.map_or(u64::MAX, |path| path.slice_bytes));
             let flow_window = window.get_flow_bytes().min(flow.holder_window_bytes);
             let limit = flow.ready_bytes.min(flow.received_bytes + flow_window);
             while flow.issued_bytes < limit && self.blocked_priority.is_none() {
                 if window.count_free_bytes(now) == 0 {
                     self.blocked_priority = Some(priority);
+                    break;
+                }
+                let flow_bytes = flow.issued_bytes - flow.received_bytes;
+                if path.is_some_and(|path| !self.paths.try_issue(now, path, flow_bytes, window)) {
+                    is_path_full = true;
                     break;
                 }
                 let offsets = flow.issued_bytes..limit.min(flow.issued_bytes + slice_bytes);
@@ -246,15 +269,15 @@ impl<S: Copy> Ingress<S> {
             {
                 let is_idle = flow.issued_bytes >= flow.ready_bytes || flow_window == 0;
                 let advance_bytes = u64::from(is_idle && self.blocked_priority.is_none())
-                    * window.get_advance_bytes();
+                    * get_advance_bytes(window, path);
                 let grant = flow.create_grant(now, id, flow.issued_bytes + advance_bytes);
                 self.grants.push_back(grant);
             }
         }
         (self.flows).record_bytes(issued_bytes, window.get_byte_count());
-        self.schedule_at = match self.blocked_priority {
-            Some(_) => window.find_next_release(now),
-            None => Timestamp::MAX,
+        self.schedule_at = match self.blocked_priority.is_some() || is_path_full {
+            true => window.find_next_release(now),
+            false => Timestamp::MAX,
         };
     }
 }

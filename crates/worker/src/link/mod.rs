@@ -9,10 +9,12 @@ mod egress;
 mod flow_queue;
 mod ingress;
 mod latency;
+mod paths;
 mod rate;
 mod throughput;
 mod window;
 
 pub(crate) use egress::{Egress, EgressAction};
 pub(crate) use ingress::Ingress;
+pub(crate) use paths::RemotePaths;
 pub(crate) use window::LinkSettings;

@@ -25,7 +25,7 @@ const MAX_FLOW_WINDOW_BYTES: u64 = 12 << 20;
 const MIN_CONNECTION_BYTES_PER_SECOND: f64 = 5e8;
 /// The sizes of a slice, and of the window beyond one round trip, in quanta.
 const PACED_QUANTA: (f64, f64) = (1.0, 3.0);
-const MEASURING_QUANTA: (f64, f64) = (0.5, 1.2);
+pub(super) const MEASURING_QUANTA: (f64, f64) = (0.5, 1.2);
 /// What a flow may send without waiting for a grant, in quanta. It is at least half
 /// a round trip.
 const ADVANCE_QUANTA: f64 = 0.5;
@@ -153,6 +153,17 @@ impl Window {
         self.settings.compute_queue_time(self.get_rate())
     }
 
+    pub fn get_quantum(&self) -> Duration {
+        self.quantum
+    }
+
+    /// Returns the bytes in flight of the flows that have not stalled, each with its peer.
+    pub fn iter_bytes_in_flight(&self, now: Timestamp) -> impl Iterator<Item = (NodeId, u64)> {
+        (self.segments.iter())
+            .filter(move |segment| now < segment.stalls_at)
+            .map(|segment| (segment.peer, segment.end - segment.start))
+    }
+
     pub fn get_byte_count(&self) -> u64 {
         self.byte_count
     }
@@ -261,18 +272,15 @@ impl Window {
         Duration::from_nanos((1e9 * byte_count as f64 / (PACING_SHARE * self.get_rate())) as u64)
     }
 
-    /// Every byte of `flow` before `offset` has been delivered.
-    pub fn deliver_bytes(&mut self, now: Timestamp, flow: FlowId, offset: u64) {
+    /// Every byte of `flow` before `offset` has been delivered. Returns those that were in flight.
+    pub fn deliver_bytes(&mut self, now: Timestamp, flow: FlowId, offset: u64) -> Option<Delivery> {
         let is_delivered = |segment: &Segment| segment.flow == flow && segment.start < offset;
-        let Some(&Segment {
+        let &Segment {
             peer,
             issued_at,
             measures_round_trip,
             ..
-        }) = self.segments.iter().find(|segment| is_delivered(segment))
-        else {
-            return;
-        };
+        } = self.segments.iter().find(|segment| is_delivered(segment))?;
         let evidence = self.check_backlog(now, issued_at);
         let stalls_at = now + STALL_WINDOW_COUNT * self.duration;
         let mut byte_count = 0;
@@ -308,6 +316,7 @@ impl Window {
         }
         self.is_measuring = now >= self.measures_from;
         self.update_sizes();
+        Some(delivery)
     }
 
     /// `lateness` is how late the tick's timer was.

@@ -180,6 +180,7 @@ impl DecodeRequests {
             });
         let running_tokens = load.running_context_tokens;
         self.check_admission(now, estimator, running_tokens, preempted_tokens, &attempt)?;
+        (blocks.get_paths_mut()).add_sources(now, &attempt.get_assignment().remote_sources);
         let (acquisition, shortfall) =
             blocks.open_acquisition(now, attempt.create_acquisition_options(now));
         if attempt.is_admission_checked()

@@ -87,6 +87,7 @@ impl PrefillRequests {
         attempt: Attempt,
     ) -> Result<PrefillId, RejectionReason> {
         let (now, blocks) = (context.now, &mut *context.blocks);
+        (blocks.get_paths_mut()).add_sources(now, &attempt.get_assignment().remote_sources);
         let options = attempt.create_acquisition_options(now);
         let priority = options.priority;
         let (acquisition, shortfall) = blocks.open_acquisition(now, options);

@@ -45,6 +45,7 @@ fn draw_assignment(random: &mut Random, worker: usize, block_count: u32) -> Assi
     let first = draw_step(random, 0, block_count);
     let second = draw_step(random, first.blocks.end, block_count);
     Assignment {
+        remote_sources: Vec::new(),
         home_ranges: vec![second.blocks.clone()],
         fetches: vec![first, second],
         retention: draw_retention(random),

@@ -57,6 +57,7 @@ pub fn create_assignment(
         block_count,
         fetches: steps.iter().map(to_step).collect(),
         retention: Retention::Home,
+        remote_sources: Vec::new(),
         home_ranges: Vec::new(),
         due_after: milliseconds(2000),
     }

@@ -295,7 +295,7 @@ fn replans_around_a_silent_worker_inside_the_window() {
     harness.receive(get_decode(0), Message::ReserveReply(get_attempt(1), Ok(())));
     harness.advance_milliseconds(15);
     assert_eq!(
-        harness.get_last_plan_request().1.excluded_workers,
+        *harness.get_last_plan_request().1.excluded_workers,
         [get_prefill(0)]
     );
     let released = harness.find_recipients(|message| *message == Message::Release(get_attempt(1)));

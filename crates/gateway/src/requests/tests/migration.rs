@@ -32,7 +32,8 @@ fn migrates_off_a_paused_worker_and_drops_its_late_tokens() {
         (request.limits.max_tokens, request.limits.min_tokens),
         (14, 2)
     );
-    assert_eq!(request.excluded_workers, [get_decode(0)]);
+    assert_eq!(*request.excluded_workers, [get_decode(0)]);
+    assert_eq!(request.new_excluded_workers, Some([get_decode(0)].into()));
     assert!(request.is_admitted);
 
     harness.prefill_attempt(get_attempt(2), 1);

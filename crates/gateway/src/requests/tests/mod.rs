@@ -194,6 +194,7 @@ impl Harness {
             block_count: 1,
             fetches: Vec::new(),
             retention: Retention::Home,
+            remote_sources: Vec::new(),
             home_ranges: Vec::new(),
             due_after: Duration::ZERO,
         };

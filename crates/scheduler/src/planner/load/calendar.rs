@@ -160,6 +160,12 @@ impl Calendar {
         self.update_slack();
     }
 
+    /// Takes the place of [`Self::reconcile_backlog`] for a device whose backlog no report shows.
+    pub fn remove_finished(&mut self, now: f64) {
+        self.recent_bookings.clear();
+        self.intervals.retain(|interval| interval.end > now);
+    }
+
     /// Books the work that a report and the bookings since imply, and the calendar lacks. Forgets a queue that is over
     /// `tolerance_seconds` longer than the reported one, as after many cancelled attempts. The transfers of attempts that
     /// satisfy `is_booked` stay, because a report omits the blocks that their source does not have yet.

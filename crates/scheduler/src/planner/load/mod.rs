@@ -36,6 +36,7 @@ use crate::WorkerIndex;
 use crate::index::Holding;
 use crate::prefetch::{prefetch_element, prefetch_value};
 use crate::table::{ShardedTable, hash_identifier};
+use crate::topology::AreaIndex;
 use crate::workers::WorkerState;
 
 /// A booking ends if a report written this long after it does not list its attempt.
@@ -213,6 +214,14 @@ impl Fleet {
         (self.workers.get(worker as usize)).filter(|view| view.generation > 0)
     }
 
+    /// Returns the bytes per second that the link of `worker` has by its profile.
+    pub fn get_nominal_link_rate(&self, worker: WorkerIndex) -> f64 {
+        match self[worker].nominal_link_seconds {
+            0.0 => UNLIMITED_LINK_RATE,
+            seconds => self.block_bytes as f64 / seconds,
+        }
+    }
+
     pub fn find_index(&self, id: NodeId) -> Option<WorkerIndex> {
         let is_match = |&worker: &WorkerIndex| self[worker].state.id == id;
         self.indices.find(hash_identifier(id), is_match).copied()
@@ -275,6 +284,17 @@ impl Fleet {
             .iter_down_from(convert_to_decode_key(tokens).saturating_sub(1))
     }
 
+    /// The same within `area`.
+    pub fn iter_decode_fits_in(
+        &self,
+        area: AreaIndex,
+        tokens: f64,
+    ) -> impl Iterator<Item = WorkerIndex> {
+        (self.decode_ranking)
+            .iter_area_down_from(area, convert_to_decode_key(tokens).saturating_sub(1))
+    }
+
+    /// `worker` must be vacant.
     pub fn add_worker(
         &mut self,
         now: f64,
@@ -282,7 +302,6 @@ impl Fleet {
         state: WorkerState,
         profile: &WorkerProfile,
     ) {
-        self.remove_worker(worker);
         let window_seconds = self.targets.first_token_seconds;
         let create_calendar = |rate: Option<f64>, unlimited_rate| {
             let seconds_per_block = self.block_bytes as f64 / rate.unwrap_or(unlimited_rate);
@@ -319,6 +338,8 @@ impl Fleet {
             });
         }
         self[worker] = view;
+        self.prefill_ranking.set_location(worker, state.location);
+        self.decode_ranking.set_location(worker, state.location);
         self.indices.insert(hash_identifier(state.id), worker);
     }
 

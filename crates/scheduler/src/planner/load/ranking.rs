@@ -1,11 +1,14 @@
 //! An ordered set of workers, from which a policy takes its candidates.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use kvfleet_model::mix;
 use rand::Rng;
 
 use crate::WorkerIndex;
 use crate::prefetch::prefetch_element;
+use crate::topology::{AreaIndex, LocationIndex};
+use crate::workers::WorkerMap;
 
 const NO_WORKER: WorkerIndex = WorkerIndex::MAX;
 
@@ -20,17 +23,28 @@ struct Node {
     position: Option<u32>,
 }
 
+/// A key, a hash that orders equal keys, and the worker.
+type AreaEntry = (i64, u32, WorkerIndex);
+
+fn create_area_entry(worker: WorkerIndex, key: i64) -> AreaEntry {
+    (key, mix(mix(key as u64) ^ u64::from(worker)) as u32, worker)
+}
+
 /// Workers in order of an integer key, with equal keys in random order.
 ///
 /// Keys are coarse, so there are far fewer than workers. Each has a linked list, and a change of
 /// key only writes to the neighbors, which does not wait for memory.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct Ranking {
     /// For each key, its first and last worker, and the sum of its workers' rates.
     lists: BTreeMap<i64, ([WorkerIndex; 2], f64)>,
     members: Vec<WorkerIndex>,
     /// Keyed by [`WorkerIndex`].
     nodes: Vec<Node>,
+    /// Keyed by [`WorkerIndex`]. A worker in no named area has none, so a flat fleet is ranked once.
+    locations: WorkerMap<LocationIndex>,
+    /// The same order within each area, keyed by [`AreaIndex`].
+    areas: Vec<BTreeSet<AreaEntry>>,
 }
 
 impl Ranking {
@@ -45,6 +59,16 @@ impl Ranking {
     pub fn get_key(&self, worker: WorkerIndex) -> Option<i64> {
         let node = self.nodes.get(worker as usize)?;
         node.position.map(|_| node.key)
+    }
+
+    /// `worker` must not be ranked.
+    pub fn set_location(&mut self, worker: WorkerIndex, location: LocationIndex) {
+        self.locations.remove(worker);
+        if location != LocationIndex::UNNAMED {
+            self.locations.insert(worker, location);
+            let area_count = self.areas.len().max(location.domain as usize + 1);
+            self.areas.resize_with(area_count, BTreeSet::new);
+        }
     }
 
     /// Adds `worker` or changes its key. Its `rate` changes only with the key.
@@ -62,6 +86,9 @@ impl Ranking {
                 self.sample_worker(rng)
             }
         };
+        for area in self.iter_areas(worker) {
+            self.areas[area as usize].insert(create_area_entry(worker, key));
+        }
         let (ends, rate_sum) = self.lists.entry(key).or_insert(([NO_WORKER; 2], 0.0));
         *rate_sum += rate;
         let neighbors = match sample {
@@ -103,6 +130,22 @@ impl Ranking {
         (self.lists.range(..=key).rev()).flat_map(|(_, (ends, _))| self.iter_list(ends[0]))
     }
 
+    /// As [`Self::iter`], within a named `area`.
+    pub fn iter_area(&self, area: AreaIndex) -> impl Iterator<Item = WorkerIndex> {
+        (self.areas.get(area as usize).into_iter().flatten()).map(|entry| entry.2)
+    }
+
+    /// As [`Self::iter_down_from`], within a named `area`.
+    pub fn iter_area_down_from(
+        &self,
+        area: AreaIndex,
+        key: i64,
+    ) -> impl Iterator<Item = WorkerIndex> {
+        (self.areas.get(area as usize).into_iter())
+            .flat_map(move |entries| entries.range(..=(key, u32::MAX, NO_WORKER)).rev())
+            .map(|entry| entry.2)
+    }
+
     /// Returns each key from `key` on, with the sum of its workers' rates.
     pub fn iter_rates_from(&self, key: i64) -> impl Iterator<Item = (i64, f64)> {
         self.lists.range(key..).map(|(&key, list)| (key, list.1))
@@ -110,6 +153,10 @@ impl Ranking {
 
     pub fn sample_worker(&self, rng: &mut impl Rng) -> Option<WorkerIndex> {
         (!self.members.is_empty()).then(|| self.members[rng.random_range(0..self.members.len())])
+    }
+
+    fn iter_areas(&self, worker: WorkerIndex) -> impl Iterator<Item = AreaIndex> + use<> {
+        (self.locations.get(worker).copied().into_iter()).flat_map(LocationIndex::get_areas)
     }
 
     fn iter_list(&self, first: WorkerIndex) -> impl Iterator<Item = WorkerIndex> {
@@ -133,6 +180,9 @@ impl Ranking {
 
     fn unlink_worker(&mut self, worker: WorkerIndex) {
         let Node { key, neighbors, .. } = self.nodes[worker as usize];
+        for area in self.iter_areas(worker) {
+            self.areas[area as usize].remove(&create_area_entry(worker, key));
+        }
         if neighbors == [NO_WORKER; 2] {
             self.lists.remove(&key);
             return;
@@ -160,6 +210,16 @@ mod tests {
     fn a_ranking_matches_a_map_through_changes_and_removals() {
         let mut random = rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1);
         let (mut ranking, mut expected) = (Ranking::default(), BTreeMap::new());
+        let get_domain = |worker| 3 + worker % 2;
+        for worker in 0..30 {
+            ranking.set_location(
+                worker,
+                LocationIndex {
+                    zone: 2,
+                    domain: get_domain(worker),
+                },
+            );
+        }
         for _ in 0..5000 {
             let (worker, key) = (random.random_range(0..30), random.random_range(-4..4));
             if random.random_bool(0.3) {
@@ -175,6 +235,10 @@ mod tests {
             assert!(workers.iter().eq(expected.keys()));
             let lower_count = expected.values().filter(|&&other| other <= key).count();
             assert_eq!(ranking.iter_down_from(key).count(), lower_count);
+            assert_eq!(ranking.iter_area_down_from(2, key).count(), lower_count);
+            let members = ranking.iter().filter(|&worker| get_domain(worker) == 3);
+            let keys = ranking.iter_area(3).map(|worker| expected[&worker]);
+            assert!(keys.eq(members.map(|worker| expected[&worker])));
             let higher_rate: f64 = ranking.iter_rates_from(key + 1).map(|entry| entry.1).sum();
             assert_eq!(higher_rate as usize, expected.len() - lower_count);
             let sample = ranking.sample_worker(&mut random);

@@ -382,6 +382,7 @@ fn build_plan(
             })
             .collect(),
         retention: Retention::Home,
+        remote_sources: Vec::new(),
         home_ranges: Vec::new(),
         ready_after: convert_to_duration(prefill.seconds),
         due_after: Duration::ZERO,

@@ -262,7 +262,7 @@ fn unusable_and_switching_workers_get_no_work_until_they_return() {
     assert!(harness.workers[0].get_weight(harness.now.as_secs_f64()) < 0.1);
     harness.advance_time(Duration::from_secs(10));
     harness.send_report(0, Duration::ZERO, &WorkerReport::default());
-    request.excluded_workers = vec![get_id(2), get_id(3)];
+    request.excluded_workers = [get_id(2), get_id(3)].into();
     let plan = harness.plan(&request).unwrap();
     assert_eq!(
         [plan.prefill[0].worker, plan.decode.worker],
@@ -312,7 +312,7 @@ fn suspended_draining_and_removed_workers_get_no_work() {
         );
     }
     let request = PlanRequest {
-        excluded_workers: vec![get_id(3)],
+        excluded_workers: [get_id(3)].into(),
         ..harness.create_request(8, 20_000)
     };
     assert_eq!(harness.plan(&request), Err(RefusalReason::Unavailable));

@@ -10,6 +10,7 @@ mod load_view;
 mod locality;
 mod placement;
 mod real_engine;
+mod shared_links;
 mod slow_links;
 
 use std::collections::BTreeSet;
@@ -20,8 +21,9 @@ use std::time::Duration;
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_model::mix;
 use kvfleet_protocol::{
-    AttemptId, BlockKey, BlockRange, ExtentEvent, NodeId, OutputLimits, Plan, PlanRequest,
-    RefusalReason, RequestId, Role, TenantId, Tier, Timestamp, WorkerLoad, WorkerReport,
+    AttemptId, BlockKey, BlockRange, ExtentEvent, Location, NodeId, OutputLimits, Plan,
+    PlanRequest, RefusalReason, RequestId, Role, TenantId, Tier, Timestamp, WorkerLoad,
+    WorkerReport,
 };
 
 use super::{Decision, LocatedRequest, Planner, PlannerTask};
@@ -54,6 +56,8 @@ struct Harness {
     index: SharedIndex,
     workers: WorkerTable,
     pool: Pool,
+    /// That of the workers that are added next.
+    location: Location,
     now: Timestamp,
     request_count: u64,
     prefill_tokens_per_second: f64,
@@ -85,6 +89,7 @@ impl Harness {
             workers: WorkerTable::default(),
             pool: Pool::new(config, 2),
             now: Timestamp::ZERO + Duration::from_secs(100),
+            location: Location::default(),
             request_count: 0,
             prefill_tokens_per_second: config
                 .hardware
@@ -109,14 +114,15 @@ impl Harness {
 
     fn add_worker(&mut self, role: Role, profile: &kvfleet_protocol::WorkerProfile) {
         let id = get_id(self.workers.get_count() as WorkerIndex);
-        let worker = self.workers.insert(id, role);
+        let worker = self.workers.insert(id, role, &self.location);
         self.index.write().add_worker(worker);
         self.execute_task(PlannerTask::AddWorker(
             worker,
             self.workers[worker],
             profile.clone().into(),
         ));
-        self.pool.add_worker(worker, profile);
+        self.pool
+            .add_worker(worker, self.workers[worker].location, profile);
         self.update_state(worker, |state| state.suspension = None);
     }
 
@@ -174,7 +180,7 @@ impl Harness {
     }
 
     fn locate_request(&mut self, request: &PlanRequest) -> LocatedRequest {
-        let excluded = (self.workers).record_exclusions(self.now, &request.excluded_workers);
+        let excluded = request.excluded_workers.iter().copied().collect();
         LocatedRequest::new(
             request.clone().into(),
             self.now,
@@ -222,7 +228,7 @@ impl Harness {
 
     fn advance_time(&mut self, duration: Duration) {
         self.now += duration;
-        self.planner.remove_expired_bookings(self.now);
+        self.planner.handle_tick(self.now);
     }
 
     fn send_report(&mut self, worker: WorkerIndex, age: Duration, report: &WorkerReport) {

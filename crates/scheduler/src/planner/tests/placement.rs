@@ -194,7 +194,7 @@ fn busy_worker_is_a_source_and_excluded_worker_is_not() {
     let mut request = harness.create_request(1, 52_000);
     harness.store_blocks(0, &request, 0..100, Tier::Dram);
     harness.store_blocks(1, &request, 0..50, Tier::Dram);
-    (request.excluded_workers, request.busy_workers) = (vec![get_id(0)], vec![get_id(1)]);
+    (request.excluded_workers, request.busy_workers) = ([get_id(0)].into(), vec![get_id(1)]);
     assert_eq!(
         list_first_sources(&harness.plan(&request).unwrap().prefill[0]),
         [(0..50, 1)]

@@ -47,6 +47,8 @@ fn create_prices(link_rate: f64, link_price: f64) -> PriceForecast {
         ssd: create_price(7e9, 1.0),
     };
     PriceForecast {
+        path_to_prefill_cost: 0.0,
+        path_to_decode_cost: 0.0,
         prefill: devices,
         decode: devices,
         compute_cost: 5.0 * 512.0 / 160_000.0,
@@ -86,8 +88,14 @@ impl Fixture {
         };
         for worker in 0..worker_count {
             fixture.index.add_worker(worker);
-            fixture.pool.add_worker(worker, &fixture.profile);
-            (fixture.workers).insert(get_node_id(worker), kvfleet_protocol::Role::Decode);
+            fixture
+                .pool
+                .add_worker(worker, LocationIndex::UNNAMED, &fixture.profile);
+            (fixture.workers).insert(
+                get_node_id(worker),
+                kvfleet_protocol::Role::Decode,
+                &Default::default(),
+            );
             (fixture.workers).update_state(worker, |state| state.suspension = None);
         }
         fixture
@@ -156,6 +164,7 @@ impl Fixture {
             block_count: chain.len() as u32,
             fetches: Vec::new(),
             retention: Retention::Home,
+            remote_sources: Vec::new(),
             home_ranges: Vec::new(),
             due_after: Duration::ZERO,
         };
@@ -487,7 +496,7 @@ fn puts_are_spread_in_proportion_to_capacity_and_find_the_last_worker() {
     (1..300).for_each(|worker| fixture.suspend_worker(worker));
     assert!(
         keys.iter()
-            .all(|&key| fixture.pool.select_home(key) == Some(0))
+            .all(|&key| fixture.pool.select_home(key, &[]) == Some(0))
     );
 
     let mut fixture = Fixture::new(2);
@@ -496,7 +505,7 @@ fn puts_are_spread_in_proportion_to_capacity_and_find_the_last_worker() {
         ..WorkerLoad::default()
     };
     fixture.report_load(0, &half_load);
-    let homes = keys.iter().map(|&key| fixture.pool.select_home(key));
+    let homes = keys.iter().map(|&key| fixture.pool.select_home(key, &[]));
     let count = homes.filter(|&home| home == Some(0)).count();
     assert!((900..1100).contains(&count), "{count}");
 }

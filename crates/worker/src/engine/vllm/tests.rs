@@ -27,6 +27,7 @@ fn create_reservation() -> Arc<Reservation> {
         block_count: BLOCK_COUNT,
         fetches: Vec::new(),
         retention: Retention::Home,
+        remote_sources: Vec::new(),
         home_ranges: Vec::new(),
         ready_after: Duration::ZERO,
         due_after: Duration::ZERO,

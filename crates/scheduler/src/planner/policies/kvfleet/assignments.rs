@@ -43,6 +43,7 @@ pub fn create_assignment(
         fetches,
         // The pool sets the retention.
         retention: Retention::Home,
+        remote_sources: Vec::new(),
         home_ranges: Vec::new(),
         ready_after: convert_to_duration(ready_time - origin_time),
         due_after: convert_to_duration(due_time - origin_time),

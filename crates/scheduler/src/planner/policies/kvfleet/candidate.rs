@@ -22,6 +22,10 @@ pub enum Search {
 }
 
 impl Search {
+    pub fn is_wide(self) -> bool {
+        matches!(self, Self::Wide | Self::Urgent)
+    }
+
     /// Returns how many of the best workers by one criterion are candidates.
     pub fn get_ranked_count(self) -> usize {
         match self {

@@ -3,8 +3,10 @@
 
 use kvfleet_protocol::{BlockRange, Role};
 
+use super::paths::price_path;
 use crate::WorkerIndex;
 use crate::planner::context::PlanContext;
+use crate::planner::links::LinkIndex;
 use crate::planner::load::{Calendar, RecentSamples, WorkerView};
 use crate::prices::{BlockPrice, DevicePrices, PriceForecast, price_latency};
 
@@ -29,6 +31,20 @@ const SLOW_DEVICE_FACTOR: f64 = 2.0;
 /// Returns the price of a second of a resource.
 pub fn price_utilization(utilization: f64) -> f64 {
     IDLE_PRICE + (utilization / UNIT_PRICE_UTILIZATION).powi(3)
+}
+
+/// Returns the cost of `blocks`, which are numbered among those that one plan moves through `link`.
+/// A second of it costs as much as a second of the link of each worker that shares it.
+pub fn price_shared_link(context: &PlanContext, link: LinkIndex, blocks: BlockRange) -> f64 {
+    if blocks.is_empty() {
+        return 0.0;
+    }
+    let link = &context.links[link];
+    let utilization =
+        (link.calendar).predict_utilization(context.now, blocks.start.midpoint(blocks.end));
+    link.calendar.convert_to_seconds(blocks.len() as u32)
+        * link.worker_count
+        * price_utilization(utilization)
 }
 
 /// The devices of a worker that move blocks.
@@ -99,17 +115,31 @@ pub struct PlanHistory {
     devices: PerDevice<DeviceSamples>,
     /// The cost of computing one block.
     compute_costs: RecentSamples,
+    /// Those of [`PriceForecast`], for the last plan.
+    path_to_prefill_cost: f64,
+    path_to_decode_cost: f64,
 }
 
 impl PlanHistory {
+    /// `workers` are the plan's last prefill worker and its decode worker.
     pub fn record_plan(
         &mut self,
         context: &PlanContext,
         prices: &Prices,
         latency_seconds: f64,
         wait_seconds: f64,
+        workers: [WorkerIndex; 2],
     ) {
         let fleet = context.fleet;
+        let [prefill, decode] = workers.map(|worker| context.get_location(worker));
+        // Later requests compute little, so one prefill worker keeps them in the decode worker's domain.
+        let lacks_prefill = fleet
+            .prefill_ranking
+            .iter_area(decode.domain)
+            .next()
+            .is_none();
+        self.path_to_prefill_cost = price_path(context, [decode, prefill], lacks_prefill.into());
+        self.path_to_decode_cost = price_path(context, [prefill, decode], 1);
         self.latencies.add_sample(latency_seconds);
         self.prefill_waits.add_sample(wait_seconds);
         let block_seconds = f64::from(context.block_tokens) * fleet.count_workers(Role::Prefill)
@@ -169,6 +199,8 @@ impl PlanHistory {
         Some(PriceForecast {
             prefill: forecast_pool(&self.devices[0]),
             decode: forecast_pool(&self.devices[1]),
+            path_to_prefill_cost: self.path_to_prefill_cost,
+            path_to_decode_cost: self.path_to_decode_cost,
             compute_cost: self.compute_costs.get_mean()?,
             typical_seconds: self.get_typical_seconds()?,
         })

@@ -7,12 +7,14 @@ use super::candidate::{
     CandidateList, MAX_SCANNED_WORKERS, Search, extend_candidates, find_holders,
 };
 use super::cost::{Device, Prices, price_pins, price_utilization};
+use super::paths::{Destination, DomainHoldings};
 use super::prefill::Segment;
 use crate::WorkerIndex;
 use crate::planner::context::PlanContext;
 use crate::planner::load::{
     AnswerLength, BookedSequence, HORIZON_STEPS, SAFE_DEVIATIONS, get_certain_tokens,
 };
+use crate::topology::LocationIndex;
 
 /// A sequence's memory is checked, and its deadline, up to the length that it exceeds with this
 /// probability.
@@ -116,12 +118,8 @@ impl DecodePlacer {
         workers.extend(least_loaded.peek().copied());
         let has_fast_link =
             |&worker: &WorkerIndex| fleet[worker].ingress.seconds_per_block <= slow_link_seconds;
-        workers.extend(
-            least_loaded
-                .take(MAX_SCANNED_WORKERS)
-                .filter(has_fast_link)
-                .take(ranked_count),
-        );
+        let scanned = least_loaded.take(MAX_SCANNED_WORKERS).filter(has_fast_link);
+        workers.extend(context.select_one_per_domain(scanned).take(ranked_count));
         workers.extend(
             context
                 .iter_sampled(Role::Decode)
@@ -138,12 +136,94 @@ impl DecodePlacer {
         candidates
     }
 
+    /// Adds such workers of the domain and the zone of `home`, and the least loaded worker near each
+    /// of the `prefill` candidates.
+    pub fn add_near_candidates(
+        &self,
+        candidates: &mut CandidateList,
+        context: &PlanContext,
+        search: Search,
+        home: LocationIndex,
+        prefill: &CandidateList,
+    ) {
+        let (fleet, prompt_tokens) = (context.fleet, f64::from(context.request.prompt_tokens));
+        let iter_least_loaded = |area| context.iter_least_loaded_in(Role::Decode, area);
+        let count = search.get_ranked_count();
+        let mut workers =
+            SmallVec::<[_; 16]>::from_iter(iter_least_loaded(home.domain).take(count));
+        workers.extend(iter_least_loaded(home.zone).take(count.div_ceil(2)));
+        if self.is_packing {
+            let fits = fleet.iter_decode_fits_in(home.domain, prompt_tokens);
+            workers.extend(
+                fits.filter(|&worker| context.is_candidate(worker, Role::Decode))
+                    .take(count),
+            );
+        }
+        for location in prefill
+            .iter()
+            .map(|candidate| context.get_location(candidate.worker))
+        {
+            if location != home {
+                workers.extend(
+                    location
+                        .get_areas()
+                        .into_iter()
+                        .flat_map(iter_least_loaded)
+                        .next(),
+                );
+            }
+        }
+        workers.retain(|worker| fleet[*worker].decode.memory_tokens > prompt_tokens);
+        extend_candidates(candidates, context, workers);
+    }
+
+    /// Returns the cost of the sequence on `worker`, before its blocks are placed. Only a wide `search`
+    /// forecasts the batch.
+    pub fn estimate_cost(
+        &self,
+        context: &PlanContext,
+        prices: &Prices,
+        work: &DecodeWork,
+        worker: WorkerIndex,
+        search: Search,
+    ) -> f64 {
+        if search.is_wide() {
+            let block_time = context.get_fetch_time();
+            return self
+                .evaluate_worker(context, prices, work, (worker, 0), block_time)
+                .cost;
+        }
+        let view = &context.fleet[worker];
+        let missing_tokens =
+            (f64::from(context.request.prompt_tokens) - view.available_tokens).max(0.0);
+        // A full worker replaces its sequences in about the time of this one.
+        let wait_seconds = missing_tokens / view.decode.get_capacity_tokens()
+            * work.step_count
+            * view.decode.predict_full_step_seconds();
+        self.price_memory(context, work, worker)
+            + prices.price_delay(0.0, SAFE_DEVIATIONS * wait_seconds)
+    }
+
+    fn price_memory(&self, context: &PlanContext, work: &DecodeWork, worker: WorkerIndex) -> f64 {
+        let view = &context.fleet[worker];
+        let capacity_tokens = view.decode.get_capacity_tokens();
+        let free_share = (view.available_tokens / capacity_tokens).max(0.0);
+        let worker_seconds =
+            work.token_steps * view.decode.predict_full_step_seconds() / capacity_tokens;
+        match self.is_packing {
+            // The tightest fit keeps the largest gaps for long prompts.
+            true => free_share * context.first_token_target,
+            false => worker_seconds * price_utilization(1.0 - free_share),
+        }
+    }
+
     /// Returns the cheapest of `candidates` for the blocks of the `last` prefill segment.
     pub fn select_worker(
         &self,
         context: &PlanContext,
         prices: &Prices,
         work: &DecodeWork,
+        holdings: &DomainHoldings,
         candidates: &CandidateList,
         last: &Segment,
     ) -> DecodeChoice {
@@ -153,12 +233,21 @@ impl DecodePlacer {
                 last.predict_handoff(context, &context.fleet[worker].ingress, received_blocks);
             let block_time =
                 link_time.max(last.ready_time + context.delays.get_activation_seconds());
-            let block_time = block_time.max(candidate.arrival_time);
+            let cached_blocks = context.get_block_count() - last.new_blocks;
+            let destination = Destination::new(context, holdings, candidate, cached_blocks);
+            let path_time =
+                last.predict_path_handoff(context, destination.location, last.new_blocks);
+            let block_time = block_time.max(candidate.arrival_time).max(path_time);
             let mut choice =
                 self.evaluate_worker(context, prices, work, (worker, received_blocks), block_time);
             // The prefill worker stands for whichever sources will send the blocks.
             choice.cost +=
-                prices.price_transfer(&context.fleet[last.worker], Device::Egress, received_blocks);
+                prices.price_transfer(&context.fleet[last.worker], Device::Egress, received_blocks)
+                    + destination.price_paths(
+                        context,
+                        context.get_location(last.worker),
+                        last.new_blocks,
+                    );
             choice
         });
         (choices.min_by(|first, second| first.cost.total_cmp(&second.cost)))
@@ -242,14 +331,6 @@ impl DecodePlacer {
         let overrun_share =
             (step_seconds * work.tail_tokens / decode_seconds.max(step_seconds) - 1.0).max(0.0);
 
-        let free_share = (view.available_tokens / capacity_tokens).max(0.0);
-        let worker_seconds =
-            work.token_steps * decode.predict_full_step_seconds() / capacity_tokens;
-        let memory_cost = match self.is_packing {
-            // The tightest fit keeps the largest gaps for long prompts.
-            true => free_share * context.first_token_target,
-            false => worker_seconds * price_utilization(1.0 - free_share),
-        };
         DecodeChoice {
             worker,
             received_blocks,
@@ -263,7 +344,7 @@ impl DecodePlacer {
             must_yield,
             is_too_slow: overrun_share > 0.0,
             cost: prices.price_first_token(safe_start_time + first_step_seconds)
-                + memory_cost
+                + self.price_memory(context, work, worker)
                 // A preemption is the last resort, short of a refusal.
                 + f64::from(dominant_tenant.is_some() || delays_others) * prices.price_delay(0.0, 2.0 * context.first_token_target)
                 + f64::from(is_infeasible) * prices.price_first_token(prices.latest_time.max(context.now) + context.first_token_target)

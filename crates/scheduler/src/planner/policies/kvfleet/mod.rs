@@ -10,6 +10,7 @@ mod counted_costs;
 mod decode;
 mod demand;
 mod link_probe;
+mod paths;
 mod prefill;
 mod reception;
 mod routes;
@@ -18,11 +19,13 @@ mod stalled;
 
 use kvfleet_config::{Config, SplitMode};
 use kvfleet_protocol::{Plan, RefusalReason, Role, TenantId};
+use smallvec::SmallVec;
 
 use crate::planner::context::PlanContext;
 use crate::planner::load::{Fleet, get_certain_tokens};
 use crate::planner::{DemandTotals, Explanation, PlannerRng, Policy, convert_to_duration};
 use crate::prices::PriceForecast;
+use crate::topology::LocationIndex;
 use admission::{Admission, RequestDemand};
 use assignments::{create_assignment, create_prefill_assignments};
 use budget::{Budget, compute_due_time};
@@ -31,8 +34,9 @@ use cost::{Device, PlanHistory, Prices};
 use decode::{DecodeChoice, DecodePlacer, DecodeWork};
 use demand::Resource;
 use link_probe::LinkProbe;
+use paths::{Destination, DomainHoldings};
 use prefill::{Candidates, Pipeline, PrefillPlacer, Segment};
-use routes::{Router, Routes, count_routed_blocks};
+use routes::{Router, Routes, count_routed_blocks, iter_deliveries};
 
 /// A prompt that computes for longer than this share of the first-token target cannot also wait in the
 /// queues of an overloaded pool, unless it is split.
@@ -51,7 +55,12 @@ pub struct KvfleetPolicy {
 struct Options {
     prefill: Candidates,
     decode: CandidateList,
+    /// The estimated cost of the sequence on each of `decode`. Empty in a flat fleet.
+    decode_costs: SmallVec<[f64; 16]>,
     work: DecodeWork,
+    holdings: DomainHoldings,
+    /// The domain that `routes` suit best.
+    home: LocationIndex,
     routes: Routes,
     budget: Budget,
     prices: Prices,
@@ -80,7 +89,19 @@ impl Options {
         let relayed = (routes.iter().filter(|route| route.is_from_ssd)).map(|route| {
             route.blocks.len() as u32 - self.decode[0].local.count_blocks(&route.blocks, None)
         });
+        let cached_blocks = count_routed_blocks(&self.routes);
+        let destinations = self
+            .decode_costs
+            .iter()
+            .zip(&self.decode)
+            .map(|(&cost, candidate)| {
+                (
+                    Destination::new(context, &self.holdings, candidate, cached_blocks),
+                    cost,
+                )
+            });
         PrefillPlacer {
+            destinations: destinations.collect(),
             context,
             prices: &self.prices,
             routes,
@@ -90,7 +111,16 @@ impl Options {
         }
     }
 
-    fn place_unsplit(&self, context: &PlanContext) -> Pipeline {
+    /// If the cheapest worker is in another domain, the routes change to the sources that suit that one.
+    fn place_unsplit(&mut self, context: &PlanContext, router: &Router) -> Pipeline {
+        let pipeline = (self.create_placer(context, &self.routes)).place_unsplit(&self.prefill);
+        let worker = pipeline.get_last_segment().worker;
+        let location = context.get_location(worker);
+        if location == self.home || !self.holdings.has_several_domains() {
+            return pipeline;
+        }
+        self.home = location;
+        self.routes = router.route_prefill_blocks(context, &self.prices, Some(worker), location);
         (self.create_placer(context, &self.routes)).place_unsplit(&self.prefill)
     }
 
@@ -144,11 +174,22 @@ impl KvfleetPolicy {
             (Role::Decode, Device::Ingress),
         ]
         .map(|(role, device)| self.history.get_slow_link_seconds(role, device));
-        let prefill = Candidates::find(context, search, egress_seconds)
+        let holdings = DomainHoldings::new(context);
+        let prefill = Candidates::find(context, search, holdings.get_largest(), egress_seconds)
             .ok_or(RefusalReason::PrefillOverload)?;
         let mut decode = self
             .decode_placer
             .find_candidates(context, search, ingress_seconds);
+        let home = (holdings.get_largest()).unwrap_or(context.get_location(prefill.earliest));
+        if !context.links.is_flat() {
+            (self.decode_placer).add_near_candidates(
+                &mut decode,
+                context,
+                search,
+                home,
+                &prefill.list,
+            );
+        }
         decode::add_fast_candidates(&mut decode, context, search, prefill.earliest);
         let first = decode.first().ok_or(RefusalReason::DecodeOverload)?;
         // A slow link does not stand for its pool.
@@ -182,13 +223,28 @@ impl KvfleetPolicy {
         for candidate in prefill.list.iter().chain(&decode) {
             context.fleet.prefetch_arrays(candidate.worker);
         }
+        let holder = (prefill.holder).filter(|&worker| context.get_location(worker) == home);
         let routes = self
             .router
-            .route_prefill_blocks(context, &prices, prefill.holder);
+            .route_prefill_blocks(context, &prices, holder, home);
+        let work = DecodeWork::new(context);
+        let decode_costs =
+            (decode.iter().take_while(|_| !context.links.is_flat())).map(|candidate| {
+                (self.decode_placer).estimate_cost(
+                    context,
+                    &prices,
+                    &work,
+                    candidate.worker,
+                    search,
+                )
+            });
         Ok(Options {
             search,
             prices,
-            work: DecodeWork::new(context),
+            decode_costs: decode_costs.collect(),
+            work,
+            holdings,
+            home,
             prefill,
             decode,
             routes,
@@ -233,7 +289,23 @@ impl KvfleetPolicy {
         };
         let placer = options.create_placer(context, &options.routes);
         let mut best = (improve(&placer, unsplit), options.routes.clone());
-        for routes in routes::iter_recomputations(&placer, options.prefill.earliest, self.can_split)
+        // A request that leaves its blocks, or may have to, can compute them in place of a transfer.
+        let (home, destination) = (options.holdings.get_largest(), best.0.destination);
+        let remote_worker = (options.prefill.list.iter())
+            .take_while(|_| destination != home || options.search.is_wide())
+            .map(|candidate| {
+                (
+                    candidate.worker,
+                    Some(context.get_location(candidate.worker)),
+                )
+            })
+            .filter(|entry| home.is_some() && entry.1 != home)
+            .min_by_key(|entry| entry.1 != destination);
+        let workers = [options.prefill.earliest_near]
+            .into_iter()
+            .chain(remote_worker.map(|entry| entry.0));
+        for routes in
+            workers.flat_map(|worker| routes::iter_recomputations(&placer, worker, self.can_split))
         {
             let placer = options.create_placer(context, &routes);
             let pipeline = improve(&placer, placer.place_unsplit(&options.prefill));
@@ -282,17 +354,25 @@ impl KvfleetPolicy {
         routes: &Routes,
     ) -> (DecodeChoice, Routes) {
         let (prices, work, last) = (&options.prices, &options.work, pipeline.get_last_segment());
-        let mut choice =
-            (self.decode_placer).select_worker(context, prices, work, candidates, last);
+        let mut choice = (self.decode_placer).select_worker(
+            context,
+            prices,
+            work,
+            &options.holdings,
+            candidates,
+            last,
+        );
         let routes =
             (self.router).route_decode_blocks(context, prices, choice.worker, pipeline, routes);
         let relayed_blocks =
             count_routed_blocks(routes.iter().filter(|route| route.source == last.worker));
         let handoff_time =
             last.predict_handoff(context, &context.fleet[last.worker].egress, relayed_blocks);
-        let block_time = routes
-            .iter()
-            .map(|route| route.predict_delivery(choice.worker).0)
+        let block_time = iter_deliveries(context, &routes, choice.worker)
+            .map(|delivery| match delivery.route.source == choice.worker {
+                true => delivery.route.read_time,
+                false => delivery.time,
+            })
             .fold(handoff_time, f64::max);
         if block_time > choice.block_time {
             let candidate = (choice.worker, choice.received_blocks);
@@ -366,9 +446,13 @@ impl KvfleetPolicy {
     ) -> Result<Draft, RefusalReason> {
         let (pipeline, routes) = self.place_prefill(context, options, unsplit);
         let (decode, decode_routes) = self.place_decode(context, options, &pipeline, &routes);
+        // The prefill workers were chosen for an estimate of the decode workers' costs.
+        let is_expected = options.holdings.get_largest().is_none_or(|home| {
+            pipeline.destination != Some(home) || context.get_location(decode.worker) == home
+        });
         let slow_time = context.now.midpoint(options.prices.latest_time);
-        if matches!(options.search, Search::Wide | Search::Urgent)
-            || decode.safe_start_time <= slow_time && !decode.is_last_resort()
+        if options.search.is_wide()
+            || decode.safe_start_time <= slow_time && !decode.is_last_resort() && is_expected
         {
             return Ok(Draft {
                 pipeline,
@@ -382,7 +466,7 @@ impl KvfleetPolicy {
             false => Search::Wide,
         };
         *options = self.find_options(context, search)?;
-        let unsplit = options.place_unsplit(context);
+        let unsplit = options.place_unsplit(context, &self.router);
         self.search_plans(context, options, unsplit)
     }
 
@@ -399,6 +483,11 @@ impl KvfleetPolicy {
             decode,
             decode_routes,
         } = self.search_plans(context, options, unsplit)?;
+        let workers = [pipeline.get_last_segment().worker, decode.worker];
+        let [source, reader] = workers.map(|worker| context.get_location(worker));
+        if context.links.is_path_cut(source, reader) && decode.received_blocks > 0 {
+            return Err(RefusalReason::Unavailable);
+        }
         explanation.cached_blocks = count_routed_blocks(&routes);
         explanation.ssd_blocks =
             count_routed_blocks(routes.iter().filter(|route| route.is_from_ssd));
@@ -416,7 +505,13 @@ impl KvfleetPolicy {
         }
 
         let wait_seconds = options.prefill.get_wait_seconds(context);
-        (self.history).record_plan(context, &options.prices, predicted_seconds, wait_seconds);
+        (self.history).record_plan(
+            context,
+            &options.prices,
+            predicted_seconds,
+            wait_seconds,
+            workers,
+        );
         let slack_seconds = options.budget.get_slack_seconds(context, first_token_time);
         let times = [
             decode.start_time,
@@ -457,7 +552,7 @@ impl Policy for KvfleetPolicy {
         let (request, mut options) = (context.request, self.find_options(context, search)?);
         explanation.cached_blocks = count_routed_blocks(&options.routes);
         explanation.first_token_budget_seconds = options.budget.target_seconds as f32;
-        let unsplit = options.place_unsplit(context);
+        let unsplit = options.place_unsplit(context, &self.router);
         let demand = options.measure_demand(context, unsplit.get_last_segment());
         if context.is_stalled() {
             self.admission.check_stalled_request(context, &demand)?;

@@ -8,12 +8,15 @@ use super::candidate::{
     Candidate, CandidateList, MAX_SCANNED_WORKERS, Search, extend_candidates, find_holders,
 };
 use super::cost::{Device, Prices, price_pins};
+use super::paths::{Destination, price_path};
 use super::reception::{Reception, predict_reception};
 use super::routes::{Route, count_leading_blocks, count_routed_blocks};
 use super::split::divide_blocks;
 use crate::WorkerIndex;
 use crate::planner::context::PlanContext;
+use crate::planner::links::iter_path;
 use crate::planner::load::Calendar;
+use crate::topology::LocationIndex;
 
 /// A worker below this share of the mean speed is a straggler.
 const STRAGGLER_SPEED_SHARE: f64 = 0.75;
@@ -29,34 +32,58 @@ pub struct Candidates {
     pub holder: Option<WorkerIndex>,
     /// The first free worker that is no straggler, unless all are.
     pub earliest: WorkerIndex,
+    /// The same near the blocks.
+    pub earliest_near: WorkerIndex,
     /// A worker whose link takes longer to send a block is a straggler.
     slow_link_seconds: f64,
 }
 
-/// Returns the prefill workers that are free first. Stragglers are left out, because they are idle
+/// Returns the first prefill workers of a ranking. Stragglers are left out, because they are idle
 /// more often and would fill any list.
-fn iter_earliest_workers(
+fn skip_stragglers(
     context: &PlanContext,
+    ranked: impl Iterator<Item = WorkerIndex>,
     slow_link_seconds: f64,
 ) -> impl Iterator<Item = WorkerIndex> {
     let fleet = context.fleet;
     let mean_speed = fleet.totals.prefill_tokens_per_second / fleet.count_workers(Role::Prefill);
-    let scanned = context
-        .iter_least_loaded(Role::Prefill)
-        .take(MAX_SCANNED_WORKERS);
-    scanned.filter(move |&worker| {
+    ranked.take(MAX_SCANNED_WORKERS).filter(move |&worker| {
         let seconds = fleet[worker].prefill.speed.get_seconds_per_token(0.0);
         seconds * mean_speed * STRAGGLER_SPEED_SHARE <= 1.0
             && fleet[worker].egress.seconds_per_block <= slow_link_seconds
     })
 }
 
+/// Returns `count` workers that are free first in the domain of `location`, and half as many in its zone.
+fn iter_near_workers(
+    context: &PlanContext,
+    location: LocationIndex,
+    count: usize,
+    slow_link_seconds: f64,
+) -> impl Iterator<Item = WorkerIndex> {
+    (location
+        .get_areas()
+        .into_iter()
+        .zip([count, count.div_ceil(2)]))
+    .flat_map(move |(area, count)| {
+        let ranked = context.iter_least_loaded_in(Role::Prefill, area);
+        skip_stragglers(context, ranked, slow_link_seconds).take(count)
+    })
+}
+
 impl Candidates {
-    pub fn find(context: &PlanContext, search: Search, slow_link_seconds: f64) -> Option<Self> {
+    /// `home` is the domain that holds the most of the prompt.
+    pub fn find(
+        context: &PlanContext,
+        search: Search,
+        home: Option<LocationIndex>,
+        slow_link_seconds: f64,
+    ) -> Option<Self> {
         let first = context.iter_least_loaded(Role::Prefill).next()?;
-        let mut earliest_workers = (iter_earliest_workers(context, slow_link_seconds)
-            .take(search.get_ranked_count()))
-        .peekable();
+        let ranked = context.iter_least_loaded(Role::Prefill);
+        let ranked =
+            context.select_one_per_domain(skip_stragglers(context, ranked, slow_link_seconds));
+        let mut earliest_workers = ranked.take(search.get_ranked_count()).peekable();
         let earliest = earliest_workers.peek().copied().unwrap_or(first);
         let mut list = CandidateList::new();
         let holders = find_holders(context, Role::Prefill).take(search.get_ranked_count());
@@ -70,10 +97,19 @@ impl Candidates {
             context,
             earliest_workers.chain(sampled).chain([first]),
         );
+        let mut earliest_near = earliest;
+        if let Some(home) = home {
+            let near =
+                iter_near_workers(context, home, search.get_ranked_count(), slow_link_seconds);
+            let mut near = near.peekable();
+            earliest_near = near.peek().copied().unwrap_or(earliest);
+            extend_candidates(&mut list, context, near);
+        }
         Some(Self {
             list,
             holder,
             earliest,
+            earliest_near,
             slow_link_seconds,
         })
     }
@@ -109,7 +145,7 @@ pub struct Segment {
     /// The blocks that it computes.
     computed_blocks: u32,
     /// The same, with those of earlier segments.
-    new_blocks: u32,
+    pub new_blocks: u32,
     /// It computes blocks that are on its own SSD.
     pub bypasses_ssd: bool,
     /// When the first segment starts to deliver computed blocks.
@@ -148,6 +184,18 @@ impl Segment {
             .map(|(time, count)| link.predict_finish_time(time, count));
         finish_times.fold(self.ready_time, f64::max) + context.delays.hop_seconds
     }
+
+    /// The same for the shared links to `reader`, or 0 within the worker's domain.
+    pub fn predict_path_handoff(
+        &self,
+        context: &PlanContext,
+        reader: LocationIndex,
+        block_count: u32,
+    ) -> f64 {
+        iter_path(context.get_location(self.worker), reader)
+            .map(|link| self.predict_handoff(context, &context.links[link].calendar, block_count))
+            .fold(0.0, f64::max)
+    }
 }
 
 /// The prefill part of a plan.
@@ -161,6 +209,8 @@ pub struct Pipeline {
     pub cost: f64,
     /// The handoff would miss the request's budget.
     pub is_late: bool,
+    /// Where its decode worker is expected. `None` in a flat fleet.
+    pub destination: Option<LocationIndex>,
 }
 
 impl Pipeline {
@@ -178,6 +228,9 @@ pub struct PrefillPlacer<'a> {
     pub decode_link_time: f64,
     /// The blocks from SSDs that the last prefill worker is likely to pass on to the decode worker.
     pub relayed_blocks: u32,
+    /// The decode candidates, each with the cost of the sequence there. Empty in a flat fleet, where
+    /// they do not affect the choice of prefill workers.
+    pub destinations: SmallVec<[(Destination, f64); 8]>,
     /// The search is `Search::Urgent`.
     pub is_urgent: bool,
 }
@@ -216,11 +269,15 @@ impl PrefillPlacer<'_> {
             return unsplit;
         }
         let mut list = candidates.list.clone();
-        extend_candidates(
-            &mut list,
-            context,
-            iter_earliest_workers(context, candidates.slow_link_seconds).take(MAX_PREFILL_SEGMENTS),
+        let (location, slow_link_seconds) = (
+            context.get_location(single.worker),
+            candidates.slow_link_seconds,
         );
+        let near = iter_near_workers(context, location, MAX_PREFILL_SEGMENTS, slow_link_seconds);
+        let ranked = context.iter_least_loaded(Role::Prefill);
+        let earliest =
+            skip_stragglers(context, ranked, slow_link_seconds).take(MAX_PREFILL_SEGMENTS);
+        extend_candidates(&mut list, context, near.chain(earliest));
         let share = 1.0 / list.len().min(MAX_PREFILL_SEGMENTS) as f64;
         let ranked = list.iter().map(|candidate| {
             let view = &context.fleet[candidate.worker];
@@ -240,7 +297,8 @@ impl PrefillPlacer<'_> {
                 finish_time
                     + self
                         .prices
-                        .price_transfer(view, Device::Ingress, block_count),
+                        .price_transfer(view, Device::Ingress, block_count)
+                    + price_path(context, [location, view.state.location], single.block_count),
                 start_time,
                 candidate,
             )
@@ -287,15 +345,37 @@ impl PrefillPlacer<'_> {
             &context.fleet[last.worker],
             last.new_blocks + self.relayed_blocks,
         );
-        let handoff_time = last.predict_handoff(context, &view.egress, sent_blocks);
+        let (destination, destination_cost) = self.select_destination(last).unzip();
+        let path_time = destination.map_or(0.0, |reader| {
+            last.predict_path_handoff(context, reader, last.new_blocks)
+        });
+        let handoff_time = path_time.max(last.predict_handoff(context, &view.egress, sent_blocks));
         pipeline.latency_cost = self.price_latency(handoff_time);
         pipeline.is_late = self.prices.is_too_late(handoff_time);
         pipeline.cost = pipeline.resource_cost
             + self
                 .prices
                 .price_transfer(view, Device::Egress, sent_blocks)
-            + pipeline.latency_cost;
+            + pipeline.latency_cost
+            + destination_cost.unwrap_or(0.0);
+        pipeline.destination = destination;
         pipeline
+    }
+
+    /// Returns the cheapest destination for the blocks of `last`, and its cost.
+    fn select_destination(&self, last: &Segment) -> Option<(LocationIndex, f64)> {
+        let (context, location) = (self.context, self.context.get_location(last.worker));
+        let mut best: Option<(LocationIndex, f64)> = None;
+        for &(destination, mut cost) in &self.destinations {
+            let is_cheaper = |cost| best.is_none_or(|best| cost < best.1);
+            if is_cheaper(cost) {
+                cost += destination.price_paths(context, location, last.new_blocks);
+                best = is_cheaper(cost)
+                    .then_some((destination.location, cost))
+                    .or(best);
+            }
+        }
+        best
     }
 
     /// Appends segment `number` of `segment_count`, which fetches all earlier blocks from the one
@@ -326,8 +406,12 @@ impl PrefillPlacer<'_> {
                 receive_time =
                     receive_time.max(previous.predict_handoff(context, link, missing_blocks));
             }
+            let ends = [sender.state.location, view.state.location];
+            receive_time =
+                receive_time.max(previous.predict_path_handoff(context, ends[1], missing_blocks));
             received_blocks += missing_blocks;
-            cost += prices.price_transfer(sender, Device::Egress, missing_blocks);
+            cost += prices.price_transfer(sender, Device::Egress, missing_blocks)
+                + price_path(context, ends, missing_blocks);
         }
         if received_blocks > 0 {
             let link_time =

@@ -3,13 +3,14 @@
 use kvfleet_protocol::BlockRange;
 
 use super::candidate::Candidate;
+use super::paths::PathUsage;
 use super::routes::Route;
 use crate::planner::context::PlanContext;
 
 pub struct Reception {
     /// When the worker has every block that it does not compute.
     pub time: f64,
-    /// The cost at the sources.
+    /// The cost at the sources and on the shared links.
     pub cost: f64,
     /// The blocks that cross its link.
     pub received_blocks: u32,
@@ -33,6 +34,8 @@ pub fn predict_reception(
         bypasses_ssd: false,
     };
     let mut unheld_blocks = blocks.len() as u32 - candidate.local.count_blocks(&blocks, None);
+    let mut paths = PathUsage::default();
+    let location = context.get_location(candidate.worker);
     for route in routes {
         let part = route.blocks.start.max(blocks.start)..route.blocks.end.min(blocks.end);
         if part.is_empty() {
@@ -45,7 +48,11 @@ pub fn predict_reception(
         reception.received_blocks += u32::from(route.source != candidate.worker) * block_count;
         reception.cost += cost * f64::from(block_count) / route.blocks.len() as f64;
         if block_count > 0 {
-            reception.time = reception.time.max(time);
+            let ends = [route.location, location];
+            let (path_time, path_cost) = paths.predict_transfer(context, ends, block_count);
+            paths.add_transfer(ends, block_count);
+            reception.time = reception.time.max(time).max(path_time);
+            reception.cost += path_cost;
         } else if route.is_in_flight {
             reception.time = reception
                 .time

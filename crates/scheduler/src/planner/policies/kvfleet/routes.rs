@@ -6,10 +6,12 @@ use kvfleet_protocol::{BlockRange, MAX_PREFILL_SEGMENTS, Role, Tier};
 use smallvec::SmallVec;
 
 use super::cost::{Device, Prices};
+use super::paths::PathUsage;
 use super::prefill::{Pipeline, PrefillPlacer};
 use crate::WorkerIndex;
 use crate::chain::visit_subranges;
 use crate::planner::context::{PlanContext, Source};
+use crate::topology::LocationIndex;
 
 /// A range with few holders is cut into routes of this share of the chain, so that a part of it can
 /// take another source or be computed.
@@ -26,10 +28,12 @@ const SLOW_ROUTE_TARGET_SHARE: f64 = 0.2;
 pub struct Route {
     pub blocks: BlockRange,
     pub source: WorkerIndex,
+    /// That of `source`.
+    pub location: LocationIndex,
     pub fallback: Option<WorkerIndex>,
     /// When the source has read the blocks.
     pub read_time: f64,
-    /// When another worker has received them.
+    /// When another worker of its domain has received them.
     pub finish_time: f64,
     /// The cost of the source's SSD time.
     pub read_cost: f64,
@@ -68,8 +72,35 @@ pub fn count_leading_blocks(routes: &[Route]) -> u32 {
         })
 }
 
+/// A route as far as the link of one reader.
+#[derive(Clone, Copy)]
+pub struct Delivery<'a> {
+    pub route: &'a Route,
+    pub time: f64,
+    /// The cost on the shared links.
+    path_cost: f64,
+}
+
+pub fn iter_deliveries<'a>(
+    context: &'a PlanContext,
+    routes: &'a [Route],
+    reader: WorkerIndex,
+) -> impl Iterator<Item = Delivery<'a>> {
+    let (mut paths, location) = (PathUsage::default(), context.get_location(reader));
+    routes.iter().map(move |route| {
+        let (ends, block_count) = ([route.location, location], route.blocks.len() as u32);
+        let (time, path_cost) = paths.predict_transfer(context, ends, block_count);
+        paths.add_transfer(ends, block_count);
+        Delivery {
+            route,
+            time: time.max(route.finish_time),
+            path_cost,
+        }
+    })
+}
+
 /// Returns subsets of the placer's routes, without the slowest ones, that may be cheaper because
-/// `worker`, alone or in a split, computes those blocks sooner.
+/// `worker`, alone or in a split, computes those blocks.
 pub fn iter_recomputations(
     placer: &PrefillPlacer,
     worker: WorkerIndex,
@@ -83,15 +114,15 @@ pub fn iter_recomputations(
         (context.fleet.count_workers(Role::Prefill)).min(MAX_PREFILL_SEGMENTS as f64);
     let slow_time = context.now
         + f64::from(!context.is_stalled()) * SLOW_ROUTE_TARGET_SHARE * context.first_token_target;
-    let mut slowest_first = SmallVec::<[_; 16]>::from_iter(routes);
-    slowest_first
-        .sort_unstable_by(|first, second| second.finish_time.total_cmp(&first.finish_time));
+    let deliveries = SmallVec::<[_; 16]>::from_iter(iter_deliveries(context, routes, worker));
+    let mut slowest_first = deliveries.clone();
+    slowest_first.sort_unstable_by(|first, second| second.time.total_cmp(&first.time));
     let find_cutoff_time = |speedup: f64| {
         let (mut cached_blocks, mut saved_cost) = (count_routed_blocks(routes), 0.0);
         let mut best = (f64::INFINITY, f64::INFINITY);
         for index in 0..=slowest_first.len() {
-            let route = slowest_first.get(index);
-            let fetch_time = route.map_or(context.now, |route| route.finish_time);
+            let delivery = slowest_first.get(index);
+            let fetch_time = delivery.map_or(context.now, |delivery| delivery.time);
             let compute_seconds = context.predict_compute_seconds(worker, cached_blocks);
             let compute_time = start_time + compute_seconds / speedup;
             let cost = placer.price_latency(fetch_time.max(compute_time))
@@ -108,13 +139,18 @@ pub fn iter_recomputations(
                 );
             }
             // Blocks in flight are being computed once for all of their readers.
-            let Some(route) = (route.filter(|_| fetch_time > slow_time))
-                .filter(|route| !route.is_in_flight || placer.prices.is_too_late(fetch_time))
+            let Some(&Delivery {
+                route, path_cost, ..
+            }) = delivery
+                .filter(|delivery| fetch_time > slow_time || delivery.path_cost > 0.0)
+                .filter(|delivery| {
+                    !delivery.route.is_in_flight || placer.prices.is_too_late(fetch_time)
+                })
             else {
                 break;
             };
             cached_blocks -= route.blocks.len() as u32;
-            saved_cost += route.read_cost + route.link_cost;
+            saved_cost += route.read_cost + route.link_cost + path_cost;
         }
         best.1
     };
@@ -123,10 +159,8 @@ pub fn iter_recomputations(
     cutoff_times.dedup();
     (cutoff_times.into_iter().filter(|time| time.is_finite())).map(move |time| {
         Routes::from_iter(
-            routes
-                .iter()
-                .filter(|route| route.finish_time <= time)
-                .cloned(),
+            (deliveries.iter().filter(|delivery| delivery.time <= time))
+                .map(|delivery| delivery.route.clone()),
         )
     })
 }
@@ -144,6 +178,9 @@ struct RouteBuilder<'a> {
     prices: &'a Prices,
     /// The worker that reads its own SSD without a link.
     reader: Option<WorkerIndex>,
+    /// Where the blocks go.
+    location: LocationIndex,
+    paths: PathUsage,
     /// A route that ends before this time does not delay the reader.
     horizon_time: f64,
     usages: SmallVec<[(WorkerIndex, Usage); 16]>,
@@ -151,11 +188,18 @@ struct RouteBuilder<'a> {
 }
 
 impl<'a> RouteBuilder<'a> {
-    fn new(context: &'a PlanContext, prices: &'a Prices, reader: Option<WorkerIndex>) -> Self {
+    fn new(
+        context: &'a PlanContext,
+        prices: &'a Prices,
+        reader: Option<WorkerIndex>,
+        location: LocationIndex,
+    ) -> Self {
         Self {
             context,
             prices,
             reader,
+            location,
+            paths: PathUsage::default(),
             horizon_time: context.get_fetch_time(),
             usages: SmallVec::new(),
             routes: Routes::new(),
@@ -203,6 +247,7 @@ impl<'a> RouteBuilder<'a> {
         Route {
             blocks: blocks.clone(),
             source: source.worker,
+            location: view.state.location,
             fallback: None,
             read_time,
             finish_time: link_time.max(read_time) + context.delays.hop_seconds,
@@ -213,14 +258,20 @@ impl<'a> RouteBuilder<'a> {
         }
     }
 
-    /// Returns when the reader has the blocks of `route`, and their cost on both workers.
+    /// Returns when the reader has the blocks of `route`, and their cost on both workers and between them.
     fn predict_arrival(&self, route: &Route, ingress_cost: f64) -> (f64, f64) {
         match route.is_from_ssd && Some(route.source) == self.reader {
             true => (route.read_time, route.read_cost),
-            false => (
-                route.finish_time,
-                route.read_cost + route.link_cost + ingress_cost,
-            ),
+            false => {
+                let ends = [route.location, self.location];
+                let (time, cost) =
+                    self.paths
+                        .predict_transfer(self.context, ends, route.blocks.len() as u32);
+                (
+                    route.finish_time.max(time),
+                    route.read_cost + route.link_cost + ingress_cost + cost,
+                )
+            }
         }
     }
 
@@ -268,6 +319,7 @@ impl<'a> RouteBuilder<'a> {
             &route,
             !route.is_from_ssd || Some(route.source) != self.reader,
         );
+        (self.paths).add_transfer([route.location, self.location], blocks.len() as u32);
         self.append_route(route);
     }
 
@@ -378,14 +430,15 @@ impl Router {
     }
 
     /// Returns a route for every block that has a source. They serve any prefill worker, and suit
-    /// `holder` best.
+    /// those at `location` best, of which `holder` is one.
     pub fn route_prefill_blocks(
         &self,
         context: &PlanContext,
         prices: &Prices,
         holder: Option<WorkerIndex>,
+        location: LocationIndex,
     ) -> Routes {
-        let mut builder = RouteBuilder::new(context, prices, holder);
+        let mut builder = RouteBuilder::new(context, prices, holder, location);
         for (blocks, sources) in self.iter_ranges(context) {
             builder.append_cheapest_route(blocks, sources.map(|source| (source, context.now)));
         }
@@ -403,7 +456,9 @@ impl Router {
         prefill_routes: &[Route],
     ) -> Routes {
         let (first, last) = (&pipeline.segments[0], pipeline.get_last_segment());
-        let mut builder = RouteBuilder::new(context, prices, Some(decode));
+        let location = context.get_location(decode);
+        let get_distance = |worker| context.get_location(worker).get_distance(location);
+        let mut builder = RouteBuilder::new(context, prices, Some(decode), location);
         builder.horizon_time = last.ready_time;
         for route in prefill_routes {
             builder.record_usage(
@@ -435,6 +490,7 @@ impl Router {
                 builder.append_route(Route {
                     blocks: blocks.clone(),
                     source: decode,
+                    location,
                     fallback: None,
                     read_time: time,
                     finish_time: time,
@@ -448,9 +504,13 @@ impl Router {
             let relay_time = (route.filter(|_| pipeline.segments.len() == 1))
                 .map_or(f64::INFINITY, |route| route.predict_delivery(last.worker).0)
                 .min(last.ready_time);
-            // Other workers' SSDs are read once, and their blocks come through the prefill worker.
-            let direct =
-                sources.filter(|source| source.tier == Tier::Dram || source.worker == decode);
+            // Other workers' SSDs are read once, and their blocks come through the prefill worker,
+            // unless that is a detour.
+            let direct = sources.filter(|source| {
+                source.tier == Tier::Dram
+                    || source.worker == decode
+                    || get_distance(source.worker) < get_distance(last.worker)
+            });
             let is_relay_needed = direct.clone().all(|source| source.worker != last.worker);
             let direct = direct.map(|source| (source, context.now));
             let relayed = is_relay_needed.then_some((&relay, relay_time));

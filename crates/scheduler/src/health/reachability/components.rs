@@ -7,12 +7,12 @@ use kvfleet_model::mix;
 use kvfleet_protocol::{NodeId, PlanRequest, Role};
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
-use super::evidence::{MAX_SLOT_COUNT, Slot};
 use crate::WorkerIndex;
+use crate::health::evidence::{MAX_SLOT_COUNT, Slot};
 use crate::workers::WorkerTable;
 
 #[derive(Default)]
-pub(super) struct HandoffGraph {
+pub struct HandoffGraph {
     /// The slot of the last fetch between a prefill and a decode worker, and whether it succeeded.
     edges: BTreeMap<[WorkerIndex; 2], (Slot, bool)>,
     /// Each worker that has an edge, with its component (`None` if all of its edges failed) and role.

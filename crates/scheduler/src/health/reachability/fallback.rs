@@ -8,13 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kvfleet_protocol::{NodeId, PlanRequest, Role};
 
-use super::evidence::{FetchOutcome, MAX_SLOT_COUNT, Slot};
-use super::is_usable_in_role;
+use super::{HANDOFF_ROLES, is_active_in_role, is_usable_in_role};
 use crate::WorkerIndex;
+use crate::health::evidence::{FetchOutcome, MAX_SLOT_COUNT, Slot};
 use crate::workers::{Severity, WorkerTable};
-
-/// The roles of a handoff's source and reader.
-pub(super) const HANDOFF_ROLES: [Role; 2] = [Role::Prefill, Role::Decode];
 
 #[derive(Default)]
 pub(super) struct FallbackWorkers {
@@ -22,10 +19,6 @@ pub(super) struct FallbackWorkers {
     working_pairs: BTreeMap<[WorkerIndex; 2], Slot>,
     /// The slot of the last request that needed each enabled worker.
     enabled_workers: BTreeMap<WorkerIndex, Slot>,
-}
-
-pub(super) fn is_active_in_role(workers: &WorkerTable, worker: WorkerIndex, role: Role) -> bool {
-    (workers.get(worker)).is_some_and(|state| state.role == role && state.is_active())
 }
 
 fn is_handoff(workers: &WorkerTable, ends: [WorkerIndex; 2]) -> bool {

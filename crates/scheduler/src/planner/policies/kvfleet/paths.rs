@@ -1,0 +1,166 @@
+//! Predicts and prices the transfers of a plan that cross shared links.
+
+use smallvec::SmallVec;
+
+use super::candidate::Candidate;
+use super::cost::price_shared_link;
+use crate::planner::context::PlanContext;
+use crate::planner::links::{LinkIndex, iter_path};
+use crate::topology::LocationIndex;
+
+/// Returns the cost of `block_count` blocks on the shared links from `source` to `reader`.
+pub fn price_path(
+    context: &PlanContext,
+    [source, reader]: [LocationIndex; 2],
+    block_count: u32,
+) -> f64 {
+    (iter_path(source, reader).map(|link| price_shared_link(context, link, 0..block_count))).sum()
+}
+
+/// The blocks that a plan has put on each shared link so far.
+#[derive(Default)]
+pub struct PathUsage(SmallVec<[(LinkIndex, u32); 8]>);
+
+impl PathUsage {
+    /// Returns when `block_count` further blocks can have arrived over the shared links from `source` to
+    /// `reader`, and their cost there. Both are 0 within a domain.
+    pub fn predict_transfer(
+        &self,
+        context: &PlanContext,
+        [source, reader]: [LocationIndex; 2],
+        block_count: u32,
+    ) -> (f64, f64) {
+        iter_path(source, reader).fold((0.0, 0.0), |(time, cost), link| {
+            let entry = self.0.iter().find(|entry| entry.0 == link);
+            let start = entry.map_or(0, |entry| entry.1);
+            let blocks = start..start + block_count;
+            let link_time = (context.links[link].calendar)
+                .predict_finish_time(context.get_fetch_time(), blocks.end);
+            (
+                time.max(link_time + context.delays.hop_seconds),
+                cost + price_shared_link(context, link, blocks),
+            )
+        })
+    }
+
+    pub fn add_transfer(&mut self, [source, reader]: [LocationIndex; 2], block_count: u32) {
+        for link in iter_path(source, reader) {
+            match self.0.iter_mut().find(|entry| entry.0 == link) {
+                Some(entry) => entry.1 += block_count,
+                None => self.0.push((link, block_count)),
+            }
+        }
+    }
+}
+
+/// How many blocks of a chain each domain holds or is booked to hold.
+#[derive(Clone, Debug, Default)]
+pub struct DomainHoldings {
+    /// Each with the end of its last counted range.
+    domains: SmallVec<[(LocationIndex, u32, u32); 4]>,
+}
+
+impl DomainHoldings {
+    pub fn new(context: &PlanContext) -> Self {
+        let mut sources = SmallVec::<[_; 16]>::from_iter(
+            context
+                .sources
+                .sources
+                .iter()
+                .take_while(|_| !context.links.is_flat()),
+        );
+        sources.sort_by_key(|source| source.blocks.start);
+        let mut domains = SmallVec::<[(LocationIndex, u32, u32); 4]>::new();
+        for source in sources {
+            let location = context.get_location(source.worker);
+            match domains.iter_mut().find(|entry| entry.0 == location) {
+                Some((_, block_count, end)) => {
+                    *block_count += source
+                        .blocks
+                        .end
+                        .saturating_sub(source.blocks.start.max(*end));
+                    *end = source.blocks.end.max(*end);
+                }
+                None => domains.push((location, source.blocks.len() as u32, source.blocks.end)),
+            }
+        }
+        domains.sort_by_key(|entry| std::cmp::Reverse(entry.1));
+        Self { domains }
+    }
+
+    /// Returns the domain that holds the most. A flat fleet has none.
+    pub fn get_largest(&self) -> Option<LocationIndex> {
+        self.domains.first().map(|entry| entry.0)
+    }
+
+    pub fn has_several_domains(&self) -> bool {
+        self.domains.len() > 1
+    }
+
+    /// Returns the cost of bringing to the domain of `reader` those of `cached_blocks` that it lacks,
+    /// but at most `max_blocks`.
+    fn price_import(
+        &self,
+        context: &PlanContext,
+        reader: LocationIndex,
+        cached_blocks: u32,
+        max_blocks: u32,
+    ) -> f64 {
+        let own = self.domains.iter().find(|entry| entry.0 == reader);
+        let block_count = cached_blocks
+            .saturating_sub(own.map_or(0, |entry| entry.1))
+            .min(max_blocks);
+        (self
+            .domains
+            .iter()
+            .filter(|entry| entry.0 != reader && block_count > 0))
+        .min_by_key(|entry| (2 * entry.1 < block_count, entry.0.get_distance(reader)))
+        .map_or(0.0, |entry| {
+            price_path(context, [entry.0, reader], block_count)
+        })
+    }
+}
+
+/// A decode candidate as the end of a plan's paths.
+#[derive(Clone, Copy, Debug)]
+pub struct Destination {
+    pub location: LocationIndex,
+    /// The cached blocks that it lacks, and their cost on the shared links from their holders.
+    cached_blocks: u32,
+    import_cost: f64,
+}
+
+impl Destination {
+    /// The plan computes all but `cached_blocks` blocks of the chain.
+    pub fn new(
+        context: &PlanContext,
+        holdings: &DomainHoldings,
+        candidate: &Candidate,
+        cached_blocks: u32,
+    ) -> Self {
+        let location = context.get_location(candidate.worker);
+        let missing_blocks =
+            (candidate.missing_blocks + cached_blocks).saturating_sub(context.get_block_count());
+        Self {
+            location,
+            cached_blocks: missing_blocks,
+            import_cost: holdings.price_import(context, location, cached_blocks, missing_blocks),
+        }
+    }
+
+    /// Returns the cost on the shared links if the last prefill worker is at `prefill` and has `new_blocks`.
+    pub fn price_paths(
+        &self,
+        context: &PlanContext,
+        prefill: LocationIndex,
+        new_blocks: u32,
+    ) -> f64 {
+        let price_handoff =
+            |block_count| price_path(context, [prefill, self.location], block_count);
+        let cost = price_handoff(new_blocks) + self.import_cost;
+        match self.import_cost > 0.0 {
+            true => cost.min(price_handoff(new_blocks + self.cached_blocks)),
+            false => cost,
+        }
+    }
+}

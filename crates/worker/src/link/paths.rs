@@ -1,0 +1,182 @@
+//! Limits and measures the bytes in flight from other domains (journal/shared-links.md).
+//!
+//! The links between domains can be far slower than the worker's own, and control messages wait in
+//! their queues too. So the flows from one distance share a second window, which holds a round trip
+//! and about a quantum at the rate that the scheduler has estimated. If that estimate is too low, the
+//! window still delivers more than it, and so raises it.
+
+use std::time::Duration;
+
+use kvfleet_protocol::{Distance, NodeId, PathDelivery, RemoteSource, Timestamp};
+use rustc_hash::FxHashMap;
+
+use super::latency::LatencyEstimator;
+use super::rate::Delivery;
+use super::window::{MEASURING_QUANTA, Window};
+
+/// A source that no plan has named and that has sent nothing for this long is forgotten.
+const SOURCE_LIFETIME: Duration = Duration::from_secs(30);
+/// A longer latency shows a queue of other readers' windows, and all of them then shrink.
+const MAX_LATENCY_WINDOWS: f64 = 2.0;
+/// A window starts at this share of the estimate, which may be only a guess, and doubles in each round trip.
+const MIN_RATE_SHARE: f64 = 1.0 / 16.0;
+
+/// The part of a flow's limits that its path sets.
+#[derive(Clone, Copy)]
+pub(super) struct PathLimit {
+    /// Of the flows that share the window.
+    distance: Distance,
+    window_seconds: f64,
+    pub window_bytes: u64,
+    pub slice_bytes: u64,
+}
+
+struct PathState {
+    latency: LatencyEstimator,
+    /// A flow waits only for this window.
+    is_limiting: bool,
+    last_delivered_at: Timestamp,
+    /// The share of the scheduler's estimate for which the window is sized.
+    rate_share: f64,
+}
+
+impl Default for PathState {
+    fn default() -> Self {
+        Self {
+            latency: LatencyEstimator::default(),
+            is_limiting: false,
+            last_delivered_at: Timestamp::ZERO,
+            rate_share: MIN_RATE_SHARE,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct RemotePaths {
+    /// Each with the time of its last use.
+    sources: FxHashMap<NodeId, (RemoteSource, Timestamp)>,
+    /// By `get_path_index`.
+    paths: [PathState; 2],
+    deliveries: Vec<PathDelivery<Timestamp>>,
+}
+
+fn get_path_index(distance: Distance) -> usize {
+    usize::from(distance == Distance::OtherZone)
+}
+
+impl RemotePaths {
+    /// Call it before the fetches of an assignment open.
+    pub fn add_sources(&mut self, now: Timestamp, sources: &[RemoteSource]) {
+        (self.sources).retain(|_, (_, used_at)| now < *used_at + SOURCE_LIFETIME);
+        (self.sources).extend(sources.iter().map(|source| (source.worker, (*source, now))));
+    }
+
+    pub fn take_deliveries(&mut self) -> Vec<PathDelivery<Timestamp>> {
+        std::mem::take(&mut self.deliveries)
+    }
+
+    /// Returns the distance of `holder` and the rate of its path, which ends with the link of `window`.
+    fn find_path(&self, holder: NodeId, window: &Window) -> Option<(Distance, f64)> {
+        let (source, _) = self.sources.get(&holder)?;
+        let rate = (source.bytes_per_second.max(1) as f64).min(window.get_rate());
+        Some((
+            source.distance,
+            rate * self.paths[get_path_index(source.distance)].rate_share,
+        ))
+    }
+
+    /// Returns `None` for a `holder` in this worker's domain.
+    pub(super) fn compute_limit(&self, holder: NodeId, window: &Window) -> Option<PathLimit> {
+        let (distance, rate) = self.find_path(holder, window)?;
+        let (unit_bytes, quantum_seconds) =
+            (window.get_unit_bytes(), window.get_quantum().as_secs_f64());
+        let (slice_quanta, window_quanta) = MEASURING_QUANTA;
+        let unit_seconds = unit_bytes as f64 / rate;
+        let slice_seconds = (slice_quanta * quantum_seconds).max(unit_seconds);
+        let window_seconds = slice_seconds * window_quanta / slice_quanta
+            + (self.paths[get_path_index(distance)].latency).get_covered_seconds(quantum_seconds);
+        let to_bytes = |seconds: f64| (seconds / unit_seconds).round() as u64 * unit_bytes;
+        Some(PathLimit {
+            distance,
+            window_seconds,
+            window_bytes: to_bytes(window_seconds),
+            slice_bytes: to_bytes(slice_seconds),
+        })
+    }
+
+    /// Call it before each round of `try_issue`.
+    pub(super) fn start_round(&mut self) {
+        (self.paths.iter_mut()).for_each(|path| path.is_limiting = false);
+    }
+
+    /// Returns whether a flow with `flow_bytes` in flight may issue a slice for which both workers' links have room.
+    pub(super) fn try_issue(
+        &mut self,
+        now: Timestamp,
+        limit: PathLimit,
+        flow_bytes: u64,
+        window: &Window,
+    ) -> bool {
+        let used_times = window
+            .iter_bytes_in_flight(now)
+            .filter_map(|(holder, byte_count)| {
+                let (distance, rate) = self.find_path(holder, window)?;
+                (distance == limit.distance).then(|| byte_count as f64 / rate)
+            });
+        let is_full =
+            flow_bytes >= limit.window_bytes || used_times.sum::<f64>() >= limit.window_seconds;
+        self.paths[get_path_index(limit.distance)].is_limiting |= is_full;
+        !is_full
+    }
+
+    pub(super) fn record_delivery(&mut self, delivery: Delivery, window: &Window) {
+        let Delivery {
+            peer,
+            byte_count,
+            issued_at,
+            delivered_at: now,
+            window_time,
+        } = delivery;
+        let Some((distance, rate)) = self.find_path(peer, window) else {
+            return;
+        };
+        let limit = self
+            .compute_limit(peer, window)
+            .expect("the peer has a path");
+        let entry = self.sources.get_mut(&peer).expect("the peer has a path");
+        let used_at = std::mem::replace(&mut entry.1, now);
+        let path = &mut self.paths[get_path_index(distance)];
+        let latency = now - issued_at;
+        // Each delivery is a part of the window, and applies that part of the correction.
+        let correction = (MAX_LATENCY_WINDOWS * limit.window_seconds / latency.as_secs_f64())
+            .min(MAX_LATENCY_WINDOWS);
+        let weight = (byte_count as f64 / limit.window_bytes as f64).min(1.0);
+        path.rate_share = (path.rate_share * correction.powf(weight)).clamp(MIN_RATE_SHARE, 1.0);
+        // No bytes of this worker were ahead of these.
+        if std::mem::replace(&mut path.last_delivered_at, now) <= issued_at {
+            let link_time = Duration::from_secs_f64(byte_count as f64 / rate);
+            (path.latency).record_round_trip(now, latency.saturating_sub(link_time), window_time);
+        }
+        let is_growing = path.rate_share < 1.0 && correction == MAX_LATENCY_WINDOWS;
+        let limited_byte_count = u64::from(path.is_limiting && !is_growing) * byte_count;
+        let previous = self
+            .deliveries
+            .iter_mut()
+            .rfind(|other| other.source == peer);
+        match previous.filter(|previous| issued_at <= previous.end) {
+            Some(previous) => {
+                previous.byte_count += byte_count;
+                previous.limited_byte_count += limited_byte_count;
+                previous.duration += now - std::mem::replace(&mut previous.end, now);
+            }
+            None => self.deliveries.push(PathDelivery {
+                source: peer,
+                byte_count,
+                limited_byte_count,
+                // Bytes of an advance grant can be issued as late as their arrival.
+                duration: (now - issued_at.max(used_at)).max(window.compute_paced_time(byte_count)),
+                end: now,
+            }),
+        }
+    }
+}
