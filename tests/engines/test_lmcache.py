@@ -4,6 +4,7 @@ import select
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -16,7 +17,7 @@ from harness import (
     start_pool,
     wait_until,
 )
-from kvfleet import PoolClient
+from kvfleet import PoolClient, UnavailableError
 from kvfleet._scopes import RollbackDetector
 from kvfleet.lmcache import KvfleetL2Adapter
 from kvfleet.lmcache.adapter import Completion
@@ -63,11 +64,19 @@ def build_salt(
     pool: Cluster, cache_salt: str = "", adapter_path: str = "", **client_options
 ) -> str:
     """Return the salt that the connector gives a request that starts now."""
-    client = PoolClient(pool.get_schedulers(), timeout=60, **client_options)
-    scope = RollbackDetector(SERVER_ROLLBACK_FIELD).open_scope(
-        lambda: client.open_scope(cache_salt or None)
-    )
-    return KeySalt.from_request(cache_salt, "", adapter_path, scope).encode()
+
+    def open_scope() -> list[str]:
+        # A scheduler is not ready for a while after an earlier test's pause.
+        with suppress(UnavailableError):
+            client = PoolClient(pool.get_schedulers(), timeout=60, **client_options)
+            scopes.append(
+                detector.open_scope(lambda: client.open_scope(cache_salt or None))
+            )
+        return scopes
+
+    scopes, detector = [], RollbackDetector(SERVER_ROLLBACK_FIELD)
+    wait_until("a scheduler answers", open_scope)
+    return KeySalt.from_request(cache_salt, "", adapter_path, scopes[0]).encode()
 
 
 def build_keys(
