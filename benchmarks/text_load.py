@@ -33,17 +33,18 @@ def generate_text(generator: random.Random, token_count: int) -> str:
     return "".join(generator.choices(WORDS, k=token_count))
 
 
+def draw_document_tokens(generator: random.Random) -> int:
+    mu = math.log(MEAN_DOCUMENT_TOKENS) - DOCUMENT_SIGMA**2 / 2
+    return min(int(generator.lognormvariate(mu, DOCUMENT_SIGMA)), MAX_DOCUMENT_TOKENS)
+
+
 def generate_prompts(generator: random.Random, request_count: int) -> list[str]:
     sessions: list[str] = []
     prompts = []
     for _ in range(request_count):
         if not sessions or generator.random() < UPLOAD_SHARE:
-            mu = math.log(MEAN_DOCUMENT_TOKENS) - DOCUMENT_SIGMA**2 / 2
-            token_count = int(generator.lognormvariate(mu, DOCUMENT_SIGMA))
             index = len(sessions)
-            sessions.append(
-                generate_text(generator, min(token_count, MAX_DOCUMENT_TOKENS))
-            )
+            sessions.append(generate_text(generator, draw_document_tokens(generator)))
         else:
             index = generator.randrange(len(sessions))
             sessions[index] += generate_text(generator, QUESTION_TOKENS)
@@ -51,21 +52,27 @@ def generate_prompts(generator: random.Random, request_count: int) -> list[str]:
     return prompts
 
 
+async def read_stream(port: int, path: str, body: str) -> tuple[float, bytes]:
+    """Returns the time of the first token, and the last event's data or the error."""
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    with closing(writer):
+        # With HTTP/1.0, the response has no chunk headers between its lines.
+        head = f"POST {path} HTTP/1.0\r\ncontent-length: {len(body)}"
+        writer.write(f"{head}\r\n\r\n{body}".encode())
+        # The status line waits for the first token.
+        await reader.readline()
+        first_token_time = time.monotonic()
+        last_line = (await reader.read()).strip().rpartition(b"\n")[2]
+    return first_token_time, last_line.removeprefix(b"data: ")
+
+
 async def send_completion(port: int, prompt: str, arrival_time: float) -> str:
     """Returns `in time`, `late`, `no outcome`, or the error's type and code."""
     await asyncio.sleep(arrival_time - time.monotonic())
     options = {"max_tokens": OUTPUT_TOKENS, "ignore_eos": True, "stream": True}
     body = json.dumps({"prompt": prompt} | options)
-    reader, writer = await asyncio.open_connection("127.0.0.1", port)
-    with closing(writer):
-        # With HTTP/1.0, the response has no chunk headers between its lines.
-        head = f"POST /v1/completions HTTP/1.0\r\ncontent-length: {len(body)}"
-        writer.write(f"{head}\r\n\r\n{body}".encode())
-        # The status line waits for the first token.
-        await reader.readline()
-        is_late = time.monotonic() - arrival_time > FIRST_TOKEN_TARGET_SECONDS
-        last_line = (await reader.read()).strip().rpartition(b"\n")[2]
-    data = last_line.removeprefix(b"data: ")
+    first_token_time, data = await read_stream(port, "/v1/completions", body)
+    is_late = first_token_time - arrival_time > FIRST_TOKEN_TARGET_SECONDS
     if data == b"[DONE]":
         return "late" if is_late else "in time"
     if data.startswith(b'{"error"'):
@@ -90,20 +97,25 @@ async def run_load(args: argparse.Namespace) -> Counter[str]:
     return Counter((await asyncio.gather(*requests))[warm_up_count:])
 
 
-def main() -> None:
+def create_parser(description: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+        description=description, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--port", type=int, default=8000, help="of a local gateway")
+    parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rate", type=float, default=60, help="in requests/s")
     parser.add_argument("--warm-up-seconds", type=float, default=15)
     parser.add_argument("--seconds", type=float, default=30, help="after the warm-up")
+    return parser
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--port", type=int, default=8000, help="of a local gateway")
     parser.add_argument(
         "--hot-prefix",
         action="store_true",
         help="after the warm-up, every fourth request has the same long prefix",
     )
-    parser.add_argument("--seed", type=int, default=1)
     print(json.dumps(asyncio.run(run_load(parser.parse_args())), sort_keys=True))
 
 

@@ -210,6 +210,13 @@ pub fn build_layout(
                 let http_address =
                     preferred_address.map_or_else(|| reservations.reserve_any_port(host), Ok)?;
                 add_flag("--http-listen", &http_address);
+                if config.gateway.response_store.is_none() {
+                    let directory = state_directory.join("responses");
+                    add_flag(
+                        "--set",
+                        &format!("gateway.response_store={}", directory.display()),
+                    );
+                }
                 gateway_urls.push(format!("{scheme}://{http_address}"));
             }
             advertised_addresses.push(advertised_address);

@@ -176,6 +176,7 @@ fn a_key_that_a_reload_limits_to_inference_can_neither_delete_nor_use_the_pool()
         ("DELETE", "/v1/cache"),
         ("DELETE", "/v1/cache?cache_salt=a"),
         ("GET", "/v1/cache"),
+        ("DELETE", "/v1/responses/resp_1"),
     ] {
         let reply = client.send(method, path, "").unwrap();
         let error = reply.read_error(403, "invalid_request_error");

@@ -58,7 +58,7 @@ def chat_text(openai_client):
 
 def test_a_response_has_the_text_of_a_chat(openai_client, chat_text):
     request = {"model": MODEL, "input": "Héllo", "max_output_tokens": 20}
-    whole = openai_client.responses.create(**request, store=True, metadata={"a": "b"})
+    whole = openai_client.responses.create(**request, store=False, metadata={"a": "b"})
     assert (whole.store, whole.metadata) == (False, {"a": "b"})
     assert whole.incomplete_details.reason == "max_output_tokens"
     with openai_client.responses.stream(**request) as stream:

@@ -38,6 +38,12 @@ pub struct GatewayConfig {
     /// it above the time that the load balancer needs to notice.
     #[serde(with = "kvfleet_model::duration")]
     pub drain_delay: Duration,
+    /// Where all gateways keep the responses of `/v1/responses`: `s3://BUCKET/PREFIX` or a directory.
+    /// `kvfleet up` uses `responses` in its state directory. Without it, none is stored.
+    pub response_store: Option<String>,
+    /// How long a stored response can be read or continued. 0 turns the store off.
+    #[serde(with = "kvfleet_model::duration")]
+    pub response_retention: Duration,
 }
 
 impl Default for GatewayConfig {
@@ -51,12 +57,38 @@ impl Default for GatewayConfig {
             http_threads: 0,
             client_timeout: Duration::from_secs(10),
             drain_delay: Duration::from_secs(1),
+            response_store: None,
+            response_retention: Duration::from_hours(30 * 24),
         }
     }
 }
 
 impl GatewayConfig {
+    pub fn get_response_store(&self) -> Option<&str> {
+        self.response_store
+            .as_deref()
+            .filter(|_| !self.response_retention.is_zero())
+    }
+
     pub(crate) fn validate(&self) -> Result<(), String> {
+        if let Some(location) = &self.response_store {
+            let is_valid = match location.split_once("://") {
+                Some((scheme, path)) => scheme == "s3" && !path.is_empty(),
+                None => !location.is_empty(),
+            };
+            require(
+                is_valid,
+                "gateway.response_store",
+                location,
+                "s3://BUCKET/PREFIX or a directory",
+            )?;
+        }
+        require(
+            self.response_retention <= Duration::from_hours(3650 * 24),
+            "gateway.response_retention",
+            self.response_retention,
+            "at most 3,650 days",
+        )?;
         require(
             self.tokenizer.as_deref() != Some(""),
             "gateway.tokenizer",

@@ -38,7 +38,7 @@ impl ApiKey {
 pub enum KeyAccess {
     #[default]
     Full,
-    /// Neither `/v1/cache` nor a pool connection.
+    /// No deletion, and no pool connection.
     Inference,
 }
 

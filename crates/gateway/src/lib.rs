@@ -6,6 +6,7 @@
 
 mod answer;
 mod api;
+mod clock;
 mod cpu_pool;
 mod credentials;
 mod driver;
@@ -20,6 +21,7 @@ mod parsing;
 mod preparation;
 mod priority;
 pub mod requests;
+mod storage;
 mod tokenizer;
 
 pub use node::run_gateway;

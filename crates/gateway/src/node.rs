@@ -20,6 +20,7 @@ use crate::http::{CompletionHandler, HttpThreads, Router, grow_receive_buffer, s
 use crate::metrics::Metrics;
 use crate::monitoring::{GatewayStatus, Reporter, RequestLog};
 use crate::priority::raise_thread_priority;
+use crate::storage::ResponseStore;
 use crate::tokenizer::Tokenizer;
 
 /// The most threads for HTTP, and for preparing prompts.
@@ -43,6 +44,7 @@ pub async fn run_gateway(
     let credentials = watch_credentials(security, &options.reloader)?;
     // Loading blocks, so it precedes everything that peers or clients could wait for.
     let tokenizer = Arc::new(Tokenizer::load(&config)?);
+    let store = ResponseStore::open(&config.gateway)?.map(Arc::new);
     let listener = bind_listener(http_address)
         .with_context(|| format!("cannot listen on --http-listen {http_address}"))?
         .into_std()?;
@@ -97,6 +99,7 @@ pub async fn run_gateway(
         tokenizer,
         cpu_pool,
         submitter,
+        store,
         metrics.clone(),
     );
     let router = Router::new(

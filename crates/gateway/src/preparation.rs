@@ -17,6 +17,7 @@ use crate::parsing::{
     BodyScanner, ParsedRequest, PromptInput, RequestOptions, ScannedBody, check_token_ids,
     parse_request, reject_empty,
 };
+use crate::storage::ResponseId;
 use crate::tokenizer::{
     ChatContext, TYPICAL_BYTES_PER_TOKEN, TextInput, TextKind, TextPrompt, Tokenizer,
 };
@@ -43,6 +44,8 @@ pub(crate) struct Estimate {
     /// Keys that texts with a common prefix share. Empty until the text is sampled.
     pub chain: Chain,
     pub cache_policy: CachePolicy,
+    /// The request waits for the store of responses.
+    pub needs_history: bool,
 }
 
 pub(crate) struct PreparedRequest {
@@ -60,6 +63,7 @@ impl PreparedRequest {
             prompt_tokens: self.prompt.get_token_count(block_tokens),
             chain: self.prompt.chain.clone(),
             cache_policy: self.prompt.cache_policy,
+            needs_history: false,
         }
     }
 }
@@ -68,7 +72,8 @@ impl PreparedRequest {
 pub(crate) enum Stage {
     /// Parse and validate everything but the long strings.
     Parse(ScannedBody),
-    /// Decode the long strings, render a chat and look up the text in the tokenizer's cache.
+    /// Decode the long strings, render a chat and look up the text in the tokenizer's cache. A stored
+    /// history must be loaded first.
     Render(Box<ParsedRequest>),
     /// Render a chat again, with more fuel.
     RenderChat(Box<PendingText>, ChatContext),
@@ -97,7 +102,8 @@ impl Stage {
                     && request.body.token_ids.is_some()
                     && request.body.get_text_bytes() == 0)
                     || (request.body.get_structure_bytes() <= SHORT_STRUCTURE_BYTES
-                        && request.body.get_text_bytes() <= SHORT_TEXT_BYTES)
+                        && request.body.get_text_bytes() <= SHORT_TEXT_BYTES
+                        && request.get_unloaded_response().is_none())
             }
             Self::RenderChat(..) => false,
             // Writing the ids as JSON takes about as long as tokenizing.
@@ -108,10 +114,18 @@ impl Stage {
         }
     }
 
+    /// Returns the response whose history the next step needs.
+    pub fn get_unloaded_response(&self) -> Option<ResponseId> {
+        match self {
+            Self::Render(request) => request.get_unloaded_response(),
+            _ => None,
+        }
+    }
+
     pub fn is_long(&self) -> bool {
         match self {
             Self::Parse(_) => false,
-            Self::Render(request) => request.body.get_total_bytes() > LONG_BODY_BYTES,
+            Self::Render(request) => request.get_total_bytes() > LONG_BODY_BYTES,
             Self::RenderChat(text, context) => {
                 text.body_bytes > LONG_BODY_BYTES || context.is_long()
             }
@@ -136,7 +150,7 @@ impl Stage {
     pub fn get_remaining_bytes(&self) -> usize {
         match self {
             Self::Parse(body) => body.get_total_bytes(),
-            Self::Render(request) => request.body.get_total_bytes(),
+            Self::Render(request) => request.get_total_bytes(),
             Self::RenderChat(text, _) => text.body_bytes,
             Self::Tokenize(_, text) => text.get_remaining_bytes(),
         }
@@ -148,7 +162,7 @@ impl Stage {
         let mut chain = Chain::default();
         let (options, token_count) = match self {
             Self::Parse(_) => return None,
-            Self::Render(request) => (&request.options, typical_tokens),
+            Self::Render(request) => (&request.options, request.estimate_token_count()),
             Self::RenderChat(text, _) => (&text.options, typical_tokens),
             Self::Tokenize(options, text) => match &text.estimate {
                 Some(estimate) => {
@@ -172,6 +186,7 @@ impl Stage {
             options: options.clone(),
             prompt_tokens,
             cache_policy,
+            needs_history: self.get_unloaded_response().is_some(),
             chain,
         })
     }
@@ -218,7 +233,7 @@ impl Preparer<'_> {
     fn render_prompt(&self, request: ParsedRequest) -> Step {
         let namespace = derive_namespace(&self.config.model, self.tenant, request.get_cache_salt());
         let adds_special_tokens = request.adds_special_tokens();
-        let body_bytes = request.body.get_total_bytes();
+        let body_bytes = request.get_total_bytes();
         let (options, input) = request.into_input(self.config)?;
         let pending = PendingText {
             options,

@@ -8,8 +8,9 @@ use kvfleet_protocol::RequestId;
 use serde_json::{Map, Value};
 
 use super::events::{AnswerEvent, Content, Usage, get_finish_reason_name};
-use super::{AnswerFormat, end_event, get_unix_time, write_error_event};
+use super::{AnswerFormat, end_event, write_error_event};
 use crate::api::Api;
+use crate::clock::get_unix_time;
 use crate::error::ApiError;
 use crate::json::{write_field, write_integer, write_token_ids, write_value};
 use crate::parsing::RequestOptions;

@@ -62,6 +62,8 @@ pub(crate) struct Usage {
     pub cached_tokens: u32,
     /// Present if the engine has a reasoning parser.
     pub reasoning_tokens: Option<u32>,
+    /// That of the choice that ended last.
+    pub finish_reason: FinishReason,
     open_choice_count: usize,
 }
 
@@ -72,6 +74,7 @@ impl Usage {
             completion_tokens: 0,
             cached_tokens: prompt_tokens,
             reasoning_tokens: None,
+            finish_reason: FinishReason::Stop,
             open_choice_count: choice_count,
         }
     }
@@ -85,6 +88,7 @@ impl Usage {
         self.completion_tokens += token_count as u32;
         if let Some(end) = &event.end {
             self.open_choice_count -= 1;
+            self.finish_reason = end.completion.finish_reason;
             self.cached_tokens = self.cached_tokens.min(end.completion.cached_tokens);
             if let Some(count) = end.reasoning_tokens {
                 *self.reasoning_tokens.get_or_insert(0) += count;

@@ -15,7 +15,6 @@ mod tests;
 mod text;
 
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use kvfleet_model::ModelConfig;
@@ -34,12 +33,21 @@ pub(crate) use self::text::AnswerText;
 use crate::api::Api;
 use crate::error::ApiError;
 use crate::preparation::PreparedRequest;
+use crate::storage::{ResponseId, StoredOutput};
 use crate::tokenizer::Tokenizer;
 
 /// The wire format of one response. Unless it is streamed, each choice has one event, in order.
 trait AnswerFormat: Send {
     /// `usage` includes `event`.
     fn write_event(&mut self, event: AnswerEvent<'_>, usage: &Usage, output: &mut Vec<u8>);
+
+    /// Returns what to store of the response, after its last event.
+    fn build_stored_output(&self) -> Option<StoredOutput> {
+        None
+    }
+
+    /// Appends what must wait until the response is stored.
+    fn write_end(&mut self, _output: &mut Vec<u8>) {}
 
     /// Ends a stream.
     fn write_error(&mut self, error: &ApiError, output: &mut Vec<u8>);
@@ -55,6 +63,8 @@ pub(crate) struct AnswerWriter {
     pub is_streaming: bool,
     pub max_tokens: u32,
     pub usage: Usage,
+    /// Nothing follows the output so far.
+    pub has_ended: bool,
     decoders: SmallVec<[EventDecoder; 1]>,
     format: Box<dyn AnswerFormat>,
     /// For [`AnswerFormat::count_retained_bytes`].
@@ -64,7 +74,7 @@ pub(crate) struct AnswerWriter {
 impl AnswerWriter {
     /// `delta_queues` has an item for each choice.
     pub fn new(
-        id: RequestId,
+        (id, stored_id): (RequestId, Option<ResponseId>),
         tokenizer: &Arc<Tokenizer>,
         model: &ModelConfig,
         request: PreparedRequest,
@@ -83,7 +93,7 @@ impl AnswerWriter {
         );
         let format: Box<dyn AnswerFormat> = match options.api {
             Api::Completions | Api::Chat => Box::new(ChoicesFormat::new(id, model, request)),
-            Api::Responses => Box::new(ResponsesFormat::new(id, model, options.clone())),
+            Api::Responses => Box::new(ResponsesFormat::new(id, stored_id, model, options.clone())),
             Api::Messages => Box::new(MessagesFormat::new(id, model, options.is_streaming)),
         };
         charge.resize(format.count_retained_bytes());
@@ -91,6 +101,7 @@ impl AnswerWriter {
             is_streaming: options.is_streaming,
             max_tokens,
             usage,
+            has_ended: false,
             decoders,
             format,
             charge: (charge.get_amount() > 0).then_some(charge),
@@ -125,21 +136,31 @@ impl AnswerWriter {
                 break;
             }
         }
-        if output.len() == start {
+        if self.is_streaming && output.len() == start {
             // A comment, because an empty HTTP chunk would end the response.
             output.extend_from_slice(b":\n\n");
         }
     }
 
+    /// Follows the last tokens and, if the response is stored, its saving.
+    pub fn write_end(&mut self, output: &mut Vec<u8>) {
+        self.format.write_end(output);
+        self.has_ended = true;
+    }
+
+    pub fn build_stored_output(&self) -> Option<StoredOutput> {
+        self.format.build_stored_output()
+    }
+
     /// Appends the events that end a failed stream.
     pub fn write_error(&mut self, error: &ApiError, output: &mut Vec<u8>) {
         self.format.write_error(error, output);
+        self.has_ended = true;
     }
 
     /// The output with the last retained part of the request stays charged until the client has read it.
     pub fn finish_output(&mut self, output: Vec<u8>) -> Bytes {
-        let is_released =
-            |_: &mut _| self.usage.is_final() || self.format.count_retained_bytes() == 0;
+        let is_released = |_: &mut _| self.has_ended || self.format.count_retained_bytes() == 0;
         match self.charge.take_if(is_released) {
             Some(charge) => charge_output(output, charge),
             // With spare capacity, `Bytes` would allocate a second time. mimalloc shrinks in place.
@@ -184,11 +205,4 @@ fn start_named_event(name: &str, output: &mut Vec<u8>) {
 /// Closes the object of an event's data, and ends the event.
 fn end_event(output: &mut Vec<u8>) {
     output.extend_from_slice(b"}\n\n");
-}
-
-pub(crate) fn get_unix_time() -> u64 {
-    SystemTime::now()
-        .duration_since(UNIX_EPOCH)
-        .unwrap_or_default()
-        .as_secs()
 }

@@ -8,11 +8,13 @@ use serde_json::{Value, json};
 
 use super::events::{AnswerEvent, Usage};
 use super::items::{Item, ItemChange, ItemKind, ItemList};
-use super::{AnswerFormat, end_event, get_unix_time, start_named_event, write_error_event};
+use super::{AnswerFormat, end_event, start_named_event, write_error_event};
 use crate::api::Api;
+use crate::clock::get_unix_time;
 use crate::error::ApiError;
 use crate::json::{write_field, write_value};
 use crate::parsing::RequestOptions;
+use crate::storage::{ResponseId, StoredOutput};
 
 const IN_PROGRESS: &str = "in_progress";
 const COMPLETED: &str = "completed";
@@ -27,16 +29,26 @@ pub(super) struct ResponsesFormat {
     created_at: u64,
     items: ItemList,
     events: EventWriter,
+    stored_id: Option<ResponseId>,
+    /// The result of `build_response` after the last event.
+    final_response: Value,
 }
 
 impl ResponsesFormat {
-    pub fn new(id: RequestId, model: &ModelConfig, options: Arc<RequestOptions>) -> Self {
+    pub fn new(
+        id: RequestId,
+        stored_id: Option<ResponseId>,
+        model: &ModelConfig,
+        options: Arc<RequestOptions>,
+    ) -> Self {
         Self {
             options,
             model_name: model.name.clone(),
             created_at: get_unix_time(),
             items: ItemList::default(),
             events: EventWriter { id, event_count: 0 },
+            stored_id,
+            final_response: Value::Null,
         }
     }
 
@@ -47,9 +59,13 @@ impl ResponsesFormat {
             self.events
                 .build_item(item, if is_cut { INCOMPLETE } else { COMPLETED })
         });
+        let id = match self.stored_id {
+            Some(id) => id.to_string(),
+            None => format!("resp_{}", self.events.id),
+        };
         let details = (status == INCOMPLETE).then(|| json!({"reason": "max_output_tokens"}));
         json!({
-            "id": format!("resp_{}", self.events.id),
+            "id": id,
             "object": "response",
             "created_at": self.created_at,
             "completed_at": (status == COMPLETED).then(get_unix_time),
@@ -60,8 +76,7 @@ impl ResponsesFormat {
             "output": Value::from_iter(items),
             "usage": usage.map(build_usage),
             "background": false,
-            "previous_response_id": null,
-            "store": false,
+            "store": self.stored_id.is_some(),
         })
     }
 
@@ -90,7 +105,8 @@ impl AnswerFormat for ResponsesFormat {
         };
         if !self.options.is_streaming {
             self.items.append_content(&event.content, &mut |_, _| ());
-            return self.write_response(&self.build_response(status, Some(usage)), output);
+            self.final_response = self.build_response(status, Some(usage));
+            return;
         }
         if event.is_first {
             let response = self.build_response(IN_PROGRESS, None);
@@ -109,7 +125,27 @@ impl AnswerFormat for ResponsesFormat {
             if let Some(item) = self.items.items.last() {
                 events.write_item_end(item, status, output);
             }
-            self.write_response_event(status, &self.build_response(status, Some(usage)), output);
+            self.final_response = self.build_response(status, Some(usage));
+        }
+    }
+
+    fn build_stored_output(&self) -> Option<StoredOutput> {
+        let items = self.final_response["output"].as_array()?.clone();
+        let mut response = Vec::new();
+        self.write_response(&self.final_response, &mut response);
+        Some(StoredOutput {
+            items,
+            response: response.into(),
+        })
+    }
+
+    fn write_end(&mut self, output: &mut Vec<u8>) {
+        let response = self.final_response.take();
+        match response["status"].as_str() {
+            Some(status) if self.options.is_streaming => {
+                self.write_response_event(status, &response, output)
+            }
+            _ => self.write_response(&response, output),
         }
     }
 
@@ -130,7 +166,8 @@ impl AnswerFormat for ResponsesFormat {
     }
 
     fn count_retained_bytes(&self) -> usize {
-        self.options.echoed_fields.len() * (1 + START_EVENTS.len())
+        let input = self.options.stored_input.as_ref();
+        input.map_or(0, |input| input.items.len()) + self.options.echoed_fields.len()
     }
 }
 

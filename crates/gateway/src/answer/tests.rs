@@ -22,7 +22,7 @@ fn write_deltas(api: Api, is_streaming: bool, deltas: &[(usize, Value)]) -> Stri
     let charge = TenantQuota::new(1 << 20, &[], Arc::default()).create_charge("");
     let delta_queues = queues.iter().cloned().map(Some);
     let mut writer = AnswerWriter::new(
-        RequestId(1),
+        (RequestId(1), None),
         &BUILT_IN,
         &config.model,
         request,
@@ -44,6 +44,7 @@ fn write_deltas(api: Api, is_streaming: bool, deltas: &[(usize, Value)]) -> Stri
         });
         writer.write_tokens(index, &[0], completion, &mut output);
     }
+    writer.write_end(&mut output);
     String::from_utf8(output).unwrap()
 }
 

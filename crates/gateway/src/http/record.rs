@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kvfleet_protocol::{FinishReason, RequestId};
+use kvfleet_protocol::RequestId;
 use kvfleet_transport::QuotaCharge;
 
 use super::response::{JsonResponse, build_error_response, insert_duration_header};
@@ -65,16 +65,12 @@ impl RequestRecord {
         self.tenant_counters = Some(self.metrics.tenants.get_counters(tenant));
     }
 
-    /// Records the end of a choice. The last one completes the request.
-    pub fn record_completion(&mut self, finish_reason: FinishReason, usage: Usage) {
-        if !usage.is_final() {
-            return;
-        }
+    pub fn record_completion(&mut self, usage: Usage) {
         if let Some(counters) = &self.tenant_counters {
             counters.prompt_tokens.inc_by(usage.prompt_tokens.into());
             counters.cached_tokens.inc_by(usage.cached_tokens.into());
         }
-        (self.outcome, self.reason) = ("completed", get_finish_reason_name(finish_reason));
+        (self.outcome, self.reason) = ("completed", get_finish_reason_name(usage.finish_reason));
         self.token_counts = Some([
             usage.prompt_tokens,
             usage.cached_tokens,

@@ -28,8 +28,8 @@ use super::record::RequestRecord;
 use super::response::{JsonResponse, build_error_response, build_json_response};
 use super::resumption::parse_resumption;
 use super::socket::BUFFER_BYTES;
-use crate::answer::get_unix_time;
 use crate::api::{Api, Operation, resolve_model};
+use crate::clock::get_unix_time;
 use crate::credentials::CurrentCredentials;
 use crate::error::ApiError;
 use crate::metrics::Metrics;
@@ -57,6 +57,7 @@ pub(crate) struct Router {
 
 enum Route<'a> {
     Prompt(Api, Operation),
+    StoredResponse(&'a str),
     Cache,
     Health,
     ModelList,
@@ -157,7 +158,7 @@ impl Router {
             route => {
                 discard_body(incoming, &self.config.gateway).await;
                 match route {
-                    Ok(route) => respond(self.answer_query(route, &head).await),
+                    Ok(route) => respond(self.answer_query(route, &head, connection).await),
                     Err(error) => error.build_response(api, &head).map(Either::Left),
                 }
             }
@@ -315,14 +316,8 @@ impl Router {
             &self.completions.body_memory,
         );
         let request = async {
-            let (tenant, KeyAccess::Full) = self.authenticate_tenant(&head.headers)? else {
-                let message = "the API key is limited to inference, so it cannot use /v1/cache";
-                return Err(ApiError::reject(
-                    StatusCode::FORBIDDEN,
-                    "permission_denied",
-                    message,
-                ));
-            };
+            let (tenant, access) = self.authenticate_tenant(&head.headers)?;
+            require_full_access(access, "use /v1/cache")?;
             let permit = self.acquire_request_permit(connection, &tenant)?;
             let mut charge = memory.create_charge(&tenant);
             let body =
@@ -335,13 +330,26 @@ impl Router {
         answer_cache_request(&self.completions.submitter, &tenant, head, &body).await
     }
 
-    async fn answer_query(&self, route: Route<'_>, head: &Parts) -> Result<JsonResponse, ApiError> {
+    async fn answer_query(
+        &self,
+        route: Route<'_>,
+        head: &Parts,
+        connection: &ConnectionState,
+    ) -> Result<JsonResponse, ApiError> {
         let respond = |value: Value| Ok(build_json_response(value.to_string().into()));
         if let Route::Health = route {
             self.status.check_health()?;
             return respond(json!({"status": "ok"}));
         }
-        self.authenticate_tenant(&head.headers)?;
+        let (tenant, access) = self.authenticate_tenant(&head.headers)?;
+        if let Route::StoredResponse(id) = route {
+            if head.method == Method::DELETE {
+                require_full_access(access, "delete a response")?;
+            }
+            let _counted = self.status.active_requests.create_guard();
+            let _permit = self.acquire_request_permit(connection, &tenant)?;
+            return Box::pin(self.completions.serve_stored_response(tenant, id, head)).await;
+        }
         let name = match &route {
             Route::Model(name) => Some(&**name),
             _ => None,
@@ -384,6 +392,17 @@ impl Router {
                 let message = "a valid API key must follow `Authorization: Bearer` or `x-api-key:`";
                 ApiError::reject(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
             })
+    }
+}
+
+fn require_full_access(access: KeyAccess, action: &str) -> Result<(), ApiError> {
+    match access {
+        KeyAccess::Full => Ok(()),
+        KeyAccess::Inference => Err(ApiError::reject(
+            StatusCode::FORBIDDEN,
+            "permission_denied",
+            format!("the API key is limited to inference, so it cannot {action}"),
+        )),
     }
 }
 
@@ -434,6 +453,11 @@ fn find_route(path: &str) -> Option<Route<'_>> {
         "/v1/cache" => Route::Cache,
         "/health" => Route::Health,
         "/v1/models" => Route::ModelList,
+        _ if let Some(id) = path.strip_prefix("/v1/responses/")
+            && !id.contains('/') =>
+        {
+            Route::StoredResponse(id)
+        }
         _ => {
             Route::Model(percent_decode_str(path.strip_prefix("/v1/models/")?).decode_utf8_lossy())
         }
@@ -444,7 +468,7 @@ fn check_method<'a>(method: &Method, route: Option<Route<'a>>) -> Result<Route<'
     let route = route.ok_or(RouteError::UnknownPath)?;
     let (is_allowed, allowed_methods) = match route {
         Route::Prompt(..) => (method == Method::POST, "POST"),
-        Route::Cache => (
+        Route::Cache | Route::StoredResponse(_) => (
             method == Method::DELETE || method == Method::GET,
             "DELETE, GET",
         ),

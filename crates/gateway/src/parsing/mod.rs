@@ -11,6 +11,7 @@ mod masks;
 mod messages;
 mod options;
 mod scanner;
+mod stored_turn;
 #[cfg(test)]
 pub(crate) mod tests;
 mod token_ids;
@@ -20,20 +21,23 @@ use std::sync::Arc;
 
 use kvfleet_config::Config;
 use kvfleet_model::ModelConfig;
+use kvfleet_protocol::CachePolicy;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
-use self::adapters::AdaptedRequest;
+use self::adapters::{AdaptedRequest, SourceConversation};
 use self::fields::Fields;
 use self::messages::{ChatFields, build_conversation};
 pub(crate) use self::options::{RequestOptions, check_token_ids};
 pub(crate) use self::scanner::{BodyScanner, ScannedBody};
+pub(crate) use self::stored_turn::reject_previous_response;
 use self::token_ids::{TokenIds, is_json_whitespace};
 use crate::api::{Api, Operation, resolve_model};
 use crate::error::ApiError;
 use crate::json::{serialize_with_literals, wrap_number_literals};
-use crate::tokenizer::{Conversation, Message};
+use crate::storage::{History, ResponseId};
+use crate::tokenizer::{Conversation, Message, TYPICAL_BYTES_PER_TOKEN};
 
 const MAX_CACHE_SALT_CHARACTERS: usize = 1024;
 
@@ -61,7 +65,7 @@ pub(crate) fn parse_request(
     let structure = body.take_structure();
     check_object(&structure)?;
     let mut request = match api {
-        Api::Responses => adapters::responses::adapt_request(&structure)?,
+        Api::Responses => adapters::responses::adapt_request(&structure, &config.gateway)?,
         Api::Messages => adapters::messages::adapt_request(&structure, &config.api)?,
         Api::Completions | Api::Chat => {
             let mut fields: Fields = parse_fields(&structure)?;
@@ -105,6 +109,28 @@ impl ParsedRequest {
         self.request.fields.cache_salt.as_deref()
     }
 
+    /// Returns the response whose history must be set before [`Self::into_input`].
+    pub fn get_unloaded_response(&self) -> Option<ResponseId> {
+        let storage = &self.request.storage;
+        storage.previous_id.filter(|_| storage.history.is_none())
+    }
+
+    pub fn set_history(&mut self, history: History) {
+        self.request.storage.history = Some(history);
+    }
+
+    /// Includes the earlier turns of a stored conversation.
+    pub fn get_total_bytes(&self) -> usize {
+        let previous_id = self.request.storage.previous_id;
+        self.body.get_total_bytes() + previous_id.map_or(0, |id| id.byte_count as usize)
+    }
+
+    pub fn estimate_token_count(&self) -> usize {
+        let previous_id = self.request.storage.previous_id;
+        self.body.get_total_bytes() / TYPICAL_BYTES_PER_TOKEN
+            + previous_id.map_or(0, |id| id.prompt_tokens as usize)
+    }
+
     /// A chat template writes the special tokens itself.
     pub fn adds_special_tokens(&self) -> bool {
         (self.request.fields.add_special_tokens).unwrap_or(self.options.api == Api::Completions)
@@ -123,6 +149,7 @@ impl ParsedRequest {
                     mut fields,
                     conversation,
                     echoed_fields,
+                    storage,
                 },
         } = self;
         let maps = (fields.messages.iter_mut().flatten())
@@ -144,10 +171,40 @@ impl ParsedRequest {
         for value in values {
             body.strings.restore_strings(value)?;
         }
-        if let Some(mut source) = conversation {
-            body.strings.restore_strings(&mut source.system)?;
-            body.strings.restore_strings(&mut source.turns)?;
-            (source.convert)(source.system, source.turns, &mut fields)?;
+        match conversation {
+            Some(SourceConversation::Responses {
+                mut instructions,
+                mut input,
+            }) => {
+                body.strings.restore_strings(&mut instructions)?;
+                body.strings.restore_strings(&mut input)?;
+                let salt = fields.cache_salt.as_deref();
+                let earlier_items =
+                    storage.parse_earlier_items(salt, body.get_total_bytes(), config)?;
+                // A client that limits the cache would not expect its text on a disk.
+                let is_stored = storage
+                    .is_stored
+                    .unwrap_or(options.cache_policy == CachePolicy::default());
+                if is_stored && config.gateway.get_response_store().is_some() {
+                    Arc::make_mut(&mut options).stored_input =
+                        Some(storage.into_stored_input(&input, salt));
+                }
+                adapters::responses::convert_input(
+                    instructions,
+                    earlier_items,
+                    input,
+                    &mut fields,
+                )?;
+            }
+            Some(SourceConversation::Messages {
+                mut system,
+                mut messages,
+            }) => {
+                body.strings.restore_strings(&mut system)?;
+                body.strings.restore_strings(&mut messages)?;
+                adapters::messages::convert_messages(system, messages, &mut fields)?;
+            }
+            None => {}
         }
         if let Some(mut echoed_fields) = echoed_fields {
             body.strings.restore_strings(&mut echoed_fields)?;
@@ -170,37 +227,45 @@ impl ParsedRequest {
             };
             return Ok((options, input));
         }
-        let tool_choice = fields.other_fields.get("tool_choice");
-        if config.api.exclude_unused_tools && tool_choice.is_some_and(|choice| choice == "none") {
-            fields.tools = None;
-        }
-        let map_effort = |effort| {
-            config
-                .api
-                .reasoning_effort_map
-                .get(&effort)
-                .cloned()
-                .unwrap_or(effort)
-        };
-        let mut messages = fields.messages.unwrap_or_default();
-        tool_arguments::parse_tool_arguments(&mut messages, &config.model)?;
-        let chat_fields = ChatFields {
-            messages,
-            tools: fields.tools,
-            documents: fields.documents,
-            template_variables: fields.chat_template_kwargs.unwrap_or_default(),
-            reasoning_effort: fields.reasoning_effort.map(map_effort),
-            has_explicit_caching: options.cache_policy.max_cached_tokens.is_some(),
-            adds_generation_prompt: fields.add_generation_prompt,
-            continues_final_message: fields.continue_final_message == Some(true),
-        };
-        let conversation = build_conversation(chat_fields)?;
+        let conversation = convert_chat_fields(fields, &options, config)?;
         if conversation.variables["add_generation_prompt"] == false {
             let role = (conversation.messages.last()).and_then(|message| message["role"].as_str());
             Arc::make_mut(&mut options).continued_role = role.map(String::from);
         }
         Ok((options, PromptInput::Chat(conversation)))
     }
+}
+
+fn convert_chat_fields(
+    mut fields: Fields,
+    options: &RequestOptions,
+    config: &Config,
+) -> Result<Conversation, ApiError> {
+    let tool_choice = fields.other_fields.get("tool_choice");
+    if config.api.exclude_unused_tools && tool_choice.is_some_and(|choice| choice == "none") {
+        fields.tools = None;
+    }
+    let map_effort = |effort| {
+        config
+            .api
+            .reasoning_effort_map
+            .get(&effort)
+            .cloned()
+            .unwrap_or(effort)
+    };
+    let mut messages = fields.messages.unwrap_or_default();
+    tool_arguments::parse_tool_arguments(&mut messages, &config.model)?;
+    let chat_fields = ChatFields {
+        messages,
+        tools: fields.tools,
+        documents: fields.documents,
+        template_variables: fields.chat_template_kwargs.unwrap_or_default(),
+        reasoning_effort: fields.reasoning_effort.map(map_effort),
+        has_explicit_caching: options.cache_policy.max_cached_tokens.is_some(),
+        adds_generation_prompt: fields.add_generation_prompt,
+        continues_final_message: fields.continue_final_message == Some(true),
+    };
+    build_conversation(chat_fields)
 }
 
 /// Returns the ids of a body that was scanned [`BodyScanner::for_detokenizing`].

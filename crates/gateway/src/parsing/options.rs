@@ -12,6 +12,7 @@ use super::cache_options::parse_cache_policy;
 use super::fields::{Fields, StopStrings};
 use crate::api::{Api, Operation};
 use crate::error::ApiError;
+use crate::storage::StoredInput;
 use crate::tokenizer::TextOptions;
 
 const MAX_CHOICE_COUNT: u32 = 16;
@@ -55,6 +56,8 @@ pub(crate) struct RequestOptions {
     pub answer_format: Option<String>,
     /// The JSON object of the fields that the response repeats, from the same time on.
     pub echoed_fields: Arc<str>,
+    /// Present from then on if the response is stored.
+    pub stored_input: Option<Arc<StoredInput>>,
     /// The role of a chat's last message, if the answer continues it instead of being the assistant's.
     pub continued_role: Option<String>,
     /// [`ApiConfig::primary_eos_token_id`], unless the request ignores it.
@@ -131,6 +134,7 @@ impl RequestOptions {
             is_engine_formatted: needs_engine_format(fields, api, config)?,
             answer_format: None,
             echoed_fields: Arc::default(),
+            stored_input: None,
             continued_role: None,
             primary_eos_token_id: (config.api.primary_eos_token_id)
                 .filter(|_| fields.ignore_eos != Some(true)),

@@ -13,6 +13,16 @@ use strum::IntoEnumIterator;
 /// waits. It leaves 20 of a refusal's 50 ms for being scheduled and for delivery.
 pub const REFUSAL_CUTOFF: Duration = Duration::from_millis(30);
 
+/// The least time left for the final error to reach the client, which is 1% of the timeout.
+const MIN_DELIVERY_MARGIN: Duration = Duration::from_millis(25);
+/// The most time left for the final error to reach the client.
+const MAX_DELIVERY_MARGIN: Duration = Duration::from_millis(100);
+
+/// Returns the time after which a request with `timeout` fails, so that its error still arrives.
+pub(crate) fn subtract_delivery_margin(timeout: Duration) -> Duration {
+    timeout.saturating_sub((timeout / 100).clamp(MIN_DELIVERY_MARGIN, MAX_DELIVERY_MARGIN))
+}
+
 /// A valid, hashed request.
 #[derive(Clone, Debug)]
 pub struct Submission {

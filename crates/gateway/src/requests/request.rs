@@ -1,18 +1,11 @@
 //! The state of one open request.
 
-use std::time::Duration;
-
 use kvfleet_protocol::{AttemptId, Chain, NodeId, Timestamp};
 use smallvec::SmallVec;
 
 use super::attempt::Attempt;
 use super::playout::Delivery;
-use super::{Refusal, Submission};
-
-/// The least time left for the final error to reach the client, which is 1% of the timeout.
-const MIN_DELIVERY_MARGIN: Duration = Duration::from_millis(25);
-/// The most time left for the final error to reach the client.
-const MAX_DELIVERY_MARGIN: Duration = Duration::from_millis(100);
+use super::{Refusal, Submission, subtract_delivery_margin};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
@@ -146,9 +139,7 @@ impl<C> Request<C> {
 
     /// Returns when the request fails, which is early enough for the error to arrive.
     pub fn get_failure_time(&self) -> Timestamp {
-        let timeout = self.submission.timeout;
-        let margin = (timeout / 100).clamp(MIN_DELIVERY_MARGIN, MAX_DELIVERY_MARGIN);
-        self.submission.arrived_at + timeout.saturating_sub(margin)
+        self.submission.arrived_at + subtract_delivery_margin(self.submission.timeout)
     }
 
     /// Returns when the request is admitted or refused or, once it is admitted, when it fails.

@@ -20,7 +20,7 @@ use crate::driver::OpenRequest;
 use crate::error::ApiError;
 use crate::parsing::RequestOptions;
 use crate::preparation::{Estimate, PreparedRequest};
-use crate::requests::Submission;
+use crate::requests::{Submission, subtract_delivery_margin};
 
 /// A choice's index is added to this bit of the request's id, which the gateway's counter never reaches.
 const CHOICE_INDEX_SHIFT: u32 = 56;
@@ -40,6 +40,13 @@ impl Choices {
             ));
         }
         latest
+    }
+
+    /// Fails if a choice is refused.
+    pub async fn wait_for_admission(&self) -> Result<(), ApiError> {
+        try_join_all(self.requests.iter().map(OpenRequest::wait_for_admission))
+            .await
+            .map(drop)
     }
 
     /// Waits for the first error, or until `min_count` choices have an outcome or a token of a stream.
@@ -103,7 +110,7 @@ impl ChoiceSubmitter<'_> {
         prepared: &PreparedRequest,
     ) -> Result<(), ApiError> {
         if choices.requests.len() > 1 {
-            try_join_all(choices.requests.iter().map(OpenRequest::wait_for_admission)).await?;
+            choices.wait_for_admission().await?;
         }
         let timeout = self.get_timeout(prepared.limits);
         for (index, request) in choices.requests.iter().enumerate() {
@@ -159,6 +166,11 @@ impl ChoiceSubmitter<'_> {
         Choices {
             requests: (0..options.choice_count).map(submit_choice).collect(),
         }
+    }
+
+    /// Returns the latest time at which the request can fail.
+    pub fn get_failure_time(&self, limits: OutputLimits) -> Instant {
+        self.arrived_at + subtract_delivery_margin(self.get_timeout(limits))
     }
 
     fn get_timeout(&self, limits: OutputLimits) -> Duration {

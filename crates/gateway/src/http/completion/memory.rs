@@ -1,7 +1,7 @@
 //! Shares `gateway.body_memory_limit` among tenants.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicI64;
+use std::sync::atomic::{AtomicI64, Ordering};
 
 use kvfleet_config::Config;
 use kvfleet_transport::{QuotaCharge, QuotaError, TenantQuota};
@@ -17,6 +17,7 @@ pub(crate) type MemoryCharge = QuotaCharge;
 
 pub(crate) struct BodyMemory {
     pub quota: TenantQuota,
+    total_bytes: Arc<AtomicI64>,
     limit_bytes: i64,
     /// One of several tenants may hold more than this only while half of the memory stays free.
     guaranteed_bytes: i64,
@@ -26,6 +27,7 @@ impl BodyMemory {
     pub fn new(config: &Config, total_bytes: Arc<AtomicI64>) -> Self {
         let limit_bytes = config.gateway.body_memory_limit.as_u64();
         Self {
+            total_bytes: total_bytes.clone(),
             quota: TenantQuota::new(limit_bytes as usize, &config.security.api_keys, total_bytes),
             limit_bytes: limit_bytes as i64,
             guaranteed_bytes: config.gateway.max_body_size.as_u64() as i64,
@@ -38,6 +40,18 @@ impl BodyMemory {
 
     pub fn create_charge(&self, tenant: &str) -> MemoryCharge {
         self.quota.create_charge(tenant)
+    }
+
+    /// Fails if the last quarter is in use, which is kept for small bodies that are freed at submission.
+    pub fn check_reserve(&self) -> Result<(), ApiError> {
+        match self.is_in_reserve(self.total_bytes.load(Ordering::Relaxed)) {
+            true => Err(refuse_for_memory(QuotaError::LimitReached)),
+            false => Ok(()),
+        }
+    }
+
+    fn is_in_reserve(&self, total_bytes: i64) -> bool {
+        self.limit_bytes - total_bytes < self.limit_bytes / 4
     }
 
     /// Resizes the `charge` of a body, and fails if it does not fit. No body is charged more than
@@ -55,13 +69,17 @@ impl BodyMemory {
             && self.has_several_tenants()
         {
             Err(QuotaError::OverShare)
-        } else if byte_count > LARGE_BODY_BYTES && free_bytes < self.limit_bytes / 4 {
+        } else if byte_count > LARGE_BODY_BYTES && self.is_in_reserve(total_bytes) {
             Err(QuotaError::LimitReached)
         } else {
             self.quota.check_amounts(total_bytes, tenant_bytes)
         };
-        result.map_err(|error| ApiError::refuse_for_quota(error, "gateway.body_memory_limit"))
+        result.map_err(refuse_for_memory)
     }
+}
+
+fn refuse_for_memory(error: QuotaError) -> ApiError {
+    ApiError::refuse_for_quota(error, "gateway.body_memory_limit")
 }
 
 #[cfg(test)]

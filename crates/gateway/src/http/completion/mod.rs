@@ -4,6 +4,7 @@ mod choices;
 mod inline_budget;
 mod memory;
 mod steps;
+mod stored;
 mod stream;
 mod tokens;
 mod upload;
@@ -21,6 +22,7 @@ use self::choices::{ChoiceSubmitter, Choices};
 pub(super) use self::inline_budget::{has_inline_budget, is_light_tenant, record_inline_step};
 pub(super) use self::memory::{BodyMemory, MemoryCharge};
 use self::steps::{JobHandle, Progress, unwrap_job_result};
+use self::stored::UnsavedResponse;
 pub(super) use self::stream::EventStream;
 use self::stream::build_stream_response;
 pub(super) use self::upload::check_body_size;
@@ -33,10 +35,11 @@ use crate::answer::AnswerWriter;
 use crate::api::{Api, Operation};
 use crate::cpu_pool::CpuPool;
 use crate::driver::Submitter;
-use crate::error::ApiError;
+use crate::error::{ApiError, ErrorKind};
 use crate::metrics::Metrics;
 use crate::preparation::{Estimate, PreparedRequest};
-use crate::requests::{REFUSAL_CUTOFF, Resumption};
+use crate::requests::{REFUSAL_CUTOFF, Refusal, Resumption};
+use crate::storage::ResponseStore;
 use crate::tokenizer::Tokenizer;
 
 /// A request that is still being prepared at this age is submitted on an estimate.
@@ -57,6 +60,12 @@ pub(super) struct RequestHead {
 
 pub(super) type Response = http::Response<Either<Full<Bytes>, EventStream>>;
 
+/// Where the tokens of a submitted request go.
+struct Answer {
+    writer: AnswerWriter,
+    unsaved: Option<Box<UnsavedResponse>>,
+}
+
 /// Serves the completion requests whose headers were accepted.
 pub(crate) struct CompletionHandler {
     config: Arc<Config>,
@@ -64,6 +73,7 @@ pub(crate) struct CompletionHandler {
     cpu_pool: CpuPool,
     pub(super) body_memory: BodyMemory,
     pub(super) submitter: Submitter,
+    store: Option<Arc<ResponseStore>>,
     metrics: Arc<Metrics>,
 }
 
@@ -73,6 +83,7 @@ impl CompletionHandler {
         tokenizer: Arc<Tokenizer>,
         cpu_pool: CpuPool,
         submitter: Submitter,
+        store: Option<Arc<ResponseStore>>,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -81,6 +92,7 @@ impl CompletionHandler {
             tokenizer,
             cpu_pool,
             submitter,
+            store,
             metrics,
         })
     }
@@ -96,7 +108,7 @@ impl CompletionHandler {
         // Boxed, so that an open stream does not keep the memory of this stage.
         let mut result =
             Box::pin(self.submit_request(&head, incoming, socket, &mut record, &mut choices)).await;
-        if let Ok(writer) = &result {
+        if let Ok(Answer { writer, .. }) = &result {
             // The status line waits for the first token of a stream, and for every outcome otherwise.
             let min_count = if writer.is_streaming {
                 1
@@ -116,7 +128,7 @@ impl CompletionHandler {
                 .observe(latency.as_secs_f64());
         }
         let mut response = match result {
-            Ok(writer) => self.build_response(choices, writer, record),
+            Ok(answer) => self.build_response(head.api, choices, answer, record).await,
             Err(error) => record
                 .respond_with_error(head.api, &error)
                 .map(Either::Left),
@@ -139,7 +151,7 @@ impl CompletionHandler {
         socket: &SocketActivity,
         record: &mut RequestRecord,
         choices: &mut Choices,
-    ) -> Result<AnswerWriter, ApiError> {
+    ) -> Result<Answer, ApiError> {
         let upload = self
             .receive_body(head, incoming, socket, &mut record.arrived_at)
             .await?;
@@ -170,14 +182,11 @@ impl CompletionHandler {
             .requests
             .iter()
             .map(|request| request.deltas.clone());
-        Ok(AnswerWriter::new(
-            record.id,
-            &self.tokenizer,
-            model,
-            prepared,
-            charge,
-            delta_queues,
-        ))
+        let deadline = submitter.get_failure_time(prepared.limits);
+        let unsaved = self.create_unsaved_response(&head.tenant, &prepared, deadline);
+        let ids = (record.id, unsaved.as_ref().map(|unsaved| unsaved.id));
+        let writer = AnswerWriter::new(ids, &self.tokenizer, model, prepared, charge, delta_queues);
+        Ok(Answer { writer, unsaved })
     }
 
     /// Submits `choices` on an estimate if `job` takes too long. `read_at` is when the body was read.
@@ -195,17 +204,33 @@ impl CompletionHandler {
         }
         let estimate = tokio::select! {
             biased;
-            result = &mut job.result => return unwrap_job_result(result),
+            result = &mut job.result => return unwrap_job_result(result).map_err(convert_to_refusal),
             Some(estimate) = wait_for_estimate(job.estimates, submitter.arrived_at) => estimate,
             () = sleep_until(cutoff.into()) => return Err(ApiError::refuse_for_cpu()),
         };
+        // Its reservations would be useless, and would keep other requests out.
+        if estimate.needs_history
+            && self
+                .store
+                .as_deref()
+                .is_some_and(ResponseStore::probe_for_stall)
+        {
+            return Err(refuse_for_store());
+        }
         self.metrics.estimated_requests.inc();
         *choices = submitter.submit_estimate(estimate);
-        tokio::select! {
+        let result = tokio::select! {
             result = job.result => unwrap_job_result(result),
             // Without its prompt, a choice can only be refused or fail.
-            Err(error) = choices.wait_until_readable(1) => Err(error),
+            Err(error) = choices.wait_until_readable(1) => return Err(error),
+        };
+        if result
+            .as_ref()
+            .is_err_and(|error| error.kind == ErrorKind::Failed)
+        {
+            choices.wait_for_admission().await?;
         }
+        result
     }
 
     /// Returns the most tokens of a prompt and its answer that both the model and the workers allow.
@@ -226,35 +251,69 @@ impl CompletionHandler {
     }
 
     /// Unless the response is a stream, every choice must be complete.
-    fn build_response(
+    async fn build_response(
         &self,
+        api: Api,
         choices: Choices,
-        mut writer: AnswerWriter,
+        answer: Answer,
         mut record: RequestRecord,
     ) -> Response {
-        let max_tokens = writer.max_tokens;
+        let max_tokens = answer.writer.max_tokens;
         let fencing_token = choices.requests[0].read_progress(|progress| progress.fencing_token);
-        let mut response = if writer.is_streaming {
+        let mut response = if answer.writer.is_streaming {
             let client_timeout = self.config.gateway.client_timeout;
-            build_stream_response(client_timeout, choices, writer, record).map(Either::Right)
+            build_stream_response(client_timeout, choices, answer, record).map(Either::Right)
         } else {
-            let mut output = Vec::new();
-            for (index, request) in choices.requests.iter().enumerate() {
-                let (tokens, Some(Ok(completion))) = request.read_progress(|progress| {
-                    (
-                        std::mem::take(&mut progress.tokens),
-                        progress.outcome.take(),
-                    )
-                }) else {
-                    unreachable!("request {} is not complete", request.id);
-                };
-                writer.write_tokens(index, &tokens, Some(completion), &mut output);
-                record.record_completion(completion.finish_reason, writer.usage);
+            match write_whole_answer(&choices, answer, &mut record).await {
+                Ok(body) => build_json_response(body).map(Either::Left),
+                Err(error) => return record.respond_with_error(api, &error).map(Either::Left),
             }
-            build_json_response(writer.finish_output(output)).map(Either::Left)
         };
         insert_resumption_headers(response.headers_mut(), fencing_token, max_tokens);
         response
+    }
+}
+
+async fn write_whole_answer(
+    choices: &Choices,
+    Answer {
+        mut writer,
+        unsaved,
+    }: Answer,
+    record: &mut RequestRecord,
+) -> Result<Bytes, ApiError> {
+    let mut output = Vec::new();
+    for (index, request) in choices.requests.iter().enumerate() {
+        let (tokens, Some(Ok(completion))) = request.read_progress(|progress| {
+            (
+                std::mem::take(&mut progress.tokens),
+                progress.outcome.take(),
+            )
+        }) else {
+            unreachable!("request {} is not complete", request.id);
+        };
+        writer.write_tokens(index, &tokens, Some(completion), &mut output);
+    }
+    if let Some(unsaved) = unsaved {
+        unsaved.save(&writer).await?;
+    }
+    writer.write_end(&mut output);
+    record.record_completion(writer.usage);
+    Ok(writer.finish_output(output))
+}
+
+fn refuse_for_store() -> ApiError {
+    ApiError {
+        message: "the request was refused: the response store is unavailable".into(),
+        ..Refusal::Unavailable.into()
+    }
+}
+
+/// Only an admitted request can fail, so a failure of the store before admission is a refusal.
+fn convert_to_refusal(error: ApiError) -> ApiError {
+    match error.kind {
+        ErrorKind::Failed => refuse_for_store(),
+        _ => error,
     }
 }
 

@@ -10,10 +10,12 @@ use tokio::sync::{oneshot, watch};
 use super::inline_budget::{has_inline_budget, record_inline_step};
 use super::upload::Upload;
 use super::{CompletionHandler, MemoryCharge, RequestHead};
-use crate::api::Operation;
+use crate::api::{Api, Operation};
 use crate::cpu_pool::Job;
 use crate::error::ApiError;
+use crate::parsing::reject_previous_response;
 use crate::preparation::{Estimate, PreparedRequest, Preparer, Stage};
+use crate::storage::{ResponseId, ResponseStore};
 
 /// A request that waited this long for its HTTP thread shows that the gateway is busy.
 const BUSY_WAIT: Duration = Duration::from_millis(2);
@@ -74,7 +76,9 @@ impl CompletionHandler {
             estimate_sender,
             result_sender,
         };
-        self.cpu_pool.submit(tenant, Box::new(job));
+        if let Some(job) = Box::new(job).start_loading() {
+            self.cpu_pool.submit(tenant, job);
+        }
         Ok(Progress::Queued(JobHandle { result, estimates }))
     }
 
@@ -98,11 +102,20 @@ impl CompletionHandler {
         let preparer = self.create_preparer(head);
         let progress = preparer.run_step(stage)?;
         match &progress {
-            ControlFlow::Continue(Stage::Render(request)) if request.options.returns_token_ids => {
-                let id_bytes = (request.body.get_total_bytes() * JSON_BYTES_PER_TEXT_BYTE)
-                    .min(preparer.context_limit as usize * JSON_BYTES_PER_ID);
-                let byte_count = charge.get_amount() + id_bytes;
-                self.body_memory.grow_charge(charge, byte_count)?;
+            ControlFlow::Continue(Stage::Render(request)) => {
+                let mut byte_count = request.get_total_bytes() - request.body.get_total_bytes();
+                if request.options.returns_token_ids {
+                    byte_count += (request.get_total_bytes() * JSON_BYTES_PER_TEXT_BYTE)
+                        .min(preparer.context_limit as usize * JSON_BYTES_PER_ID);
+                }
+                // It keeps its input and instructions until its answer ends.
+                if head.api == Api::Responses {
+                    self.body_memory.check_reserve()?;
+                }
+                if byte_count > 0 {
+                    self.body_memory
+                        .grow_charge(charge, charge.get_amount() + byte_count)?;
+                }
             }
             ControlFlow::Continue(Stage::Tokenize(_, text)) => {
                 charge.resize(charge.get_amount().max(text.get_total_bytes()));
@@ -138,6 +151,40 @@ struct PreparationJob {
     result_sender: oneshot::Sender<Preparation>,
 }
 
+impl PreparationJob {
+    /// Returns the job unless it needs a stored history. It then returns to the pool once it has that.
+    fn start_loading(self: Box<Self>) -> Option<Box<dyn Job>> {
+        let Some(id) = self.stage.get_unloaded_response() else {
+            return Some(self);
+        };
+        let store = self
+            .handler
+            .store
+            .clone()
+            .expect("parsing has checked for a store");
+        store.runtime.spawn(self.load_history(store.clone(), id));
+        None
+    }
+
+    async fn load_history(mut self: Box<Self>, store: Arc<ResponseStore>, id: ResponseId) {
+        let result = tokio::select! {
+            result = store.load_history(self.head.tenant.clone(), id) => result,
+            () = self.result_sender.closed() => return,
+        };
+        match result.and_then(|history| history.ok_or_else(reject_previous_response)) {
+            Ok(history) => {
+                if let Stage::Render(request) = &mut self.stage {
+                    request.set_history(history);
+                }
+                let (handler, tenant) =
+                    (self.handler.clone(), TenantId::from_name(&self.head.tenant));
+                handler.cpu_pool.submit(tenant, self);
+            }
+            Err(error) => _ = self.result_sender.send(Err(error)),
+        }
+    }
+}
+
 impl Job for PreparationJob {
     fn get_remaining_bytes(&self) -> usize {
         self.stage.get_remaining_bytes()
@@ -160,7 +207,7 @@ impl Job for PreparationJob {
             Ok(ControlFlow::Continue(stage)) => {
                 self.estimate_sender.send_replace(stage.get_estimate());
                 self.stage = stage;
-                return Some(self);
+                return self.start_loading();
             }
             Ok(ControlFlow::Break(prepared)) => Ok((prepared, self.charge)),
             Err(error) => Err(error),

@@ -6,12 +6,16 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use http::{HeaderValue, Response, header};
 use hyper::body::{Body, Frame};
 
+use super::Answer;
 use super::choices::Choices;
+use super::stored::UnsavedResponse;
 use crate::answer::AnswerWriter;
 use crate::driver::OpenRequest;
+use crate::error::ApiError;
 use crate::http::pace::get_transfer_time;
 use crate::http::record::RequestRecord;
 
@@ -25,13 +29,15 @@ pub(crate) struct EventStream {
     /// Swapped with the driver's buffer, so that neither side allocates for each chunk.
     tokens: Vec<u32>,
     max_chunk_bytes: usize,
-    is_finished: bool,
+    unsaved: Option<Box<UnsavedResponse>>,
+    /// Replaces `unsaved` after the last token.
+    saving: Option<BoxFuture<'static, Result<(), ApiError>>>,
 }
 
 pub(super) fn build_stream_response(
     client_timeout: Duration,
     choices: Choices,
-    writer: AnswerWriter,
+    Answer { writer, unsaved }: Answer,
     record: RequestRecord,
 ) -> Response<EventStream> {
     let stream = EventStream {
@@ -41,7 +47,8 @@ pub(super) fn build_stream_response(
         record,
         tokens: Vec::new(),
         max_chunk_bytes: 0,
-        is_finished: false,
+        unsaved,
+        saving: None,
     };
     let mut response = Response::new(stream);
     let headers = response.headers_mut();
@@ -65,7 +72,7 @@ impl EventStream {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.is_finished
+        self.writer.has_ended
     }
 
     /// Appends the chunk of `tokens` that bypass the sole request's buffer. It must not be the first.
@@ -82,34 +89,9 @@ impl EventStream {
     /// Must not be called once `is_finished`.
     pub fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<Bytes> {
         let mut output = Vec::new();
-        for (index, request) in self.choices.requests.iter().enumerate() {
-            self.tokens.clear();
-            let Poll::Ready(outcome) = request.poll_progress(context, |progress| {
-                std::mem::swap(&mut self.tokens, &mut progress.tokens);
-                // Tokens that precede a failure are delivered first, for a client that resumes.
-                progress
-                    .outcome
-                    .take_if(|outcome| outcome.is_ok() || self.tokens.is_empty())
-            }) else {
-                continue;
-            };
-            match outcome.transpose() {
-                Ok(completion) => {
-                    self.writer
-                        .write_tokens(index, &self.tokens, completion, &mut output);
-                    if let Some(completion) = completion {
-                        self.record
-                            .record_completion(completion.finish_reason, self.writer.usage);
-                        self.is_finished = self.writer.usage.is_final();
-                    }
-                }
-                Err(error) => {
-                    self.record.record_error(&error);
-                    self.writer.write_error(&error, &mut output);
-                    self.is_finished = true;
-                    break;
-                }
-            }
+        if let Err(error) = self.write_ready_events(context, &mut output) {
+            self.record.record_error(&error);
+            self.writer.write_error(&error, &mut output);
         }
         if output.is_empty() {
             return Poll::Pending;
@@ -117,6 +99,42 @@ impl EventStream {
         let data = self.writer.finish_output(output);
         self.max_chunk_bytes = self.max_chunk_bytes.max(data.len());
         Poll::Ready(data)
+    }
+
+    fn write_ready_events(
+        &mut self,
+        context: &mut Context<'_>,
+        output: &mut Vec<u8>,
+    ) -> Result<(), ApiError> {
+        for (index, request) in self.choices.requests.iter().enumerate() {
+            self.tokens.clear();
+            let poll = request.poll_progress(context, |progress| {
+                std::mem::swap(&mut self.tokens, &mut progress.tokens);
+                // Tokens that precede a failure are delivered first, for a client that resumes.
+                progress
+                    .outcome
+                    .take_if(|outcome| outcome.is_ok() || self.tokens.is_empty())
+                    .transpose()
+            })?;
+            if let Poll::Ready(completion) = poll {
+                self.writer
+                    .write_tokens(index, &self.tokens, completion, output);
+            }
+        }
+        if !self.writer.usage.is_final() {
+            return Ok(());
+        }
+        if let Some(unsaved) = self.unsaved.take() {
+            self.saving = Some(unsaved.save(&self.writer));
+        }
+        if let Some(saving) = &mut self.saving
+            && saving.as_mut().poll(context)?.is_pending()
+        {
+            return Ok(());
+        }
+        self.writer.write_end(output);
+        self.record.record_completion(self.writer.usage);
+        Ok(())
     }
 }
 
@@ -128,13 +146,13 @@ impl Body for EventStream {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        if self.is_finished {
+        if self.writer.has_ended {
             return Poll::Ready(None);
         }
         (self.poll_chunk(context)).map(|data| Some(Ok(Frame::data(data))))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.is_finished
+        self.writer.has_ended
     }
 }

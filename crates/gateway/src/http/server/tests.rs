@@ -78,6 +78,7 @@ async fn start_server_with_tokenizer(
         tokenizer,
         cpu_pool,
         submitter,
+        None,
         metrics.clone(),
     );
     let credentials = watch_credentials(&config.security, &options.reloader).unwrap();

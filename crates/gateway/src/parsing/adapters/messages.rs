@@ -186,10 +186,9 @@ pub(in crate::parsing) fn adapt_request(
         request.tool_choice,
         &mut fields,
     )?;
-    let conversation = SourceConversation {
+    let conversation = SourceConversation::Messages {
         system: request.system,
-        turns: request.messages.into(),
-        convert: convert_messages,
+        messages: request.messages.into(),
     };
     Ok(AdaptedRequest {
         conversation: Some(conversation),
@@ -256,7 +255,7 @@ fn set_tools(
     Ok(())
 }
 
-fn convert_messages(
+pub(in crate::parsing) fn convert_messages(
     system: Value,
     mut messages: Value,
     fields: &mut Fields,

@@ -15,6 +15,7 @@ use serde_json::{Map, Value, json};
 
 use super::describe_syntax_error;
 use super::fields::{FieldTable, Fields};
+use super::stored_turn::TurnStorage;
 use crate::error::ApiError;
 use crate::json::parse_with_literals;
 use crate::tokenizer::Message;
@@ -28,11 +29,16 @@ const CHAT_ONLY_FIELDS: FieldTable = &[
 ];
 
 /// A conversation in the form of its API.
-pub(super) struct SourceConversation {
-    pub system: Value,
-    pub turns: Value,
-    /// Sets the messages of the fields from `system` and `turns`.
-    pub convert: fn(Value, Value, &mut Fields) -> Result<(), ApiError>,
+pub(super) enum SourceConversation {
+    Responses {
+        instructions: Value,
+        /// An array of items.
+        input: Value,
+    },
+    Messages {
+        system: Value,
+        messages: Value,
+    },
 }
 
 pub(super) struct AdaptedRequest {
@@ -41,6 +47,7 @@ pub(super) struct AdaptedRequest {
     pub conversation: Option<SourceConversation>,
     /// An object with the request's fields that its response repeats.
     pub echoed_fields: Option<Value>,
+    pub storage: TurnStorage,
 }
 
 impl From<Fields> for AdaptedRequest {
@@ -49,6 +56,7 @@ impl From<Fields> for AdaptedRequest {
             fields,
             conversation: None,
             echoed_fields: None,
+            storage: TurnStorage::default(),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Requests of OpenAI's Responses API.
 
+use kvfleet_config::GatewayConfig;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
@@ -11,14 +12,10 @@ use crate::error::ApiError;
 use crate::parsing::cache_options::{BREAKPOINT_KEY, validate_breakpoint};
 use crate::parsing::fields::{FieldTable, Fields, UNSUPPORTED_CAUSE, reject_fields};
 use crate::parsing::reject_empty;
+use crate::parsing::stored_turn::{TurnStorage, reject_previous_response};
+use crate::storage::ResponseId;
 
-const STATEFUL_FIELDS: FieldTable = &[
-    ("background", &["false"]),
-    ("conversation", &[]),
-    ("previous_response_id", &[]),
-    ("prompt", &[]),
-];
-const UNSUPPORTED_FIELDS: FieldTable = &[("personality", &[])];
+const UNSUPPORTED_FIELDS: FieldTable = &[("personality", &[]), ("prompt", &[])];
 const UNSUPPORTED_REASONING_FIELDS: FieldTable = &[
     ("context", &["\"auto\""]),
     ("experimental", &["{}"]),
@@ -33,6 +30,8 @@ struct Request {
     input: Value,
     instructions: Option<String>,
     max_output_tokens: Option<u32>,
+    previous_response_id: Option<String>,
+    store: Option<bool>,
     include: Option<Vec<String>>,
     reasoning: Option<Reasoning>,
     text: Option<TextConfig>,
@@ -122,10 +121,11 @@ enum Part {
     },
 }
 
-pub(in crate::parsing) fn adapt_request(structure: &[u8]) -> Result<AdaptedRequest, ApiError> {
+pub(in crate::parsing) fn adapt_request(
+    structure: &[u8],
+    config: &GatewayConfig,
+) -> Result<AdaptedRequest, ApiError> {
     let body = parse_object(structure)?;
-    let cause = "responses are not stored, so send the whole conversation as `input`";
-    reject_fields(&body, STATEFUL_FIELDS, cause)?;
     reject_fields(&body, UNSUPPORTED_FIELDS, UNSUPPORTED_CAUSE)?;
     let echoed_fields = Some(select_echoed_fields(&body));
     let request: Request = deserialize_value("", body)?;
@@ -155,15 +155,38 @@ pub(in crate::parsing) fn adapt_request(structure: &[u8]) -> Result<AdaptedReque
         fields.set_other_field("verbosity", text.verbosity);
         fields.set_other_field("response_format", text.format.map(convert_format));
     }
-    let conversation = SourceConversation {
-        system: request.instructions.filter(|text| !text.is_empty()).into(),
-        turns: request.input,
-        convert: convert_input,
+    let input = match request.input {
+        text @ Value::String(_) => json!([{"role": "user", "content": text}]),
+        Value::Array(items) if !items.is_empty() => items.into(),
+        Value::Array(_) | Value::Null => return Err(reject_empty("input")),
+        _ => {
+            return Err(ApiError::reject_value(
+                "`input` must be a string or an array",
+            ));
+        }
     };
+    let previous_id = match request.previous_response_id {
+        Some(_) if config.get_response_store().is_none() => {
+            return Err(ApiError::reject_unsupported(
+                "`previous_response_id` needs gateway.response_store; send the whole conversation as `input`",
+            ));
+        }
+        Some(id) => Some(ResponseId::parse(&id).ok_or_else(reject_previous_response)?),
+        None => None,
+    };
+    let instructions = request.instructions.filter(|text| !text.is_empty()).into();
     Ok(AdaptedRequest {
         fields,
-        conversation: Some(conversation),
+        conversation: Some(SourceConversation::Responses {
+            instructions,
+            input,
+        }),
         echoed_fields,
+        storage: TurnStorage {
+            is_stored: request.store,
+            previous_id,
+            history: None,
+        },
     })
 }
 
@@ -173,6 +196,7 @@ fn select_echoed_fields(body: &Map<String, Value>) -> Value {
         "max_output_tokens": null,
         "metadata": {},
         "parallel_tool_calls": true,
+        "previous_response_id": null,
         "prompt_cache_key": null,
         "prompt_cache_retention": null,
         "reasoning": null,
@@ -200,27 +224,30 @@ fn convert_format(mut format: Map<String, Value>) -> Value {
     json!({"type": "json_schema", "json_schema": format})
 }
 
-fn convert_input(
-    instructions: Value,
-    mut input: Value,
-    fields: &mut Fields,
-) -> Result<(), ApiError> {
-    for item in input
+fn deserialize_items(path: &str, mut items: Value) -> Result<Vec<Item>, ApiError> {
+    let deserialize_item = |(index, item): (usize, &mut Value)| {
+        if let Value::Object(item) = item {
+            item.entry("type").or_insert("message".into());
+        }
+        deserialize_value(format_args!("{path}[{index}]"), item.take())
+    };
+    items
         .as_array_mut()
         .into_iter()
         .flatten()
-        .filter_map(Value::as_object_mut)
-    {
-        item.entry("type").or_insert("message".into());
-    }
-    let items = deserialize_list("input", input, |text| Item::Message {
-        role: Role::User,
-        content: text.into(),
-        status: None,
-    })?;
-    if items.is_empty() {
-        return Err(reject_empty("input"));
-    }
+        .enumerate()
+        .map(deserialize_item)
+        .collect()
+}
+
+pub(in crate::parsing) fn convert_input(
+    instructions: Value,
+    earlier_items: Vec<Value>,
+    input: Value,
+    fields: &mut Fields,
+) -> Result<(), ApiError> {
+    let earlier_items = deserialize_items("previous_response_id", earlier_items.into())?;
+    let items = deserialize_items("input", input)?;
     let is_unfinished = matches!(
         items.last(),
         Some(Item::Message { status: Some(status), .. }) if status != "completed"
@@ -229,7 +256,11 @@ fn convert_input(
     if !instructions.is_null() {
         turns.push(Turn::new(Role::System, vec![instructions]));
     }
-    for (index, item) in items.into_iter().enumerate() {
+    for (index, item) in earlier_items
+        .into_iter()
+        .enumerate()
+        .chain(items.into_iter().enumerate())
+    {
         append_item(&mut turns, index, item)?;
     }
     if is_unfinished && turns.last().is_some_and(Turn::is_continuable) {

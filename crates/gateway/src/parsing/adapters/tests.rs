@@ -170,7 +170,7 @@ fn errors_of_a_response_name_its_fields() {
         ("input", "7", "`input` must be"),
         ("input", r#"[{"type":"item_reference"}]"#, "`input[0]"),
         ("input", image, "`input[0].content[0]"),
-        ("previous_response_id", r#""resp_1""#, "not stored"),
+        ("previous_response_id", r#""resp_1""#, "response_store"),
         ("background", "true", "`background`"),
         ("truncation", r#""auto""#, "`truncation`"),
         ("max_output_tokens", "0", "`max_output_tokens` is 0"),

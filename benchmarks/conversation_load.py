@@ -1,0 +1,162 @@
+#!/usr/bin/env python3
+"""Compares follow-ups by `previous_response_id` with resent ones, under a load like `rated`.
+
+    kvfleet up --prefill 8 --decode 12 --gateways 3 &
+    benchmarks/conversation_load.py 8000 8001 8002
+
+Half of the conversations are stored. Their text is random paragraphs of this project's
+documents. This script does not verify the answers.
+"""
+
+import argparse
+import asyncio
+import json
+import math
+import random
+import time
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import text_load as workload
+
+BYTES_PER_TOKEN = 4
+LONG_TURN_COUNT = 50
+LONG_FOLLOW_UP_SHARE = 0.1
+
+
+@dataclass
+class Conversation:
+    is_stored: bool
+    items: list[Any]
+    previous_id: str | None = None
+
+
+@dataclass
+class Sample:
+    body_bytes: int
+    first_token_seconds: float = math.inf
+    prompt_tokens: int = 0
+    cached_tokens: int = 0
+
+
+class LoadGenerator:
+    def __init__(self, ports: list[int], seed: int) -> None:
+        self.ports, self.random = ports, random.Random(seed)
+        paths = sorted(Path(__file__).resolve().parents[1].glob("docs/*.md"))
+        blocks = (block for path in paths for block in path.read_text().split("\n\n"))
+        self.paragraphs = [block + "\n\n" for block in blocks if block[:1].isalpha()]
+        self.idle_conversations: list[Conversation] = []
+        self.samples: dict[str, list[Sample]] = defaultdict(list)
+
+    def generate_text(self, token_count: float) -> str:
+        text = ""
+        while len(text) < token_count * BYTES_PER_TOKEN:
+            text += self.random.choice(self.paragraphs)
+        return text
+
+    async def send_turn(
+        self, conversation: Conversation, input_tokens: float, output_tokens: int
+    ) -> tuple[Conversation | None, Sample]:
+        """Return the longer conversation, unless the request was refused or failed."""
+        message = {"role": "user", "content": self.generate_text(input_tokens)}
+        items = [*conversation.items, message]
+        body = json.dumps(
+            {
+                "input": items,
+                "previous_response_id": conversation.previous_id,
+                "store": conversation.is_stored,
+                "max_output_tokens": output_tokens,
+                "ignore_eos": True,
+                "stream": True,
+            }
+        )
+        port, start_time = self.random.choice(self.ports), time.monotonic()
+        first_token_time, data = await workload.read_stream(port, "/v1/responses", body)
+        response = json.loads(data).get("response", {})
+        if not (usage := response.get("usage")):
+            return None, Sample(len(body))
+        cached_tokens = usage["input_tokens_details"]["cached_tokens"]
+        sample = Sample(
+            len(body),
+            first_token_time - start_time,
+            usage["input_tokens"],
+            cached_tokens,
+        )
+        if conversation.is_stored:
+            return Conversation(True, [], response["id"]), sample
+        return Conversation(False, items + response["output"]), sample
+
+    async def create_long_conversation(self, is_stored: bool) -> Conversation:
+        conversation = Conversation(is_stored, [])
+        token_count = workload.MEAN_DOCUMENT_TOKENS
+        for _ in range(LONG_TURN_COUNT - 1):
+            longer, _ = await self.send_turn(conversation, token_count, 1)
+            if longer is None:
+                raise RuntimeError("the idle cluster did not complete a request")
+            conversation, token_count = longer, workload.QUESTION_TOKENS
+        return conversation
+
+    async def send_request(
+        self, long_conversations: list[Conversation], is_scored: bool
+    ) -> None:
+        draw, idle = self.random.random(), self.idle_conversations
+        token_count: float = workload.QUESTION_TOKENS - workload.OUTPUT_TOKENS
+        if draw < workload.UPLOAD_SHARE:
+            group, conversation = "upload", Conversation(self.random.random() < 0.5, [])
+            token_count = workload.draw_document_tokens(self.random)
+        elif draw > 1 - LONG_FOLLOW_UP_SHARE or not idle:
+            group = f"turn {LONG_TURN_COUNT}"
+            conversation = self.random.choice(long_conversations)
+        else:
+            group = "follow-up"
+            conversation = idle.pop(self.random.randrange(len(idle)))
+        longer, sample = await self.send_turn(
+            conversation, token_count, workload.OUTPUT_TOKENS
+        )
+        if longer and conversation not in long_conversations:
+            idle.append(longer)
+        if is_scored:
+            kind = "stored" if conversation.is_stored else "resent"
+            self.samples[f"{group}, {kind}"].append(sample)
+
+
+def format_samples(samples: list[Sample]) -> str:
+    times = sorted(sample.first_token_seconds for sample in samples)
+    good_count = sum(time <= workload.FIRST_TOKEN_TARGET_SECONDS for time in times)
+    median, p99 = (1000 * times[int(len(times) * share)] for share in (0.5, 0.99))
+    prompt_tokens = sum(sample.prompt_tokens for sample in samples)
+    hit_ratio = sum(sample.cached_tokens for sample in samples) / max(prompt_tokens, 1)
+    return (
+        f"{len(times)} requests, {good_count / len(times):.2%} good, "
+        f"{hit_ratio:.2%} hits, TTFT p50 {median:.0f} ms and p99 {p99:.0f} ms, "
+        f"bodies up to {max(sample.body_bytes for sample in samples)} bytes"
+    )
+
+
+async def run_load(args: argparse.Namespace) -> None:
+    generator = LoadGenerator(args.ports, args.seed)
+    long_conversations = [
+        await generator.create_long_conversation(is_stored)
+        for is_stored in (False, True)
+    ]
+    start_time, offset = time.monotonic(), 0.0
+    async with asyncio.TaskGroup() as tasks:
+        while offset < args.warm_up_seconds + args.seconds:
+            await asyncio.sleep(start_time + offset - time.monotonic())
+            is_scored = offset >= args.warm_up_seconds
+            tasks.create_task(generator.send_request(long_conversations, is_scored))
+            offset += generator.random.expovariate(args.rate)
+    for group, samples in sorted(generator.samples.items()):
+        print(f"{group}: {format_samples(samples)}")
+
+
+def main() -> None:
+    parser = workload.create_parser(__doc__)
+    parser.add_argument("ports", type=int, nargs="+", help="of local gateways")
+    asyncio.run(run_load(parser.parse_args()))
+
+
+if __name__ == "__main__":
+    main()

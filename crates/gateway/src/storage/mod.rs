@@ -1,0 +1,210 @@
+//! Stored responses, which `previous_response_id` continues. Their text cannot be recomputed, so it is
+//! kept in an object store that all gateways share. See `journal/stored-responses.md`.
+
+mod expiry;
+mod id;
+mod records;
+#[cfg(test)]
+mod tests;
+
+use std::os::unix::fs::DirBuilderExt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use bytes::Bytes;
+use http::StatusCode;
+use kvfleet_config::GatewayConfig;
+use object_store::ObjectStore;
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::AbortOnDropHandle;
+
+pub(crate) use self::id::ResponseId;
+use self::records::Records;
+pub(crate) use self::records::{History, StoredInput, StoredOutput};
+use crate::clock::get_unix_time;
+use crate::error::{ApiError, ErrorKind};
+
+/// The longest wait for the store in one call, retries included.
+const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The same for a history, whose request may hold reservations meanwhile.
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A store is stalled while a probe has had no answer for this long.
+const STALL_THRESHOLD: Duration = Duration::from_millis(250);
+
+/// The store's I/O runs on a thread of its own, so that it never delays a request that does not use it.
+pub(crate) struct ResponseStore {
+    records: Arc<Records>,
+    retention: Duration,
+    /// Present while a probe waits for its answer.
+    probe_started_at: Arc<Mutex<Option<Instant>>>,
+    pub runtime: Handle,
+    _stop_guard: DropGuard,
+}
+
+impl ResponseStore {
+    /// Returns `None` if `config` stores no responses. An S3 bucket need not be reachable yet.
+    pub fn open(config: &GatewayConfig) -> anyhow::Result<Option<Self>> {
+        let Some(location) = config.get_response_store() else {
+            return Ok(None);
+        };
+        let objects = open_objects(location)
+            .with_context(|| format!("cannot open gateway.response_store {location:?}"))?;
+        let records = Arc::new(Records::new(objects));
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        runtime.spawn(expiry::remove_expired_periodically(records.clone()));
+        let (handle, stop) = (runtime.handle().clone(), CancellationToken::new());
+        let stop_guard = stop.clone().drop_guard();
+        std::thread::Builder::new()
+            .name("response-store".into())
+            .spawn(move || {
+                runtime.block_on(stop.cancelled());
+                runtime.shutdown_background();
+            })?;
+        Ok(Some(Self {
+            records,
+            retention: config.response_retention,
+            probe_started_at: Arc::default(),
+            runtime: handle,
+            _stop_guard: stop_guard,
+        }))
+    }
+
+    /// `byte_count` is [`ResponseId::byte_count`] without the ancestors' turns.
+    pub fn create_id(
+        &self,
+        input: &StoredInput,
+        prompt_tokens: u32,
+        byte_count: usize,
+    ) -> ResponseId {
+        ResponseId {
+            conversation: (input.ancestors.first())
+                .map_or_else(rand::random, |parent| parent.conversation),
+            secret: rand::random(),
+            expires_at: get_unix_time() + self.retention.as_secs(),
+            prompt_tokens,
+            byte_count: (input.history_bytes + byte_count)
+                .try_into()
+                .unwrap_or(u32::MAX),
+        }
+    }
+
+    /// Starts a probe unless one is waiting, and returns whether the store is stalled.
+    pub fn probe_for_stall(&self) -> bool {
+        let start_probe = || {
+            let (records, started_at) = (self.records.clone(), self.probe_started_at.clone());
+            self.runtime.spawn(async move {
+                while !matches!(
+                    timeout(HISTORY_TIMEOUT, records.send_probe()).await,
+                    Ok(Ok(()))
+                ) {
+                    sleep(STALL_THRESHOLD).await;
+                }
+                *started_at.lock() = None;
+            });
+            Instant::now()
+        };
+        let started_at = *self.probe_started_at.lock().get_or_insert_with(start_probe);
+        started_at.elapsed() > STALL_THRESHOLD
+    }
+
+    /// Succeeds once the response is durable, and fails by `deadline`.
+    pub fn save_response(
+        &self,
+        tenant: String,
+        id: ResponseId,
+        (input, output): (Arc<StoredInput>, StoredOutput),
+        deadline: Instant,
+    ) -> impl Future<Output = Result<(), ApiError>> + use<> {
+        let max_wait = STORE_TIMEOUT.min(deadline - Instant::now());
+        self.run_task(max_wait, move |records| async move {
+            records
+                .write_response(&tenant, id, &input, output, get_unix_time())
+                .await
+        })
+    }
+
+    /// Returns `None` unless the response and all its ancestors exist.
+    pub async fn load_history(
+        &self,
+        tenant: String,
+        id: ResponseId,
+    ) -> Result<Option<History>, ApiError> {
+        self.run_task(HISTORY_TIMEOUT, move |records| async move {
+            records.read_history(&tenant, id, get_unix_time()).await
+        })
+        .await
+    }
+
+    /// Returns the JSON of the response, if it exists.
+    pub async fn load_response(
+        &self,
+        tenant: String,
+        id: ResponseId,
+    ) -> Result<Option<Bytes>, ApiError> {
+        self.run_task(STORE_TIMEOUT, move |records| async move {
+            records.read_response(&tenant, id, get_unix_time()).await
+        })
+        .await
+    }
+
+    /// Returns whether the response existed.
+    pub async fn delete_response(&self, tenant: String, id: ResponseId) -> Result<bool, ApiError> {
+        self.run_task(STORE_TIMEOUT, move |records| async move {
+            records.delete_response(&tenant, id).await
+        })
+        .await
+    }
+
+    fn run_task<T, F, S>(
+        &self,
+        max_wait: Duration,
+        start_task: S,
+    ) -> impl Future<Output = Result<T, ApiError>> + use<T, F, S>
+    where
+        T: Send + 'static,
+        F: Future<Output = anyhow::Result<T>> + Send + 'static,
+        S: FnOnce(Arc<Records>) -> F,
+    {
+        let task = AbortOnDropHandle::new(self.runtime.spawn(start_task(self.records.clone())));
+        async move {
+            let result: anyhow::Result<T> = async { timeout(max_wait, task).await?? }.await;
+            result.map_err(|error| {
+                tracing::warn!("the response store failed: {error:#}");
+                ApiError {
+                    status: StatusCode::BAD_GATEWAY,
+                    kind: ErrorKind::Failed,
+                    code: "store_failed",
+                    message: "the response store failed or did not answer in time".into(),
+                }
+            })
+        }
+    }
+}
+
+fn open_objects(location: &str) -> anyhow::Result<Box<dyn ObjectStore>> {
+    if let Some(path) = location.strip_prefix("s3://") {
+        let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+        let bucket = AmazonS3Builder::from_env()
+            .with_bucket_name(bucket)
+            .build()?;
+        return Ok(Box::new(PrefixStore::new(bucket, prefix)));
+    }
+    std::fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(location)?;
+    let directory = LocalFileSystem::new_with_prefix(location)?;
+    Ok(Box::new(
+        directory.with_fsync(true).with_automatic_cleanup(true),
+    ))
+}

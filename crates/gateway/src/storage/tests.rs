@@ -1,0 +1,107 @@
+use futures::TryStreamExt;
+use object_store::ObjectStoreExt;
+use serde_json::json;
+
+use super::expiry::{REMOVAL_DELAY_SECONDS, remove_expired};
+use super::records::{LATE_WRITE_SECONDS, MAX_LISTED_ANCESTORS};
+use super::*;
+
+const DAY: u64 = 86_400;
+
+fn open_records() -> (Records, tempfile::TempDir) {
+    let directory = tempfile::tempdir().unwrap();
+    let objects = open_objects(directory.path().to_str().unwrap()).unwrap();
+    (Records::new(objects), directory)
+}
+
+/// Appends a turn whose input is its number, and which expires a day after `now`.
+async fn append_turn(records: &Records, history: History, now: u64) -> anyhow::Result<ResponseId> {
+    let id = ResponseId {
+        conversation: 1,
+        secret: rand::random(),
+        expires_at: now + DAY,
+        prompt_tokens: 1,
+        byte_count: 1,
+    };
+    let input = StoredInput {
+        salt: 7,
+        history_bytes: 0,
+        items: format!("[{}]", history.turns.len()).into(),
+        ancestors: history.recent_ids,
+    };
+    let output = StoredOutput {
+        items: vec![json!("a")],
+        response: "{}".into(),
+    };
+    records
+        .write_response("tenant", id, &input, output, now)
+        .await?;
+    Ok(id)
+}
+
+async fn read_history(records: &Records, id: ResponseId, now: u64) -> Option<History> {
+    records.read_history("tenant", id, now).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_history_has_every_turn_or_none() {
+    let records = Records::new(Box::new(object_store::memory::InMemory::new()));
+    let (mut history, mut ids) = (History::default(), Vec::new());
+    for _ in 0..2 * MAX_LISTED_ANCESTORS + 3 {
+        ids.push(append_turn(&records, history, 0).await.unwrap());
+        history = read_history(&records, ids[ids.len() - 1], 0).await.unwrap();
+        let expected = (0..ids.len()).map(|index| format!(r#"[{index},"a"]"#));
+        assert_eq!(history.turns, Vec::from_iter(expected));
+    }
+    assert!(records.delete_response("tenant", ids[1]).await.unwrap());
+    assert!(read_history(&records, ids[0], 0).await.is_some());
+    assert!(
+        read_history(&records, ids[ids.len() - 1], 0)
+            .await
+            .is_none()
+    );
+}
+
+#[tokio::test]
+async fn a_conversation_is_removed_only_after_its_last_response_has_expired() {
+    let (records, _directory) = open_records();
+    let first = append_turn(&records, History::default(), 0).await.unwrap();
+    let read_first = async || read_history(&records, first, DAY).await.unwrap();
+    let second = append_turn(&records, read_first().await, DAY)
+        .await
+        .unwrap();
+    append_turn(&records, read_first().await, DAY + LATE_WRITE_SECONDS + 1)
+        .await
+        .unwrap_err();
+
+    remove_expired(&records, 2 * DAY).await.unwrap();
+    assert!(read_history(&records, first, 2 * DAY).await.is_none());
+    assert_eq!(
+        read_history(&records, second, 2 * DAY)
+            .await
+            .unwrap()
+            .turns
+            .len(),
+        2
+    );
+
+    remove_expired(&records, 2 * DAY + REMOVAL_DELAY_SECONDS)
+        .await
+        .unwrap();
+    let objects: Vec<_> = records.objects.list(None).try_collect().await.unwrap();
+    assert_eq!(objects, []);
+}
+
+#[tokio::test]
+async fn a_turn_of_format_1_is_read_and_one_of_a_later_format_fails() {
+    let (records, _directory) = open_records();
+    let id = ResponseId::parse(&format!("resp_{}", "0".repeat(74))).unwrap();
+    let path = format!("conversations/fc82de9e8db92faa6d3b8f3f18ae9b03/{id}.turn").into();
+    for version in [1, 2] {
+        let turn = format!("{{\"version\":{version},\"salt\":7,\"ancestors\":[]}}\n[1]");
+        records.objects.put(&path, turn.into()).await.unwrap();
+        let history = records.read_history("tenant", id, 0).await.ok();
+        let actual = history.map(|history| history.unwrap().turns);
+        assert_eq!(actual, (version == 1).then(|| vec!["[1]".into()]));
+    }
+}
