@@ -16,10 +16,14 @@ requests and reservations carry its hash, and block keys cover the version.
 | A gateway asks, and a scheduler answers, only its own deployment | `RequestManager`, `Scheduler::handle_connection`, `validate_message` | A plan with other workers |
 | Another deployment's worker has no role at a scheduler | `Session::filter_report` | The same. It still holds and serves blocks. |
 | A reservation names its deployment | `Attempt::parse` | Wrong blocks under a key, whatever the scheduler did |
+| `x-cache-epoch` names the deployment | `parse_epoch` | A client that continues an answer on another version's gateway. The first version missed this path. |
 | The version is part of the namespace | `derive_namespace` | A hit across versions, also where no digest tells the weights apart |
 
 Each process still has one `[model]`, so a deployment needs a gateway and a scheduler of its own. That gives
 it its own load view, admission and roles without any change to the planner.
+
+On 16 elastic worker processes, each version got the same 443 requests while four workers were killed and
+restarted with the other version. 885 were good and verified, and one was refused.
 
 ## Choices
 

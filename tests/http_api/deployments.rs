@@ -1,11 +1,15 @@
 //! Two versions of a model in one cluster.
 
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use kvfleet_bench::{Report, ViolationKind};
 use kvfleet_model::{ModelConfig, generate_reference};
 use kvfleet_protocol::OutputLimits;
 use serde_json::{Value, json};
 
 use crate::client::*;
-use crate::common::{TestCluster, wait_until};
+use crate::common::{BINARY, KillOnDrop, TestCluster, wait_until};
 use crate::documents::*;
 
 const VERSION: &str = "v2";
@@ -72,6 +76,22 @@ fn two_versions_share_deletions_but_no_blocks_or_workers() {
     });
     assert_ne!(answers[0], answers[1]);
 
+    let body = json!({"prompt": [1], "max_tokens": 1});
+    for ((client, _), other) in versions.into_iter().zip([&new_client, &old_client]) {
+        let epoch = &client.post(COMPLETIONS, &body).headers["x-cache-epoch"];
+        let mut resuming = Client::new(&client.url);
+        resuming
+            .headers
+            .push(("x-cache-epoch", epoch.to_str().unwrap().to_owned()));
+        resuming.post(COMPLETIONS, &body).read_json(200);
+        resuming.url.clone_from(&other.url);
+        let reply = resuming
+            .send("POST", COMPLETIONS, body.to_string())
+            .unwrap();
+        let error = reply.read_error(503, "request_refused").to_string();
+        assert!(error.contains("another deployment"), "{error}");
+    }
+
     for (deleting_client, _) in versions {
         wait_for_disk_blocks(&cluster, 2 * DOCUMENT_BLOCKS);
         wait_until("every node confirms a deletion", || {
@@ -97,6 +117,58 @@ fn two_versions_share_deletions_but_no_blocks_or_workers() {
         (reply.status == 503).then_some(())
     });
     assert_eq!(complete_with_version(&old_client, None).0, answers[0]);
+}
+
+#[test]
+fn workers_that_crash_and_return_with_the_other_version_change_no_answer() {
+    const FLEET_FLAGS: [&str; 3] = [
+        "--prefill=4",
+        "--decode=4",
+        "--set=model.mean_output_tokens=100",
+    ];
+    let cluster =
+        TestCluster::start(&[&FLEET_FLAGS[..], &["--gateways=2", "--schedulers=2"]].concat());
+    let names = ["scheduler-1", "gateway-1", "prefill-1", "decode-1"];
+    let _nodes = names.map(|name| switch_version(&cluster, name, &[]));
+    let new_workers =
+        ["prefill-3", "decode-3"].map(|name| (name, switch_version(&cluster, name, &[])));
+    let benches = [0, 1].map(|index| {
+        let url = cluster.get_gateway_url(index);
+        wait_for_health(&Client::new(url));
+        let report_path = cluster.state_directory.path().join(format!("{index}.json"));
+        let mut command = Command::new(BINARY);
+        command
+            .args(["bench", "--url", url, "--rate=8", "--duration=6s"])
+            .args(FLEET_FLAGS);
+        command.args((index == 1).then(|| format!("--set=model.version={VERSION}")));
+        command
+            .arg("--json")
+            .arg(&report_path)
+            .stdout(Stdio::null());
+        (KillOnDrop(command.spawn().unwrap()), report_path)
+    });
+    let mut moved_workers = Vec::new();
+    for ((name, node), old_name) in new_workers.into_iter().zip(["prefill-2", "decode-2"]) {
+        std::thread::sleep(Duration::from_secs(2));
+        drop(node);
+        moved_workers.push([
+            restart_node(&cluster, name),
+            switch_version(&cluster, old_name, &[]),
+        ]);
+    }
+    for (mut bench, report_path) in benches {
+        bench.0.wait().unwrap();
+        let report: Report = serde_json::from_slice(&std::fs::read(report_path).unwrap()).unwrap();
+        let violations = &report.check.violations.0;
+        // A starved machine may refuse requests late.
+        assert!(
+            violations
+                .keys()
+                .all(|kind| *kind == ViolationKind::LateRefusal),
+            "{violations:?}"
+        );
+        assert!(report.total.counts.completed > 0);
+    }
 }
 
 #[test]

@@ -52,3 +52,9 @@ impl fmt::Display for Deployment {
         }
     }
 }
+
+impl fmt::Display for DeploymentId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}

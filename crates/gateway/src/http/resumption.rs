@@ -3,53 +3,76 @@
 use std::time::Duration;
 
 use http::{HeaderMap, HeaderValue};
+use kvfleet_model::ModelConfig;
 
 use crate::error::ApiError;
-use crate::requests::Resumption;
+use crate::requests::{Refusal, Resumption};
 
 const EPOCH_HEADER: &str = "x-cache-epoch";
 const ELAPSED_HEADER: &str = "x-resumed-after-ms";
 /// The value of [`EPOCH_HEADER`] for a request that a deletion may cover.
 const DELETED_EPOCH: &str = "deleted";
+/// In [`EPOCH_HEADER`], it precedes the deployment of a model that has a version.
+const DEPLOYMENT_SEPARATOR: char = '@';
 
-pub(super) fn parse_resumption(headers: &HeaderMap) -> Result<Option<Resumption>, ApiError> {
-    let parse_integer = |name: &str, value: &HeaderValue, expected: &str| {
-        let integer = value
-            .to_str()
-            .ok()
-            .and_then(|text| text.parse::<u64>().ok());
-        integer.ok_or_else(|| {
-            ApiError::reject_value(format!("`{name}` is {value:?}, but must be {expected}"))
-        })
-    };
-    Ok(
-        match (headers.get(EPOCH_HEADER), headers.get(ELAPSED_HEADER)) {
-            (Some(epoch), _) if epoch == DELETED_EPOCH => Some(Resumption::WithToken(None)),
-            (Some(epoch), _) => {
-                let token = parse_integer(EPOCH_HEADER, epoch, "the value from a response")?;
-                Some(Resumption::WithToken(Some(token)))
-            }
-            (None, Some(elapsed)) => {
-                let milliseconds =
-                    parse_integer(ELAPSED_HEADER, elapsed, "a non-negative integer")?;
-                let elapsed = Duration::from_millis(milliseconds);
-                Some(Resumption::WithoutResponse { elapsed })
-            }
-            (None, None) => None,
-        },
-    )
+fn format_deployment(model: &ModelConfig) -> Option<String> {
+    (model.version.is_some()).then(|| model.get_deployment().get_id().to_string())
+}
+
+fn reject_header(name: &str, value: &HeaderValue, expected: &str) -> ApiError {
+    ApiError::reject_value(format!("`{name}` is {value:?}, but must be {expected}"))
+}
+
+/// Refuses to continue another deployment's answer, because no model would give the joined tokens.
+fn parse_epoch(value: &HeaderValue, model: &ModelConfig) -> Result<Resumption, ApiError> {
+    let text = value.to_str().unwrap_or_default();
+    let (epoch, deployment) = text.split_once(DEPLOYMENT_SEPARATOR).unzip();
+    let token = Some(epoch.unwrap_or(text)).filter(|&epoch| epoch != DELETED_EPOCH);
+    let token = (token.map(str::parse).transpose())
+        .map_err(|_| reject_header(EPOCH_HEADER, value, "the value from a response"))?;
+    if deployment != format_deployment(model).as_deref() {
+        return Err(ApiError {
+            message: format!(
+                "the request was refused: it continues an answer of another deployment than {}",
+                model.get_deployment()
+            ),
+            ..Refusal::Unavailable.into()
+        });
+    }
+    Ok(Resumption::WithToken(token))
+}
+
+pub(super) fn parse_resumption(
+    headers: &HeaderMap,
+    model: &ModelConfig,
+) -> Result<Option<Resumption>, ApiError> {
+    match (headers.get(EPOCH_HEADER), headers.get(ELAPSED_HEADER)) {
+        (Some(epoch), _) => parse_epoch(epoch, model).map(Some),
+        (None, Some(value)) => {
+            let milliseconds = (value.to_str().unwrap_or_default().parse())
+                .map_err(|_| reject_header(ELAPSED_HEADER, value, "a non-negative integer"))?;
+            let elapsed = Duration::from_millis(milliseconds);
+            Ok(Some(Resumption::WithoutResponse { elapsed }))
+        }
+        (None, None) => Ok(None),
+    }
 }
 
 /// `max_tokens` is the limit that the gateway applies, which may be below the request's.
 pub(super) fn insert_resumption_headers(
     headers: &mut HeaderMap,
+    model: &ModelConfig,
     fencing_token: Option<u64>,
     max_tokens: u32,
 ) {
-    let deleted = HeaderValue::from_static(DELETED_EPOCH);
+    let mut epoch =
+        fencing_token.map_or_else(|| DELETED_EPOCH.to_owned(), |token| token.to_string());
+    if let Some(deployment) = format_deployment(model) {
+        epoch = format!("{epoch}{DEPLOYMENT_SEPARATOR}{deployment}");
+    }
     headers.insert(
         EPOCH_HEADER,
-        fencing_token.map_or(deleted, HeaderValue::from),
+        epoch.try_into().expect("the value is visible ASCII"),
     );
     headers.insert("x-max-tokens", max_tokens.into());
 }

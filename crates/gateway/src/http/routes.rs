@@ -269,7 +269,7 @@ impl Router {
         let tenant_id = has_several_tenants.then(|| TenantId::from_name(&tenant));
         incoming.share = tenant_id.map(ReadShare::new);
         let timeout = headers.get(TIMEOUT_HEADER).map(parse_timeout).transpose()?;
-        let resumption = parse_resumption(&headers)?;
+        let resumption = parse_resumption(&headers, &self.config.model)?;
         incoming.select_decoder(&headers, self.config.gateway.max_body_size.as_u64())?;
         *permit = Some(self.acquire_request_permit(connection, &tenant)?);
         // This precedes the refusal for CPU time, which asks the client to send the body again.

@@ -269,7 +269,12 @@ impl CompletionHandler {
                 Err(error) => return record.respond_with_error(api, &error).map(Either::Left),
             }
         };
-        insert_resumption_headers(response.headers_mut(), fencing_token, max_tokens);
+        insert_resumption_headers(
+            response.headers_mut(),
+            &self.config.model,
+            fencing_token,
+            max_tokens,
+        );
         response
     }
 }
