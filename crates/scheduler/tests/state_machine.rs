@@ -8,9 +8,10 @@ use common::harness::{GATEWAY, Harness, REPORT_INTERVAL, get_node_id};
 use common::{create_stored_event, extend_chain};
 use kvfleet_protocol::{
     AttemptUpdate, BlockKey, ExtentEvent, HandoverMessage, HandoverOffer, HandoverReply,
-    HandoverResult, Message, NetworkCommand, NetworkEvent, RefusalReason, Role, RoleStatus, Tier,
-    WorkerReport,
+    HandoverResult, Location, Message, NetworkCommand, NetworkEvent, NodeInfo, RefusalReason, Role,
+    RoleStatus, Tier, WorkerReport,
 };
+use kvfleet_scheduler::Scheduler;
 use kvfleet_scheduler::index::IndexSize;
 
 const PREFILL: [u16; 2] = [1, 2];
@@ -499,4 +500,36 @@ fn a_report_that_changes_the_role_ends_the_attempts_of_the_old_role() {
     };
     harness.receive_message(port, Message::Report(report.into()));
     assert_eq!(harness.scheduler.get_state().booking_count, 0);
+}
+
+#[test]
+fn a_joining_worker_preconnects_only_within_its_domain() {
+    let mut harness = Harness::new();
+    harness.config.security.certificate_directory = Some("certs".into());
+    harness.scheduler = Scheduler::new(&harness.config, 1, harness.now, None);
+    for (port, zone, domain) in [(1, "a", "x"), (2, "a", "y"), (3, "b", "x"), (4, "a", "x")] {
+        let peer = Box::new(NodeInfo {
+            id: get_node_id(port),
+            role: Role::Decode,
+            name: port.to_string(),
+            incarnation: 0,
+            location: Location {
+                zone: zone.parse().unwrap(),
+                domain: domain.parse().unwrap(),
+            },
+            deployment: Default::default(),
+        });
+        harness.handle_event(NetworkEvent::Connected {
+            peer,
+            scheduler_rank: None,
+        });
+    }
+    let expected = Message::Preconnect {
+        workers: vec![get_node_id(1)],
+    };
+    assert!(
+        harness
+            .get_messages_to(4)
+            .any(|message| *message == expected)
+    );
 }

@@ -47,6 +47,8 @@ thread_local! {
 pub struct Connection {
     /// On a pool client's side, the tenant that the node named in the handshake.
     pub tenant: Option<String>,
+    /// A worker has dialed it for dedicated fetches from another domain.
+    pub(crate) is_remote: bool,
     pub(crate) stream: Stream,
     read_buffer: BytesMut,
     frame_validator: FrameValidator,
@@ -79,6 +81,7 @@ impl Connection {
             is_zero_copy: false,
             send_limit: None,
             tenant: None,
+            is_remote: false,
             pool_grant: None,
         }
     }

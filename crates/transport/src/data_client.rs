@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, ThreadId};
 use std::time::Instant;
 
-use kvfleet_protocol::{BlockKey, MAX_FRAME_BYTES, NodeId};
+use kvfleet_protocol::{BlockKey, Location, MAX_FRAME_BYTES, NodeId};
 use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use crate::buffer::BufferPool;
 use crate::connection::{Connection, FETCH_REQUEST_TIMEOUT, POOL_REQUEST_TIMEOUT};
 use crate::handshake::{Connector, HandshakeRequest};
+use crate::idle_connections::select_excess_remote;
 
 /// The memory that stays allocated for the ciphertext of puts, if they have needed that much.
 const RETAINED_CIPHERTEXT_BYTES: usize = 64 << 20;
@@ -54,6 +55,8 @@ pub struct DataClient {
     connector: Connector,
     handshake: HandshakeRequest,
     max_idle_connections: usize,
+    /// That of a worker, which keeps few connections to other domains.
+    location: Option<Location>,
     is_zero_copy: bool,
     ciphertext_pool: BufferPool,
     /// Oldest first.
@@ -70,9 +73,17 @@ impl DataClient {
             connector,
             handshake,
             max_idle_connections,
+            location: None,
             is_zero_copy: false,
             ciphertext_pool: BufferPool::new(RETAINED_CIPHERTEXT_BYTES),
             idle: Mutex::default(),
+        }
+    }
+
+    pub(crate) fn with_location(self, location: Location) -> Self {
+        Self {
+            location: Some(location),
+            ..self
         }
     }
 
@@ -121,7 +132,10 @@ impl DataClient {
                     .await?;
                 connection.flush().await?;
                 if is_new {
-                    connection.tenant = connection.read_handshake_response().await?.tenant;
+                    let response = connection.read_handshake_response().await?;
+                    connection.tenant = response.tenant;
+                    connection.is_remote =
+                        (self.location.as_ref()).is_some_and(|own| *own != response.node.location);
                 }
                 connection.read_frame(MAX_FRAME_BYTES).await
             };
@@ -177,6 +191,16 @@ impl DataClient {
             .pop_front_if(|entry| now - entry.since > max_idle_age)
             .is_some()
         {}
+        let remote = (idle.iter().enumerate()).filter(|(_, entry)| entry.connection.is_remote);
+        let mut excess_indices = select_excess_remote(
+            remote
+                .map(|(index, entry)| (now - entry.since, index))
+                .collect(),
+        );
+        excess_indices.sort_unstable();
+        for index in excess_indices.into_iter().rev() {
+            idle.remove(index);
+        }
         idle
     }
 }

@@ -228,6 +228,7 @@ impl Endpoint {
             HandshakeRequest::Fetch { model },
             self.listener_context.max_fetch_connections,
         )
+        .with_location(self.info.location.clone())
     }
 
     /// Passes dedicated fetch connections and pool connections to `handler`, which must not block. Until the first call,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use kvfleet_config::{Config, KeyAccess};
-use kvfleet_protocol::{NodeId, NodeInfo};
+use kvfleet_protocol::{Location, NodeId, NodeInfo};
 use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
@@ -45,6 +45,7 @@ pub enum HandshakeRequest {
     SharedFetch {
         model: ModelIdentity,
         node: Option<NodeId>,
+        location: Location,
     },
     Pool {
         api_key: Option<String>,
@@ -193,7 +194,7 @@ pub fn is_mismatch(error: &io::Error) -> bool {
 pub(crate) enum Peer {
     Control(NodeInfo),
     Fetch,
-    SharedFetch(Option<NodeId>),
+    SharedFetch(Option<NodeId>, Location),
     Pool { tenant: String },
 }
 
@@ -326,7 +327,11 @@ impl Acceptor {
             }
             HandshakeRequest::Control { node, model } => (Peer::Control(node), model),
             HandshakeRequest::Fetch { model } => (Peer::Fetch, model),
-            HandshakeRequest::SharedFetch { model, node } => (Peer::SharedFetch(node), model),
+            HandshakeRequest::SharedFetch {
+                model,
+                node,
+                location,
+            } => (Peer::SharedFetch(node, location), model),
         };
         let dialer = match &peer {
             Peer::Control(node) => Some(node),

@@ -20,6 +20,7 @@ mod endpoint;
 mod fetch;
 mod handshake;
 mod handshake_rate;
+mod idle_connections;
 mod listener;
 mod mesh;
 mod metrics;

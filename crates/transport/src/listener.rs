@@ -190,9 +190,9 @@ async fn dispatch_connection(
             spawn_control_task(&shared.control, connection, node, Origin::Accepted)?;
             return Ok(());
         }
-        Peer::SharedFetch(node) => {
+        Peer::SharedFetch(node, location) => {
             if let Some(mesh) = shared.mesh.get() {
-                mesh.add_connection(connection, node);
+                mesh.add_connection(connection, node, &location);
             }
             return Ok(());
         }

@@ -216,3 +216,32 @@ async fn repeated_unrequested_and_truncated_answers_are_errors() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_worker_keeps_few_dedicated_connections_to_another_domain() {
+    const STREAM_COUNT: usize = 40;
+    let config = Config::default();
+    let replies = vec![FetchReply::Missing(0..1)];
+    for (domain, expected_kept_count) in [("", STREAM_COUNT), ("other", 32)] {
+        let fixture = Fixture::start(&config, replies.clone(), usize::MAX).await;
+        let mut options = build_options("127.0.0.1:0", &[]);
+        options.domain = Some(domain.parse().unwrap());
+        let reader = Endpoint::bind(&config, &options, Role::Decode)
+            .await
+            .unwrap();
+        let (client, holder) = (
+            reader.create_fetch_client(&config),
+            fixture.holder.info().id,
+        );
+        for idle_time in [Duration::from_secs(1), Duration::ZERO] {
+            let mut connections = Vec::new();
+            for _ in 0..STREAM_COUNT {
+                connections.push(client.exchange::<ReplyFrame>(holder, &()).await.unwrap().0);
+            }
+            (connections.into_iter()).for_each(|connection| client.release(holder, connection));
+            tokio::time::sleep(idle_time).await;
+        }
+        let opened_count = fixture.connection_count.load(Ordering::Relaxed);
+        assert_eq!(opened_count, 2 * STREAM_COUNT - expected_kept_count);
+    }
+}

@@ -127,7 +127,11 @@ async fn weights_must_be_equal_within_a_deployment() {
                 assert_eq!(error.is_none(), is_accepted, "{role:?}, {configs:?}");
                 assert!(error.is_none_or(|text| text.contains(r#"weights_digest: Some("a")"#)));
                 // Any worker may hold the blocks of any weights.
-                let handshake = HandshakeRequest::SharedFetch { model, node: None };
+                let handshake = HandshakeRequest::SharedFetch {
+                    model,
+                    node: None,
+                    location: Default::default(),
+                };
                 assert!(
                     perform_handshake(dialer.get_connector(), &listener, handshake)
                         .await

@@ -122,6 +122,61 @@ async fn one_tls_connection_serves_both_directions_and_survives_cancellations() 
 }
 
 #[tokio::test]
+async fn idle_connections_to_other_domains_are_limited_and_reopened_on_demand() {
+    const PEER_COUNT: u64 = 40;
+    const MAX_IDLE_REMOTE_COUNT: u64 = 32;
+    let config = Config::default();
+    let start_peer = async |domain: &str| {
+        let mut options = build_options("127.0.0.1:0", &[]);
+        options.domain = Some(domain.parse().unwrap());
+        Peer::start(&config, &options).await
+    };
+    let (mut worker, mut slow_holder) = (start_peer("a").await, start_peer("b").await);
+    let mut slow_fetch = worker.open_fetch(slow_holder.get_id(), 1);
+    let slow_incoming = slow_holder.accept_fetch().await;
+    let mut peers = Vec::new();
+    for domain in ["a", "b"] {
+        for index in 0..PEER_COUNT {
+            let mut peer = start_peer(domain).await;
+            // Half of the connections are dialed by the peer, which has also dialed itself once.
+            if index % 2 == 1 {
+                peer.mesh.preconnect_peers(vec![worker.get_id()]);
+                while peer.count_dials() < 2 {
+                    sleep(Duration::from_millis(5)).await;
+                }
+                fetch_one_block(&peer, &mut worker).await;
+            }
+            fetch_one_block(&worker, &mut peer).await;
+            peers.push(peer);
+        }
+    }
+    let expected_count = PEER_COUNT + MAX_IDLE_REMOTE_COUNT + 1;
+    let count_connections = || worker.get_metric("kvfleet_shared_fetch_connections");
+    let closing = async {
+        while count_connections() > expected_count {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(TEST_TIMEOUT, closing).await.unwrap();
+    sleep(Duration::from_millis(2100)).await;
+    assert_eq!(count_connections(), expected_count);
+
+    slow_incoming
+        .write_replies(vec![create_reply(1)])
+        .await
+        .unwrap();
+    assert_eq!(slow_fetch.read_reply().await.unwrap(), create_reply(1));
+    let dial_count = worker.count_dials();
+    let (local_peers, remote_peers) = peers.split_at_mut(PEER_COUNT as usize);
+    for peer in local_peers {
+        fetch_one_block(&worker, peer).await;
+    }
+    assert_eq!(worker.count_dials(), dial_count);
+    fetch_one_block(&worker, &mut remote_peers[0]).await;
+    assert_eq!(worker.count_dials(), dial_count + 1);
+}
+
+#[tokio::test]
 async fn a_small_fetch_overtakes_a_large_one() {
     const LARGE_BLOCK_COUNT: u32 = 50_000;
     let (reader, mut holder) = Peer::start_pair(&Config::default()).await;

@@ -52,7 +52,7 @@ use tracker::FleetTracker;
 const TICK_INTERVAL: Duration = Duration::from_millis(25);
 /// The longest time between two heartbeats to a gateway.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// The most workers that a joining worker connects to ahead of use. It dials others on demand.
+/// The most workers of its domain that a joining worker connects to ahead of use.
 const MAX_PRECONNECTED_WORKERS: usize = 1024;
 
 type Outputs = VecDeque<NetworkCommand>;
@@ -477,9 +477,10 @@ impl Scheduler {
     fn add_worker(&mut self, now: Timestamp, peer: &NodeInfo, first_seen_at: Option<Timestamp>) {
         // Without TLS, a handshake shares its round trip with the first fetch.
         if self.config.security.certificate_directory.is_some() {
-            let known = self.fleet.get_workers();
-            let skipped_count = known.get_count().saturating_sub(MAX_PRECONNECTED_WORKERS);
-            let workers = Vec::from_iter(known.iter().skip(skipped_count).map(|entry| entry.1.id));
+            let neighbors = (self.fleet.get_workers().iter())
+                .filter(|entry| self.fleet.get_session(entry.0).location == peer.location);
+            let mut workers = Vec::from_iter(neighbors.map(|entry| entry.1.id));
+            workers.drain(..workers.len().saturating_sub(MAX_PRECONNECTED_WORKERS));
             self.send(peer.id, Message::Preconnect { workers });
         }
         self.fleet.add_worker(now, peer, first_seen_at);

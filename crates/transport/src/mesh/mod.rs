@@ -1,4 +1,4 @@
-//! One persistent connection for each pair of workers, which their fetches of small blocks share
+//! At most one connection for each pair of workers, which their fetches of small blocks share
 //! in both directions (journal/fetch-connections.md).
 
 mod streams;
@@ -6,23 +6,24 @@ mod task;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use kvfleet_protocol::{FlowMessage, NodeId, NodeInfo, RedialSchedule};
+use kvfleet_protocol::{FlowMessage, Location, NodeId, NodeInfo, RedialSchedule};
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::connection::Connection;
 use crate::handshake::{Connector, HandshakeRequest};
+use crate::idle_connections::{MIN_IDLE_TIME, select_excess, select_excess_remote};
 use crate::model_identity::ModelIdentity;
 pub use streams::{IncomingFetch, OutgoingFetch};
-use task::{Command, ConnectionTask};
+use task::{Command, ConnectionTask, ConnectionUsage};
 
 /// The time between two connections that are opened ahead of their use.
 const PRECONNECT_INTERVAL: Duration = Duration::from_millis(20);
@@ -31,7 +32,7 @@ type CommandSender = mpsc::UnboundedSender<Command>;
 
 struct PeerEntry {
     commands: CommandSender,
-    last_used_at: Instant,
+    usage: Arc<Mutex<ConnectionUsage>>,
 }
 
 pub struct FetchMesh {
@@ -54,8 +55,8 @@ pub struct FetchMesh {
 }
 
 impl FetchMesh {
-    /// Its tasks run on the current runtime until [`Self::close`]. Beyond `max_peer_count` peers,
-    /// the connection that was unused for longest is closed.
+    /// Its tasks run on the current runtime until [`Self::close`]. It keeps at most `max_peer_count`
+    /// idle connections within its domain.
     pub(crate) fn start(
         connector: Connector,
         node: NodeInfo,
@@ -80,6 +81,7 @@ impl FetchMesh {
             closed: CancellationToken::new(),
         });
         mesh.spawn_task(mesh.clone().run_preconnects(peer_lists));
+        mesh.spawn_task(mesh.clone().close_excess_connections());
         mesh
     }
 
@@ -109,56 +111,80 @@ impl FetchMesh {
     }
 
     /// Takes over an accepted connection. `peer` is present if this side may fetch over it too.
-    pub(crate) fn add_connection(self: &Arc<Self>, connection: Connection, peer: Option<NodeId>) {
+    pub(crate) fn add_connection(
+        self: &Arc<Self>,
+        connection: Connection,
+        peer: Option<NodeId>,
+        location: &Location,
+    ) {
         let (commands, receiver) = mpsc::unbounded_channel();
+        let usage = Arc::default();
         if let Some(peer) = peer
             && self.find_connection(peer).is_none()
         {
-            self.register_connection(peer, commands.clone());
+            self.register_connection(peer, &commands, &usage);
         }
-        let task = ConnectionTask::new(self.clone(), connection, commands, receiver);
+        let task = ConnectionTask::new(self.clone(), connection, commands, receiver, usage);
+        task.record_location(location);
         self.spawn_connection_task(peer, task.run());
     }
 
     fn find_connection(&self, peer: NodeId) -> Option<CommandSender> {
-        let mut peers = self.peers.lock();
-        let entry = (peers.get_mut(&peer)).filter(|entry| !entry.commands.is_closed())?;
-        entry.last_used_at = Instant::now();
+        let peers = self.peers.lock();
+        let entry = (peers.get(&peer)).filter(|entry| !entry.commands.is_closed())?;
         Some(entry.commands.clone())
     }
 
-    fn register_connection(&self, peer: NodeId, commands: CommandSender) {
-        let mut peers = self.peers.lock();
-        if peers.len() >= self.max_peer_count
-            && let Some((&oldest, _)) = peers.iter().min_by_key(|(_, entry)| entry.last_used_at)
-            && let Some(entry) = peers.remove(&oldest)
-        {
-            let _ = entry.commands.send(Command::CloseWhenIdle);
+    fn register_connection(
+        &self,
+        peer: NodeId,
+        commands: &CommandSender,
+        usage: &Arc<Mutex<ConnectionUsage>>,
+    ) {
+        let (commands, usage) = (commands.clone(), usage.clone());
+        self.peers
+            .lock()
+            .insert(peer, PeerEntry { commands, usage });
+    }
+
+    /// A connection that is not in `peers` is in those of its dialer.
+    async fn close_excess_connections(self: Arc<Self>) {
+        loop {
+            sleep(MIN_IDLE_TIME).await;
+            let (peers, now) = (self.peers.lock(), Instant::now());
+            let (mut local, mut remote) = (Vec::new(), Vec::new());
+            for entry in peers.values() {
+                let usage = entry.usage.lock();
+                let connection = usage.idle_since.map(|since| (now - since, &entry.commands));
+                if usage.is_remote {
+                    remote.extend(connection);
+                } else if peers.len() > self.max_peer_count {
+                    local.extend(connection);
+                }
+            }
+            let local = select_excess(local, self.max_peer_count, Duration::MAX);
+            for commands in local.into_iter().chain(select_excess_remote(remote)) {
+                let _ = commands.send(Command::CloseIfIdle);
+            }
         }
-        let last_used_at = Instant::now();
-        peers.insert(
-            peer,
-            PeerEntry {
-                commands,
-                last_used_at,
-            },
-        );
     }
 
     /// Commands wait in the result until the connection is open.
     fn dial_peer(self: &Arc<Self>, peer: NodeId) -> CommandSender {
         let (commands, receiver) = mpsc::unbounded_channel();
-        self.register_connection(peer, commands.clone());
+        let usage = Arc::default();
+        self.register_connection(peer, &commands, &usage);
         let (mesh, sender) = (self.clone(), commands.clone());
         let is_verified = self.is_address_verified.load(Ordering::Relaxed);
         let request = HandshakeRequest::SharedFetch {
             model: self.model.clone(),
+            location: self.node.location.clone(),
             node: is_verified.then_some(self.node.id),
         };
         self.spawn_connection_task(Some(peer), async move {
             let handshake = async {
                 let connection = mesh.connector.connect(peer.to_address(), &request).await?;
-                let mut task = ConnectionTask::new(mesh, connection, sender, receiver);
+                let mut task = ConnectionTask::new(mesh, connection, sender, receiver, usage);
                 task.finish_handshake().await.map(|()| task)
             };
             let task = Box::pin(timeout(RedialSchedule::ATTEMPT_TIMEOUT, handshake)).await??;
@@ -214,6 +240,7 @@ impl FetchMesh {
     async fn verify_address(&self) {
         let request = HandshakeRequest::SharedFetch {
             model: self.model.clone(),
+            location: self.node.location.clone(),
             node: None,
         };
         let address = self.node.id.to_address();

@@ -9,8 +9,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kvfleet_protocol::{
-    Block, FetchReply, FetchRequest, FlowMessage, MAX_FRAME_BYTES, SharedFetchFrame, StreamId,
+    Block, FetchReply, FetchRequest, FlowMessage, Location, MAX_FRAME_BYTES, SharedFetchFrame,
+    StreamId,
 };
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use socket2::SockRef;
 use tokio::sync::{mpsc, oneshot};
@@ -18,6 +20,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::streams::IncomingFetch;
 use super::{CommandSender, FetchMesh};
 use crate::connection::Connection;
+use crate::idle_connections::MIN_IDLE_TIME;
 use crate::run::count_leading;
 use crate::socket::enable_failure_detection;
 
@@ -27,18 +30,34 @@ const TURN_BYTES: usize = 64 << 10;
 /// A holder answers every request or cancellation well within this time. After it, the next fetch
 /// gets a new connection instead of waiting for TCP's backoff or for the rest of a corrupt frame.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The time between keepalive packets on an idle connection. A fleet has half a million of these.
+/// The time between keepalive packets on an idle connection. A flat fleet has half a million of these.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(120);
 
 type ReplySender = mpsc::UnboundedSender<FetchReply<Block>>;
 
 pub(super) enum Command {
     Open(StreamId, Box<FetchRequest>, ReplySender),
-    EndOutgoing { id: StreamId, is_complete: bool },
+    EndOutgoing {
+        id: StreamId,
+        is_complete: bool,
+    },
     Write(StreamId, VecDeque<FetchReply<Block>>, oneshot::Sender<()>),
-    EndIncoming { id: StreamId, is_complete: bool },
+    EndIncoming {
+        id: StreamId,
+        is_complete: bool,
+    },
     Flow(FlowMessage),
-    CloseWhenIdle,
+    /// Has no effect if the connection was used within [`MIN_IDLE_TIME`].
+    CloseIfIdle,
+}
+
+/// What the mesh needs to decide whether to keep a connection.
+#[derive(Default)]
+pub(super) struct ConnectionUsage {
+    /// The peer is in another domain.
+    pub is_remote: bool,
+    /// `None` during the handshake, and while a stream is open or a frame is unsent.
+    pub idle_since: Option<Instant>,
 }
 
 struct PendingWrite {
@@ -60,7 +79,7 @@ pub(super) struct ConnectionTask {
     pending_writes: VecDeque<PendingWrite>,
     /// When the first request since the last received frame was sent.
     unanswered_since: Option<Instant>,
-    is_closing: bool,
+    usage: Arc<Mutex<ConnectionUsage>>,
 }
 
 impl ConnectionTask {
@@ -69,6 +88,7 @@ impl ConnectionTask {
         connection: Connection,
         command_sender: CommandSender,
         commands: mpsc::UnboundedReceiver<Command>,
+        usage: Arc<Mutex<ConnectionUsage>>,
     ) -> Box<Self> {
         Box::new(Self {
             mesh,
@@ -79,7 +99,7 @@ impl ConnectionTask {
             incoming: FxHashMap::default(),
             pending_writes: VecDeque::new(),
             unanswered_since: None,
-            is_closing: false,
+            usage,
         })
     }
 
@@ -88,7 +108,13 @@ impl ConnectionTask {
         while let Ok(command) = self.commands.try_recv() {
             self.handle_command(command)?;
         }
-        self.connection.read_handshake_response().await.map(drop)
+        let response = self.connection.read_handshake_response().await?;
+        self.record_location(&response.node.location);
+        Ok(())
+    }
+
+    pub fn record_location(&self, peer_location: &Location) {
+        self.usage.lock().is_remote = *peer_location != self.mesh.node.location;
     }
 
     pub async fn run(mut self: Box<Self>) -> io::Result<()> {
@@ -110,10 +136,13 @@ impl ConnectionTask {
                 break;
             }
         }
-        match self.is_closing && self.outgoing.is_empty() && self.incoming.is_empty() {
-            true => Poll::Ready(Ok(())),
-            false => Poll::Pending,
+        if self.outgoing.is_empty() && self.incoming.is_empty() {
+            self.usage
+                .lock()
+                .idle_since
+                .get_or_insert_with(Instant::now);
         }
+        Poll::Pending
     }
 
     /// Returns only errors.
@@ -121,6 +150,7 @@ impl ConnectionTask {
         loop {
             while let Some(frame) = self.connection.take_frame(MAX_FRAME_BYTES)? {
                 self.unanswered_since = None;
+                self.usage.lock().idle_since = None;
                 self.handle_frame(frame)?;
             }
             ready!(self.connection.poll_fill(context))?;
@@ -160,6 +190,9 @@ impl ConnectionTask {
     }
 
     fn handle_command(&mut self, command: Command) -> io::Result<()> {
+        if !matches!(command, Command::CloseIfIdle) {
+            self.usage.lock().idle_since = None;
+        }
         match command {
             Command::Open(stream, request, replies) => {
                 self.outgoing.insert(stream, replies);
@@ -189,7 +222,13 @@ impl ConnectionTask {
             Command::Flow(message) => {
                 (self.connection).queue_frame(&SharedFetchFrame::Flow(message))?
             }
-            Command::CloseWhenIdle => self.is_closing = true,
+            Command::CloseIfIdle => {
+                if (self.usage.lock().idle_since)
+                    .is_some_and(|since| since.elapsed() >= MIN_IDLE_TIME)
+                {
+                    return Err(io::Error::new(io::ErrorKind::TimedOut, "it was idle"));
+                }
+            }
         }
         Ok(())
     }
