@@ -31,6 +31,9 @@ pub struct EngineDescription {
     /// The name under which the server offers the model.
     #[serde(default)]
     pub model: String,
+    /// The other names of `--served-model-name`.
+    #[serde(skip)]
+    pub aliases: Vec<String>,
     /// A hub name or a directory.
     pub tokenizer: String,
     pub fingerprint: String,
@@ -125,9 +128,8 @@ impl VllmServer {
              {PROTOCOL_VERSION}; install the Python package of the same release, and restart \
              the engine"
         );
-        let model = models["data"][0]["id"]
-            .as_str()
-            .context("/v1/models lists no model")?;
+        let names = list_served_names(&models);
+        let (model, aliases) = names.split_first().context("/v1/models lists no model")?;
         let description = self.call("/v1/kvfleet/settings", None).await;
         let error = description
             .as_ref()
@@ -139,7 +141,8 @@ impl VllmServer {
             super::MIDDLEWARE
         );
         Ok(EngineDescription {
-            model: model.to_owned(),
+            model: model.clone(),
+            aliases: aliases.to_vec(),
             ..description?
         })
     }
@@ -206,5 +209,34 @@ impl TokenStream {
             "the stream has a step without tokens"
         );
         Ok(step)
+    }
+}
+
+/// Returns the distinct names of the base model. A LoRA adapter has a `parent`, and other answers.
+fn list_served_names(models: &Value) -> Vec<String> {
+    let mut names = Vec::new();
+    for model in models["data"].as_array().into_iter().flatten() {
+        if let (Value::String(name), Value::Null) = (&model["id"], &model["parent"])
+            && !names.contains(name)
+        {
+            names.push(name.clone());
+        }
+    }
+    names
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lora_adapter_is_no_name_of_the_base_model() {
+        let models = json!({"data": [
+            {"id": "base", "parent": null},
+            {"id": "latest", "parent": null},
+            {"id": "base", "parent": null},
+            {"id": "adapter", "parent": "base"},
+        ]});
+        assert_eq!(list_served_names(&models), ["base", "latest"]);
     }
 }

@@ -76,6 +76,7 @@ pub async fn derive_config(server: &VllmServer) -> Result<Config> {
     let engine = server.describe_engine().await?;
     let mut config = Config::default();
     config.model = engine.to_model_config(&config.model);
+    config.model.aliases.clone_from(&engine.aliases);
     config.api = engine.settings.api.clone();
     config.gateway.tokenizer = Some(engine.tokenizer.clone());
     // A segment could not start before the previous one has ended.
