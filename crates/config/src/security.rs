@@ -17,7 +17,8 @@ pub const OTHER_TENANTS_LABEL: &str = "other";
 pub struct ApiKey {
     pub key: String,
     pub tenant: String,
-    #[serde(default)]
+    /// The default is not written, because `up` compares a digest of the keys with a stored one.
+    #[serde(default, skip_serializing_if = "KeyAccess::is_full")]
     pub access: KeyAccess,
 }
 
@@ -40,6 +41,12 @@ pub enum KeyAccess {
     Full,
     /// No deletion, and no pool connection.
     Inference,
+}
+
+impl KeyAccess {
+    fn is_full(&self) -> bool {
+        *self == Self::Full
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -108,6 +115,12 @@ mod tests {
             error.contains("entry 2") && !error.contains("hunter2"),
             "{error}"
         );
+    }
+
+    #[test]
+    fn a_key_with_full_access_is_serialized_as_in_release_0_4() {
+        let text = toml::to_string(&ApiKey::new("k", "t")).unwrap();
+        assert_eq!(text, "key = \"k\"\ntenant = \"t\"\n");
     }
 
     #[test]
