@@ -62,6 +62,8 @@ class PoolClient:
         timeout: float | None = None,
         zero_copy: bool | None = None,
         deprioritize_bulk: bool | None = None,
+        zone: str | None = None,
+        domain: str | None = None,
     ) -> PoolClient:
         """Connect to the first of `schedulers` (HOST:PORT) that answers. `timeout` is in seconds."""
 

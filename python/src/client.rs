@@ -134,7 +134,7 @@ pub struct PoolClient {
 impl PoolClient {
     #[new]
     #[pyo3(signature = (schedulers, *, api_key=None, certificate_directory=None, thread_count=None,
-        timeout=None, zero_copy=None, deprioritize_bulk=None))]
+        timeout=None, zero_copy=None, deprioritize_bulk=None, zone=None, domain=None))]
     #[expect(clippy::too_many_arguments, reason = "these are keyword arguments")]
     fn new(
         python: Python<'_>,
@@ -145,8 +145,19 @@ impl PoolClient {
         timeout: Option<f64>,
         zero_copy: Option<bool>,
         deprioritize_bulk: Option<bool>,
+        zone: Option<&str>,
+        domain: Option<&str>,
     ) -> PyResult<Self> {
-        let defaults = PoolClientOptions::new(schedulers.parse_addresses()?);
+        let mut defaults = PoolClientOptions::new(schedulers.parse_addresses()?);
+        for (argument, name, field) in [
+            ("zone", zone, &mut defaults.location.zone),
+            ("domain", domain, &mut defaults.location.domain),
+        ] {
+            if let Some(name) = name {
+                *field = (name.parse())
+                    .map_err(|error| PyValueError::new_err(format!("{argument}: {error}")))?;
+            }
+        }
         let options = PoolClientOptions {
             api_key,
             certificate_directory,

@@ -19,10 +19,12 @@ import numpy as np
 import pytest
 import torch
 from harness import (
+    POOL_FLAGS,
     Cluster,
     find_free_port,
     pause_processes,
     read_metric,
+    start_cluster,
     start_pool,
     wait_until,
 )
@@ -119,6 +121,8 @@ def test_invalid_arguments_name_the_cause(client: kvfleet.PoolClient) -> None:
         kvfleet.PoolClient(f"127.0.0.1:{find_free_port()}")
     with pytest.raises(ValueError, match="timeout is -1"):
         kvfleet.PoolClient("127.0.0.1:1", timeout=-1)
+    with pytest.raises(ValueError, match="^domain: "):
+        kvfleet.PoolClient("127.0.0.1:1", domain="a\n")
 
 
 def test_each_element_of_schedulers_may_be_comma_separated(pool: Cluster) -> None:
@@ -339,3 +343,34 @@ def test_ctrl_c_ends_a_blocked_call(
         watchdog.cancel()
         assert not has_resumed.is_set()
     assert client.lookup(["absent"]) == 0
+
+
+def test_a_client_with_a_zone_stores_its_values_there(tmp_path: Path) -> None:
+    flags = [
+        "--prefill",
+        2,
+        "--decode",
+        2,
+        "--zones",
+        2,
+        "--dram-capacity",
+        "64MiB",
+        "--ssd-capacity",
+        0,
+    ]
+    with start_cluster(tmp_path, *flags, *POOL_FLAGS) as pool:
+        workers = pool.get_nodes("prefill", "decode")
+        zone = workers[0]["zone"]
+        client = kvfleet.PoolClient(pool.get_schedulers(), zone=zone, timeout=30)
+        chains = [[f"zone-{index}"] for index in range(32)]
+        for chain in chains:
+            client.put(chain, 0, [b"value"])
+        for worker in workers:
+            if worker["zone"] != zone:
+                os.kill(worker["pid"], signal.SIGKILL)
+        wait_until(
+            "every value is read",
+            lambda: all(
+                client.get(chain, 0, [bytearray(5)]) == [5] for chain in chains
+            ),
+        )
