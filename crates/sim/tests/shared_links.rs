@@ -113,3 +113,20 @@ fn independent_domains_reuse_their_sessions_blocks_without_their_uplinks() {
     );
     assert!(report.total.good_share > 0.97, "{report}");
 }
+
+#[test]
+fn the_default_policy_keeps_its_blocks_off_narrow_links_and_survives_a_slow_uplink() {
+    let mut scenario = create_scenario(16, 12, &["6s:slow-uplink=25%:domain-1:6s"]);
+    scenario.topology.locations.zones = Some(2);
+    scenario.topology.locations.domain_size = Some(10);
+    scenario.has_real_payloads = false;
+    let report = run_scenario(&scenario);
+    report.require_no_violations().unwrap();
+    assert!(
+        report.total.good_share >= 0.99
+            && report.total.hit_ratio > 0.95 * report.reference_hit_ratio
+            && report.cross_domain_bytes_per_prompt_byte.unwrap() <= 0.25
+            && report.cross_zone_bytes_per_prompt_byte.unwrap() <= 0.03,
+        "{report}"
+    );
+}

@@ -1,0 +1,96 @@
+# Shared links
+
+## Problem
+
+Release 0.4.0 assumed a flat network: stripes hashed over the fleet, and a transfer was priced at its two ends. On three zones of
+two domains (48+72 workers, uplinks at 8:1, zone links at 1%) it was 77% good at load 1.0 after 20 s. A zone's link there carries
+20 GB/s, which is less than one worker's, against 260 GB/s of prompt bytes in the zone.
+
+Unless noted, figures are from single runs of `simulate --prefill 48 --zones 3 --domain-size 20 --report-delay 300ms --jitter 10%
+--seed 1` on `rated`, with 30 s of warm-up and 20 s scored. That is before any SSD read. "Bytes" are those that leave a domain for each
+prompt byte. [The manual](../docs/topology.md) has the rules, and longer runs on other seeds.
+
+## Design
+
+- **A second of a shared link costs as much as a second of every link behind it.** With the price of a worker's link, a
+  document would cost 12 ms on an uplink at 28% utilization, against prefill queues that differ by hundreds of milliseconds. That estimate
+  ruled it out without a run. The factor makes the price independent of the area's size, and needs no constant.
+- **One list of candidates, not one search for each domain.** A search within a domain cannot split a long prompt over
+  more workers than a small domain has. The choice of prefill workers instead includes the cheapest destination: a decode candidate's
+  memory price plus the paths to it. A narrow search estimates that price, and a wide one forecasts the batch.
+- **Rankings exist for the fleet, each zone and each domain**, so a decision's work does not grow with the fleet. Unnamed workers
+  are ranked once.
+- **Rates are learned at the scheduler.** A worker crosses a zone link every few seconds, and sees only its own share of an uplink.
+  The sum of all readers' deliveries in 20 ms is the link's throughput. Limited bytes count against the outermost two links of their path,
+  unless one of those limits under half as much of its other traffic.
+- **Readers have a second window.** A worker's own window of 15 ms at 50 GB/s is 37 ms of a zone link, in front of plan requests that have 30 ms.
+- **Link state is not part of the load view** (`planner/links`), so that several load views can share it.
+
+## What each change gave
+
+| Change | Load | Good | p99 TTFT of completed | Bytes | Leaving a zone |
+| --- | --- | --- | --- | --- | --- |
+| The design, with health probes as they were | 1.1 | 51.3% | 6.10 s | 0.467 | 0.122 |
+| Probes between domains have one byte | 1.1 | 100% | 0.84 s | 0.026 | 0.0000 |
+| That, at half the price | 1.1 | 100% | 0.88 s | 0.078 | 0.0014 |
+| That, at twice the price | 1.1 | 100% | 0.83 s | 0.006 | 0.0000 |
+| The same fleet on a flat network | 1.1 | 100% | 0.77 s | | |
+| Domains of 2+3 workers | 1.05 | 100% | 0.87 s | 0.225 | 0.0002 |
+| Overload; 90.35% good on a flat network | 1.5 | 90.06% | 1.64 s | 0.006 | 0.0001 |
+
+**Probes.** I first blamed the collapse on the price of lateness, which justifies any crossing, and a price four times as high changed
+nothing (50.7%). Only one zone had work in the first 10 s. A probe was 8 ms of a worker's link, or 20 ms of a zone link, and the probes of 120
+joining workers saturated those links. Workers were degraded, and so were probed for good. The path window, the 85% share and the limit of one
+least loaded worker for each domain came before this fix, and were not measured alone.
+
+**The prior.** A zone link is so expensive that it often stays unmeasured until a burst needs it. With a prior of 4:1 and 16:1, the
+start of `hot-prefix` left 5 requests with a chunk gap (99.95% good). With 8:1 and 64:1 it left none. A prior below one worker's link would suit
+small zones better, but an idle cluster could then refuse a long prompt for a guess, and never learn. A prior that is too low is harmless: domains of one
+role at 2:1 (60+90 workers, load 1.0) refused nothing from their first second.
+
+**A slow start for the path window.** In fleets of 5 to 30 workers the prior is 10 to 100 times too high, and the first window made gateways declare workers
+failed. Starting at a sixteenth of the estimate took the migrations of `random` seeds 1 and 3 from 10 and 99 to none.
+
+**Headroom.** An unsaturated interval first raised the estimate towards 4/3 of its throughput. Noise in the intervals then lifted an
+uplink of 200 GB/s to 335 GB/s. Now only the mean throughput gets that headroom.
+
+**A loophole.** A plan without its routes saw no cost for the decode worker's fetch, and won whenever the prefill worker had the blocks in DRAM.
+On `hot-prefix` up to 13% of the blocks were planned as computed, although none was. Destinations now count all cached blocks.
+
+## Other workloads
+
+`random` at load 0.9, with 40 s of warm-up and 30 s scored, before the slow start. The load is a share of the flat network's ceiling.
+
+| Seed | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Good on a flat network, % | 85.3 | 82.3 | 98.7 | 99.9 | 100 | 88.0 | 100 | 99.8 | 92.6 | 100 | 100 | 89.2 |
+| Good in three zones, % | 87.6 | 74.2 | 98.4 | 99.8 | 100 | 37.4 | 99.98 | 99.7 | 92.0 | 100 | 99.9 | 66.0 |
+
+Seeds 1, 5 and 11 have 2+3, 1+5 and 3+8 workers, and zone links of a few GB/s. Seed 5 cannot avoid those links, but it also admits too
+much: a third of its first tokens are over 200 ms late, because the calendar assumes priorities that the link lacks. Two remedies gave no consistent
+gain, and were not kept:
+
+| Good, %, with the slow start | Seed 1 | 3 | 5 | 8 | 11 |
+| --- | --- | --- | --- | --- | --- |
+| Neither | 74.2 | 99.9 | 21.8 | 91.9 | 61.1 |
+| No plan joins a backlog of 200 ms if it has a choice | 77.4 | 99.7 | 30.9 | 92.8 | 54.2 |
+| Plans use 60% of a rate | 75.8 | 99.6 | 39.5 | 92.2 | 66.9 |
+
+The next step is to make shared links a resource of shedding, and to predict them as processor sharing.
+
+## Reachability
+
+Four modules and the role observer each inferred who reaches whom. `health/reachability` now has one `Boundary` test, which serves the
+boundary between the pools and those of areas, and one table of each gateway's exclusions. A cut area needs no rule in the planner: its link becomes
+so slow that every plan over it is late. With the workers of one of six domains cut off from the others for 10 s (24+36, load 0.9), all requests were
+good and one answer moved. The groups of working pairs remain for partitions that do not follow the topology.
+
+A plan request carries its gateway's excluded workers only when they have changed on that connection. A message of its own
+worked too, but every further message changes the simulator's order of events, and with it the histories of recorded fault seeds.
+
+## The cost of a decision
+
+The scheduler's load example with 2,000 workers and 6,000 requests/s used 0.28 cores for the planner on a flat network, and 0.40 with `--domain-size 20`.
+These are single runs on oversubscribed cores, without link-time optimization, so their round trips mean nothing. The profile has no single cause: a decision prices about
+twice as many candidates, a split ranks up to 20 more workers instead of 8, and the areas' rankings take about 5%. A backlogged planner could skip the zone's
+candidates and split only within a domain. That was not tried.
