@@ -37,10 +37,13 @@ write and the roster's, or a crash loop, leaves no entry behind.
 
 The first version removed a predecessor with a high generation. It missed the commonest clone, a snapshot of a running worker: the
 copy has the original's id and replaces it, whatever the original wrote later. So a start has a revision, which is saved and then
-announced, at most every 5 s of writes and at a drain. An entry is replaced only up to the revision that the copy has. Schedulers save it at
-a disconnection, because 1,000 workers would otherwise change the roster 200 times a second. The cost is one rename and one sync of the
+announced, at most every 5 s of writes and after the last write of a drain. Schedulers save the revisions once
+a second, because 1,000 workers report 200 in that time. The cost is one rename and one sync of the
 directory in each such interval, during which no SSD write starts. What remains is a copy made in the last
-5 s before the original is killed or cut off, or crashes together with all schedulers. Closing that needs a majority write for each SSD write.
+6 s before the original is killed or loses every scheduler. Closing that needs a majority write for each SSD write.
+
+An independent tester (a model) found two false 200s in the first form of this. Schedulers saved a revision only at a disconnection, so a stop of
+all nodes lost every report of that run. And a drain raised the revision at its start, so a copy made during the drain had the last one.
 
 A scheduler used to restore the entry of any connected worker. For a replaced one, a delayed message of the dead process would then keep
 deletions pending for good. Now the scheduler tells the worker, and only a higher revision restores the entry.

@@ -71,7 +71,7 @@ pub struct RosterEntry {
     /// only a disconnection saves it.
     #[serde(default)]
     pub confirmed_version: LogVersion,
-    /// The highest known [`DirectoryStart::revision`]. Only a disconnection or a replacement saves it.
+    /// The highest known [`DirectoryStart::revision`].
     #[serde(default)]
     pub start_revision: u64,
     #[serde(default)]

@@ -173,7 +173,7 @@ impl PurgeState {
 
     pub fn is_erasure_pending(&self, ssd_space: &SsdSpace) -> bool {
         self.is_erasing
-            || self.start_revision.is_requested
+            || self.start_revision.is_pending()
             || !self.revealed_ids.is_empty()
             || (self.erasure_due_at == Timestamp::ZERO && ssd_space.has_unerased_slots())
     }
@@ -199,7 +199,9 @@ impl PurgeState {
             self.erasure_due_at = now + ERASURE_INTERVAL;
         }
         let start = start.and_then(|&start| {
-            let revision = self.start_revision.poll_revision(now)?;
+            let revision = self
+                .start_revision
+                .poll_revision(now, self.write_count > 0)?;
             Some(DirectoryStart { revision, ..start })
         });
         if slots.is_empty() && start.is_none() && round.is_none() && self.revealed_ids.is_empty() {

@@ -16,13 +16,21 @@ pub(crate) struct StartRevision {
     pub has_new_writes: bool,
     /// The next revision does not wait for a write or the interval.
     pub is_requested: bool,
+    /// The process will exit, so a revision follows its last write at once.
+    pub is_draining: bool,
     next_revision_at: Timestamp,
 }
 
 impl StartRevision {
+    /// Returns whether an exit must wait for the next revision.
+    pub fn is_pending(&self) -> bool {
+        self.is_requested || (self.is_draining && self.has_new_writes)
+    }
+
     /// Returns the revision to save, if one is due.
-    pub fn poll_revision(&mut self, now: Timestamp) -> Option<u64> {
-        let is_due = self.is_requested || (self.has_new_writes && now >= self.next_revision_at);
+    pub fn poll_revision(&mut self, now: Timestamp, is_writing: bool) -> Option<u64> {
+        let is_due = (self.is_pending() && !is_writing)
+            || (self.has_new_writes && now >= self.next_revision_at);
         is_due.then(|| {
             (self.is_requested, self.has_new_writes) = (false, false);
             self.next_revision_at = now + REVISION_INTERVAL;
@@ -34,7 +42,11 @@ impl StartRevision {
     pub fn finish_job(&mut self, revision: Option<u64>, is_executed: bool) {
         match is_executed {
             true => self.announced = self.announced.max(revision.unwrap_or(0)),
-            false => (self.has_new_writes, self.next_revision_at) = (true, Timestamp::ZERO),
+            false => {
+                (self.has_new_writes, self.next_revision_at) = (true, Timestamp::ZERO);
+                // A failing disk must not delay the exit.
+                self.is_draining = false;
+            }
         }
     }
 }

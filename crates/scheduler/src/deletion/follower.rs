@@ -157,7 +157,8 @@ impl Follower {
 
     pub fn save_start_revision(&self, storage: &mut LogStorage) {
         if let Some((id, state)) = self.get_worker_id().zip(self.get_worker_state())
-            && storage.get_state().roster.contains_key(&id)
+            && (storage.get_state().roster.get(&id))
+                .is_some_and(|entry| entry.start_revision < state.start_revision)
         {
             let entry = RosterEntry {
                 start_revision: state.start_revision,

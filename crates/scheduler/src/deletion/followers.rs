@@ -168,6 +168,10 @@ impl Followers {
         }
     }
 
+    pub fn save_start_revisions(&self, storage: &mut LogStorage) {
+        (self.followers.values()).for_each(|follower| follower.save_start_revision(storage));
+    }
+
     pub fn handle_records(&mut self, sender: NodeId, batch: &LogBatch, replica: &mut Replica) {
         if self.pulled_ids.contains(&sender) {
             replica.storage.merge_segments(&batch.segments);

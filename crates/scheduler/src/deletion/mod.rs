@@ -108,6 +108,7 @@ impl DeletionService {
     /// Starts the round whose answers show [`Self::take_final_write`] which peers still run, and
     /// returns its number. An idle log has no other rounds.
     pub fn start_final_round(&mut self, now: Timestamp) -> u64 {
+        (self.followers).save_start_revisions(&mut self.replica.storage);
         let round = self.replica.request_round();
         self.advance(now);
         round
@@ -165,6 +166,8 @@ impl DeletionService {
             self.recent_rounds.rotate_left(1);
             self.recent_versions.swap(0, 1);
             self.recent_versions[1].clone_from(self.replica.storage.get_accepted_version());
+            // One batch, because a write for each report would keep the disk busy in a large fleet.
+            (self.followers).save_start_revisions(&mut self.replica.storage);
             (self.followers).reverify_workers_with_lost_records(&mut self.replica);
         }
         self.replica.storage.truncate_log(now);

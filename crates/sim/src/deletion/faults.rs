@@ -409,19 +409,37 @@ impl Faults {
         checker.record_restored_log(cluster, oldest.copied_at);
         // With copies on the workers too, only their detached disks know the later joins.
         if self.random.random() {
-            for (&node, history) in &oldest.histories {
-                let (disk, history) = (oldest.disks[node].0.clone(), history.clone());
-                self.replaced_workers.insert(node);
-                checker.attach_disk(
-                    cluster,
-                    DetachedDisk {
-                        node,
-                        history,
-                        disk,
-                    },
-                );
+            for node in self.topology.get_workers() {
+                self.replace_worker_disk(cluster, checker, node, Some(oldest));
             }
         }
+    }
+
+    /// Gives the worker a copy of its disk in `backup`, or an empty disk.
+    fn replace_worker_disk(
+        &mut self,
+        cluster: &mut Cluster,
+        checker: &mut Checker,
+        node: NodeIndex,
+        backup: Option<&Backup>,
+    ) {
+        let (disk, history) = backup
+            .map(|backup| {
+                (
+                    backup.disks[node].0.clone(),
+                    backup.histories[&node].clone(),
+                )
+            })
+            .unwrap_or_default();
+        self.replaced_workers.insert(node);
+        checker.attach_disk(
+            cluster,
+            DetachedDisk {
+                node,
+                history,
+                disk,
+            },
+        );
     }
 
     /// The cube gives mostly brief faults, which race with the protocol, and some that outlast a truncation.
@@ -469,37 +487,22 @@ impl Faults {
         node: NodeIndex,
         action: Action,
     ) {
-        let copy = self
-            .copies
-            .choose(&mut self.random)
-            .filter(|_| action == Action::OldDisk);
-        let (disk, saved_log) = copy
-            .map(|copy| copy.disks[node].clone())
-            .unwrap_or_default();
+        let copies = std::mem::take(&mut self.copies);
+        let copy = (copies.choose(&mut self.random)).filter(|_| action == Action::OldDisk);
         let member_count = self
             .count_settled_members(cluster)
             .unwrap_or(self.min_listed_count);
         match self.topology.get_role(node) {
             Role::Scheduler if 2 * (self.recovering_schedulers.len() + 1) < member_count => {
                 self.recovering_schedulers.insert(node);
-                cluster.get_node_mut(node).saved_log = saved_log;
+                cluster.get_node_mut(node).saved_log = copy
+                    .map(|copy| copy.disks[node].1.clone())
+                    .unwrap_or_default();
             }
             Role::Scheduler | Role::Gateway => {}
-            _ => {
-                let history = copy
-                    .map(|copy| copy.histories[&node].clone())
-                    .unwrap_or_default();
-                self.replaced_workers.insert(node);
-                checker.attach_disk(
-                    cluster,
-                    DetachedDisk {
-                        node,
-                        history,
-                        disk,
-                    },
-                );
-            }
+            _ => self.replace_worker_disk(cluster, checker, node, copy),
         }
+        self.copies = copies;
         self.kill_node(cluster, node);
     }
 

@@ -38,6 +38,11 @@ impl<P: Payload> Store<P> {
         revision.is_requested = !self.coverage.identity.starts.is_empty();
     }
 
+    /// Has a revision follow the last write, so that no earlier copy replaces this start on the roster.
+    pub fn request_final_revision(&mut self) {
+        self.purge.start_revision.is_draining = !self.coverage.identity.starts.is_empty();
+    }
+
     /// Returns whether the disk has failed the last erasure.
     pub fn has_disk_error(&self) -> bool {
         self.purge.has_last_erasure_failed

@@ -221,6 +221,25 @@ fn a_directory_drops_only_the_starts_that_a_verified_one_has_replaced() {
 }
 
 #[test]
+fn a_drain_saves_a_revision_after_its_last_write() {
+    let directory = tempdir().unwrap();
+    let mut tiers = Tiers::open(directory.path(), create_options(100, 100));
+    tiers.store.request_final_revision();
+    for seed in 1..3 {
+        tiers.write_chain(&extend_chain(&[], seed, 2));
+        assert!(tiers.store.is_erasure_pending());
+        tiers.purge();
+        assert_eq!(
+            (
+                tiers.store.get_start_revision(),
+                tiers.store.is_erasure_pending()
+            ),
+            (seed, false)
+        );
+    }
+}
+
+#[test]
 fn a_damaged_log_keeps_its_leading_records_and_takes_the_others_again() {
     let (directory, options) = (tempdir().unwrap(), create_options(100, 100));
     let (mut tiers, mut log) = (

@@ -241,8 +241,7 @@ impl<P: Payload> Storage<P> {
 
     pub fn start_drain(&mut self, now: Timestamp) {
         (self.is_closed, self.is_draining) = (true, true);
-        // No copy from before the drain may replace this directory on the roster.
-        self.store.raise_start_revision(0);
+        self.store.request_final_revision();
         self.queue_demotions(now);
     }
 

@@ -57,6 +57,17 @@ fn a_copy_of_a_running_worker_replaces_it_only_if_it_has_the_last_revision() {
 }
 
 #[test]
+fn a_reported_revision_survives_a_crash_of_the_worker_together_with_its_scheduler() {
+    let mut schedulers = Schedulers::start_confirmed(1);
+    schedulers.start_directory(0, WORKER, &[(1, 5)]);
+    schedulers.services[0].handle_tick(Timestamp::ZERO + STATUS_DELAY);
+    schedulers.flush_outputs(0);
+    schedulers.restart_scheduler(0, schedulers.disks[0].clone());
+    schedulers.start_directory(0, CLONE, &[(1, 4), (2, 0)]);
+    assert_eq!(schedulers.get_roster(), ["101", "102"]);
+}
+
+#[test]
 fn a_delayed_join_does_not_restore_a_replaced_start() {
     let mut schedulers = Schedulers::start_confirmed(3);
     schedulers.start_directory(0, WORKER, &[(1, 0), (2, 0)]);
