@@ -83,3 +83,6 @@ some worker is absent anyway. So a fifth of the seeds now end with a rollback of
 A worker whose directory was removed fails every write to its log, so it confirms nothing, and `status` advised starting it. It now
 reports the failure, and `status` separates absent workers, disk errors and slow workers. Recreating the directory automatically was
 rejected: if a volume was unmounted, the worker would write to the disk beneath it.
+
+A revision was first saved by path, and created the id's file if that was missing. The same tester switched a symbolic link to an empty directory,
+which thus got the id, replaced the real one at the next start, and gave a false 200. It is now a rename in the open directory.

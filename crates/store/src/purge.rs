@@ -225,7 +225,9 @@ impl PurgeState {
         is_executed: bool,
     ) {
         (self.is_erasing, self.has_last_erasure_failed) = (false, !is_executed);
-        (self.start_revision).finish_job(job.start.map(|start| start.revision), is_executed);
+        if let Some(start) = job.start {
+            (self.start_revision).finish_revision(start.revision, is_executed);
+        }
         if !is_executed {
             (job.slots.into_iter()).for_each(|slots| ssd_space.mark_unerased(slots));
             self.erasure_allowed_at = now + ERASURE_RETRY_DELAY;

@@ -38,15 +38,11 @@ impl StartRevision {
         })
     }
 
-    /// The job after a failed one saves the start too, because its directory may have been recreated.
-    pub fn finish_job(&mut self, revision: Option<u64>, is_executed: bool) {
-        match is_executed {
-            true => self.announced = self.announced.max(revision.unwrap_or(0)),
-            false => {
-                (self.has_new_writes, self.next_revision_at) = (true, Timestamp::ZERO);
-                // A failing disk must not delay the exit.
-                self.is_draining = false;
-            }
+    pub fn finish_revision(&mut self, revision: u64, is_saved: bool) {
+        match is_saved {
+            true => self.announced = self.announced.max(revision),
+            // A failing disk must not delay the exit.
+            false => (self.has_new_writes, self.is_draining) = (true, false),
         }
     }
 }

@@ -319,9 +319,16 @@ fn the_status_names_the_disk_error_of_a_worker_whose_directory_was_removed() {
     );
     std::fs::create_dir(directory).unwrap();
     wait_for_answer(&client, "GET", |answer| answer["pending"] == false);
-    kill_node(&cluster, "prefill-0");
+
+    // The moved directory has the blocks, so the new one must not replace it on the roster.
+    complete_document(&client, 2, None);
+    cluster.send_signal("prefill-0", Signal::SIGTERM);
+    wait_for_exit(&cluster, "prefill-0");
     let _worker = restart_node(&cluster, "prefill-0");
-    wait_for_answer(&client, "DELETE", |answer| answer["pending"] == false);
+    wait_for_answer(&client, "DELETE", |answer| {
+        answer["confirmed_worker_count"] == 2
+            && answer["unconfirmed_workers"] == json!(["prefill-0"])
+    });
 }
 
 #[test]

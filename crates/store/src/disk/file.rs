@@ -8,6 +8,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, TryLockError};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -23,7 +24,7 @@ use super::migration::{migrate_version_1, remove_version_1_files};
 use super::recovery::{RecoveredDisk, rebuild_extents};
 use super::reserve::{VolumeSpace, is_out_of_space, retry_with_freed_space};
 use super::slot_files::{LARGE_BLOCK_BYTES, SlotFiles};
-use super::starts::{record_start, save_start};
+use super::starts::StartFile;
 use super::wear_file;
 use super::worker_log::{LogIdentity, open_worker_log};
 use crate::ssd_space::{PAGE_BYTES, SizedSlots};
@@ -66,6 +67,7 @@ pub struct FileDisk {
     options: StoreOptions,
     files_by_slot_bytes: Mutex<BTreeMap<u32, Arc<SlotFiles>>>,
     log_file: Mutex<LogFile<LogIdentity>>,
+    start_file: Mutex<StartFile>,
     is_log_out_of_space: AtomicBool,
     /// See [`Self::take_metadata_bytes`].
     metadata_bytes: AtomicU64,
@@ -118,12 +120,15 @@ impl FileDisk {
         }
         // The store's first round saves this, after it has erased the covered extents.
         let first_sequence_number = *saved_number.get_or_insert(next_sequence_number);
+        let start_file = StartFile::create(directory, &mut saved.metadata)?;
+        let worker_id = start_file.start.id;
         let disk = Self {
             directory: directory.to_owned(),
             directory_lock,
             options,
             files_by_slot_bytes: files_by_slot_bytes.into(),
             log_file: log_file.into(),
+            start_file: start_file.into(),
             is_log_out_of_space: false.into(),
             metadata_bytes: 0.into(),
             first_sequence_number,
@@ -134,7 +139,7 @@ impl FileDisk {
             written_slots,
             wear_history: wear_file::read_history(directory).unwrap_or_default(),
             needs_scrub: !was_closed,
-            directory: DataDirectory::Open(record_start(directory, &mut saved.metadata)?),
+            directory: DataDirectory::Open(worker_id),
             saved,
         };
         Ok((disk, recovered))
@@ -193,7 +198,8 @@ impl FileDisk {
             )?;
         }
         if let Some(start) = job.start {
-            save_start(&self.directory, start)?;
+            (self.start_file.lock().expect("no holder panics"))
+                .save_revision(&self.directory_lock, start)?;
         }
         if let Some(write) = &job.log_write {
             remove_version_1_files(&self.directory)?;
@@ -260,6 +266,13 @@ impl FileDisk {
         Ok(match files.entry(slot_bytes) {
             Entry::Occupied(entry) => entry.get().clone(),
             Entry::Vacant(entry) => {
+                // The roster would not know of blocks in another directory.
+                let (locked, named) = (self.directory_lock.metadata()?, self.directory.metadata()?);
+                if (locked.dev(), locked.ino()) != (named.dev(), named.ino()) {
+                    return Err(io::Error::other(
+                        "--data-dir names another directory than at the start",
+                    ));
+                }
                 let files = SlotFiles::open(&self.directory, slot_bytes, &self.options)?;
                 entry.insert(Arc::new(files)).clone()
             }

@@ -3,10 +3,12 @@
 //! Each is the name of an empty file, `kvfleet-v3.id-ID.REVISION`, so damage to any file's content
 //! leaves no entry on the roster behind. Revision 0 has no suffix, like the only id of earlier releases.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::{fs, io};
 
 use kvfleet_protocol::{DirectoryStart, WorkerId};
+use nix::errno::Errno;
+use nix::fcntl::renameat;
 
 use super::LogIdentity;
 use super::open::open_regular_file;
@@ -31,33 +33,39 @@ impl LogIdentity {
     }
 }
 
-/// Durably adds a start to `directory`, puts all of its starts in `identity`, and returns the new id.
-pub(super) fn record_start(directory: &Path, identity: &mut LogIdentity) -> io::Result<WorkerId> {
-    let mut starts = list_starts(directory)?;
-    for start in identity.evict_starts(&mut starts) {
-        fs::remove_file(format_path(directory, start))?;
-    }
-    let start = DirectoryStart {
-        id: WorkerId(rand::random()),
-        revision: 0,
-    };
-    save_start(directory, start)?;
-    starts.push(start);
-    identity.starts = starts;
-    Ok(start.id)
+/// The file of the running process's start.
+pub(super) struct StartFile {
+    pub start: DirectoryStart,
 }
 
-/// Durably replaces any earlier revision of `start`.
-pub(super) fn save_start(directory: &Path, start: DirectoryStart) -> io::Result<()> {
-    let path = format_path(directory, start);
-    match list_starts(directory)?
-        .into_iter()
-        .find(|saved| saved.id == start.id)
-    {
-        Some(saved) => fs::rename(format_path(directory, saved), path)?,
-        None => drop(open_regular_file(&path)?),
+impl StartFile {
+    /// Durably adds a start to `directory`, and puts all of its starts in `identity`.
+    pub fn create(directory: &Path, identity: &mut LogIdentity) -> io::Result<Self> {
+        let mut starts = list_starts(directory)?;
+        for start in identity.evict_starts(&mut starts) {
+            fs::remove_file(directory.join(format_file_name(start)))?;
+        }
+        let start = DirectoryStart {
+            id: WorkerId(rand::random()),
+            revision: 0,
+        };
+        open_regular_file(&directory.join(format_file_name(start)))?;
+        fs::File::open(directory)?.sync_all()?;
+        starts.push(start);
+        identity.starts = starts;
+        Ok(Self { start })
     }
-    fs::File::open(directory)?.sync_all()
+
+    /// Takes the open directory, because its path may now name one without this process's blocks.
+    pub fn save_revision(&mut self, directory: &fs::File, start: DirectoryStart) -> io::Result<()> {
+        let [old_name, name] = [self.start, start].map(format_file_name);
+        match renameat(directory, old_name.as_str(), directory, name.as_str()) {
+            // Without the file, no later start replaces this one.
+            Ok(()) | Err(Errno::ENOENT) => self.start = start,
+            Err(error) => return Err(error.into()),
+        }
+        directory.sync_all()
+    }
 }
 
 fn list_starts(directory: &Path) -> io::Result<Vec<DirectoryStart>> {
@@ -77,9 +85,9 @@ fn parse_file_name(name: &str) -> Option<DirectoryStart> {
     })
 }
 
-fn format_path(directory: &Path, DirectoryStart { id, revision }: DirectoryStart) -> PathBuf {
-    directory.join(match revision {
+fn format_file_name(DirectoryStart { id, revision }: DirectoryStart) -> String {
+    match revision {
         0 => format!("{FILE_PREFIX}{:016x}", id.0),
         _ => format!("{FILE_PREFIX}{:016x}.{revision}", id.0),
-    })
+    }
 }
