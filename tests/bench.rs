@@ -155,3 +155,16 @@ fn retries_complete_a_burst_that_exceeds_the_gateways_limit() {
     let checked = run_for_report(directory.path(), "--check history.jsonl");
     assert_eq!(checked.attempts, report.attempts);
 }
+
+#[test]
+fn a_report_counts_the_handoffs_between_domains() {
+    let directory = TempDir::new().unwrap();
+    let flags = "--prefill 1 --decode 1 --single-role-domains --load 0.5 --duration 4s";
+    let report = run_for_report(directory.path(), &format!("{flags} {SHORT_ANSWERS}"));
+    assert_answers_verified(&report);
+    assert!(
+        report.cross_domain_bytes_per_prompt_byte > Some(0.0),
+        "{report}"
+    );
+    assert_eq!(report.cross_zone_bytes_per_prompt_byte, None);
+}

@@ -96,6 +96,7 @@ fn status_and_the_manifest_show_zones_and_domains() {
     wait_until("status shows the loss in its zone and domain", || {
         let text = read_stdout(run_status(&cluster, &[]));
         (has_row(&text, "zone-0", "2 / 2")
+            && has_row(&text, "zone-0", "/s, assumed")
             && has_row(&text, "zone-1", "0 / 1")
             && has_row(&text, "  domain-3", "0 / 1")
             && has_row(&text, "decode-1 (zone-1/domain-3)", "disconnected"))

@@ -200,6 +200,7 @@ pub fn create_monitor(manifest: &ClusterManifest, config: &Config) -> FleetMonit
     let nodes = manifest.processes.iter().map(|process| MonitoredNode {
         name: process.name.clone(),
         role: process.role,
+        location: process.location.clone(),
         pid: process.pid,
         admin_url: process.admin_url.clone(),
     });

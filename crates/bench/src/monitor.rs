@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt};
 use kvfleet_admin::AdminClient;
-use kvfleet_protocol::{RequestId, Role, WorkerCounters};
+use kvfleet_protocol::{Distance, Location, RequestId, Role, WorkerCounters};
 use tokio::time::{sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::{FleetObservations, FleetState, FleetUsage, LoadJob, ProcessUsage, UsageMeter};
+use crate::{
+    FleetObservations, FleetState, FleetUsage, LoadJob, ProcessUsage, SharedLinkUsage, UsageMeter,
+};
 
 /// Larger fleets are sampled less often than each second, so that sampling adds little load.
 const MAX_SCRAPES_PER_SECOND: usize = 200;
@@ -31,6 +33,7 @@ const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub struct MonitoredNode {
     pub name: String,
     pub role: Role,
+    pub location: Location,
     /// On this machine.
     pub pid: u32,
     pub admin_url: String,
@@ -54,16 +57,35 @@ impl FleetMonitor {
         let nodes = self.nodes.iter().map(|node| (node.role.as_str(), node.pid));
         let generators = generator_pids.iter().map(|&pid| ("load generator", pid));
         let processes: Vec<_> = nodes.chain(generators).collect();
+        let wait_until =
+            |time: Duration| finished.run_until_cancelled(sleep_until((origin + time).into()));
         let measure_processes = async {
-            let wait_until =
-                |time: Duration| finished.run_until_cancelled(sleep_until((origin + time).into()));
             wait_until(job.plan.scored_time.start).await;
             let first = ProcessSnapshot::new(&processes);
             wait_until(job.plan.scored_time.end).await;
             ProcessSnapshot::new(&processes).compute_usage(&first)
         };
-        let (usage, processes) =
-            tokio::join!(self.measure_usage(job, origin, finished), measure_processes);
+        let measure_shared_links = async {
+            wait_until(job.plan.scored_time.start).await;
+            let first = self.read_remote_bytes().await;
+            wait_until(job.plan.scored_time.end).await;
+            let last = self.read_remote_bytes().await;
+            let get_increase = |index: usize| last[index]?.checked_sub(first[index]?);
+            SharedLinkUsage {
+                cross_domain_bytes: get_increase(0),
+                cross_zone_bytes: get_increase(1),
+                ..SharedLinkUsage::default()
+            }
+        };
+        let (usage, processes, shared_links) = tokio::join!(
+            self.measure_usage(job, origin, finished),
+            measure_processes,
+            measure_shared_links
+        );
+        let usage = usage.map(|usage| FleetUsage {
+            shared_links,
+            ..usage
+        });
         Ok(FleetObservations {
             usage: usage
                 .inspect_err(|error| {
@@ -72,6 +94,30 @@ impl FleetMonitor {
                 .ok(),
             processes,
             ..FleetObservations::default()
+        })
+    }
+
+    /// Returns the first scheduler's counts of the bytes between domains and between zones. Each is
+    /// `None` if no two nodes are that far apart, or if the scheduler does not answer.
+    async fn read_remote_bytes(&self) -> [Option<u64>; 2] {
+        let Some(scheduler) = self.nodes.iter().find(|node| node.role == Role::Scheduler) else {
+            return [None; 2];
+        };
+        let distances =
+            (self.nodes.iter()).map(|node| node.location.get_distance(&scheduler.location));
+        let max_distance = distances.max();
+        let request = self.admin_client.get_text(&scheduler.admin_url, "/metrics");
+        let Ok(Ok(metrics)) = timeout(BOUNDARY_SCRAPE_TIMEOUT, request).await else {
+            return [None; 2];
+        };
+        let values = parse_totals(&metrics);
+        [
+            (Distance::SameZone, "scheduler_cross_domain_bytes"),
+            (Distance::OtherZone, "scheduler_cross_zone_bytes"),
+        ]
+        .map(|(distance, name)| {
+            let value = values.get(name).filter(|_| max_distance >= Some(distance));
+            value.map(|&value| value as u64)
         })
     }
 
@@ -197,12 +243,17 @@ impl FleetMonitor {
     }
 }
 
-/// Returns the counters that a [`UsageMeter`] reads, which have no labels.
-fn parse_counters(metrics: &str) -> anyhow::Result<WorkerCounters> {
-    let values: BTreeMap<&str, f64> = (metrics.lines())
+/// Returns the counters that have no labels, by the name between `kvfleet_` and `_total`.
+fn parse_totals(metrics: &str) -> BTreeMap<&str, f64> {
+    (metrics.lines())
         .filter_map(|line| line.strip_prefix("kvfleet_")?.split_once("_total "))
         .filter_map(|(name, value)| Some((name, value.parse().ok()?)))
-        .collect();
+        .collect()
+}
+
+/// Returns the counters that a [`UsageMeter`] reads.
+fn parse_counters(metrics: &str) -> anyhow::Result<WorkerCounters> {
+    let values = parse_totals(metrics);
     let get_value = |name| {
         let value = values
             .get(name)

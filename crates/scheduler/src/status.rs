@@ -250,6 +250,9 @@ pub struct Totals {
     pub suspension_count: u64,
     pub pool_order_count: u64,
     pub pool_query_count: u64,
+    /// The bytes that workers fetched from other domains, including those of other zones.
+    pub cross_domain_bytes: u64,
+    pub cross_zone_bytes: u64,
     /// From the summaries of all gateways.
     pub good_request_count: u64,
 }

@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use clap::ValueEnum;
 use kvfleet_bench::{WorkloadName, WorkloadOptions};
 use kvfleet_config::{BlockOrder, Config, PolicyName, RoleControllerName};
+use kvfleet_model::mix;
 use kvfleet_protocol::Role;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -20,6 +21,8 @@ use crate::{FaultKind, FaultLevel, FaultTarget, FaultTrigger, Scenario, Scripted
 const FAULT_PHASE: Duration = Duration::from_secs(12);
 /// The share of pauses, stalls and losses that hit all workers, gateways or schedulers at once.
 const CORRELATED_SHARE: f64 = 0.4;
+/// The share of the seeds whose cluster has zones or domains.
+const LOCATED_SHARE: f64 = 0.25;
 /// The faults of nodes for each fault of a domain, and for each fault of a zone.
 const FAULTS_PER_AREA_FAULT: usize = 10;
 /// The longest fault of a seeded scenario.
@@ -70,7 +73,32 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     if topology.elastic_workers > 0 {
         add_role_switches(role_random, &mut scenario);
     }
+    add_locations(
+        &mut Xoshiro256PlusPlus::seed_from_u64(mix(!seed)),
+        &mut scenario,
+    );
     scenario
+}
+
+/// Divides a share of the clusters into zones and domains, and adds faults of those.
+fn add_locations(random: &mut impl Rng, scenario: &mut Scenario) {
+    if !random.random_bool(LOCATED_SHARE) {
+        return;
+    }
+    let Scenario {
+        topology, network, ..
+    } = scenario;
+    // Every zone has both roles, because a zone's link is too slow for all of its handoffs.
+    topology.locations.zones = Some(pick(random, &[1, 2, 3, 3]).min(topology.prefill_workers));
+    topology.locations.domain_size = pick(random, &[None, Some(2), Some(4)]);
+    network.oversubscription = pick(random, &[1.0, 4.0, 8.0]);
+    network.zone_link_share = pick(random, &[0.01, 0.05, 0.25]);
+    if scenario.config.policy.name != PolicyName::Kvfleet {
+        // A baseline ignores locations, so narrow links would keep it overloaded after the faults.
+        (network.oversubscription, network.zone_link_share) = (1.0, 1.0);
+    }
+    add_area_faults(random, scenario, Duration::ZERO..FAULT_PHASE);
+    scenario.faults.sort_by_key(|fault| fault.trigger);
 }
 
 /// Makes switches quick enough to overlap with the faults, and adds a partition with a scheduler, a

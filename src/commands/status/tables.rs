@@ -9,7 +9,7 @@ use kvfleet_model::{RATED_DRIVE_WRITES_PER_DAY, RATED_DRIVE_YEARS, project_drive
 use kvfleet_protocol::{Location, LocationName, Role};
 use kvfleet_scheduler::deletion::DeletionStatus;
 use kvfleet_scheduler::status::{
-    PoolStatus, SchedulerCondition, SchedulerStatus, WorkerCondition, WorkerStatus,
+    LinkUsage, PoolStatus, SchedulerCondition, SchedulerStatus, WorkerCondition, WorkerStatus,
 };
 
 /// The workers that are listed without `--all`, unless more are impaired.
@@ -277,11 +277,26 @@ fn format_node_name(name: &str, location: &Location) -> String {
     }
 }
 
+fn format_link(usage: Option<LinkUsage>) -> String {
+    match usage {
+        None => "-".to_owned(),
+        Some(usage) if usage.is_cut => "cut".to_owned(),
+        Some(usage) => format!(
+            "{} of {}/s{}",
+            format_ratio(usage.utilization),
+            ByteSize(usage.bytes_per_second).display().si(),
+            if usage.is_measured { "" } else { ", assumed" }
+        ),
+    }
+}
+
 fn format_areas(status: &SchedulerStatus) -> String {
     if status.areas.is_empty() {
         return String::new();
     }
     let rows = status.areas.iter().map(|area| {
+        let link =
+            (status.links.iter()).find(|link| link.zone == area.zone && link.domain == area.domain);
         [
             match &area.domain {
                 Some(domain) => format!("  {}", format_area_name(domain)),
@@ -291,10 +306,20 @@ fn format_areas(status: &SchedulerStatus) -> String {
             format_ratio(area.prefill.mean_load_ratio),
             format_availability(area.decode),
             format_ratio(area.decode.mean_load_ratio),
+            format_link(link.map(|link| link.outbound)),
+            format_link(link.map(|link| link.inbound)),
         ]
     });
     format_table(
-        ["ZONE AND DOMAIN", "PREFILL", "LOAD", "DECODE", "LOAD"],
+        [
+            "ZONE AND DOMAIN",
+            "PREFILL",
+            "LOAD",
+            "DECODE",
+            "LOAD",
+            "UPLINK OUT",
+            "UPLINK IN",
+        ],
         1,
         rows,
     )

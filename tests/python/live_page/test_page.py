@@ -129,6 +129,7 @@ def test_workers_are_grouped_by_zone_and_domain(start_cluster, page):
     expect(find_row(page, "areas", "zone-1").locator("td").nth(1)).to_have_text(
         "2 of 2"
     )
+    expect(find_row(page, "areas", "domain-2")).to_contain_text("B/s, assumed")
     save_screenshot(page, "zones")
     page.fill("#filter", "domain-3")
     expect(page.locator("#worker-caption")).to_have_text("Showing 2 of 8")

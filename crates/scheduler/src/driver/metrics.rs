@@ -225,6 +225,16 @@ impl Collector for OverviewCollector {
                 "Queries of pool clients answered.",
                 totals.pool_query_count,
             ),
+            (
+                "cross_domain_bytes",
+                "Block bytes that workers fetched from other domains or zones.",
+                totals.cross_domain_bytes,
+            ),
+            (
+                "cross_zone_bytes",
+                "Block bytes that workers fetched from other zones.",
+                totals.cross_zone_bytes,
+            ),
         ];
         for (name, help, value) in counters {
             let metric = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;

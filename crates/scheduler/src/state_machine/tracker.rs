@@ -11,8 +11,8 @@ use std::time::Duration;
 use kvfleet_config::Config;
 use kvfleet_model::ModelConfig;
 use kvfleet_protocol::{
-    INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeId, NodeInfo, PlanRequest, Role,
-    Timestamp, WorkerReport,
+    Distance, INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeId, NodeInfo, PlanRequest,
+    Role, Timestamp, WorkerReport,
 };
 
 use super::Outputs;
@@ -26,6 +26,7 @@ use crate::health::{GatewayExclusions, HealthAction, HealthMonitor};
 use crate::index::{SharedIndex, StreamEvents};
 use crate::planner::{LocatedRequest, PlannerTask};
 use crate::prefetch::{PrefetchStage, prefetch_value};
+use crate::status::Totals;
 use crate::workers::{Suspension, WorkerMap, WorkerTable};
 
 /// Beyond this backlog of one worker, a resync is cheaper than catching up.
@@ -265,9 +266,24 @@ impl FleetTracker {
         (self.index_feed).submit_events(worker, session.stream.is_indexed(), events);
         let written_at = now - session.stream.get_report_age();
         self.update_state(now, worker, &report);
+        self.count_remote_bytes(worker, &report, &mut telemetry.totals);
         // A report that changes the role can end attempts of the old one, so its load applies first.
         self.queue_task(PlannerTask::ApplyReport(worker, written_at, report));
         self.apply_changes();
+    }
+
+    fn count_remote_bytes(&self, reader: WorkerIndex, report: &WorkerReport, totals: &mut Totals) {
+        for sample in &report.fetches {
+            let Some(source) = self.workers.find_index(sample.source) else {
+                continue;
+            };
+            let distance =
+                (self.workers[reader].location).get_distance(self.workers[source].location);
+            let count_bytes =
+                |is_counted: bool| u64::from(is_counted) * u64::from(sample.byte_count);
+            totals.cross_domain_bytes += count_bytes(distance != Distance::SameDomain);
+            totals.cross_zone_bytes += count_bytes(distance == Distance::OtherZone);
+        }
     }
 
     fn update_state(&mut self, now: Timestamp, worker: WorkerIndex, report: &WorkerReport) {

@@ -4,6 +4,7 @@ import { createChart, createElement, patchChildren, patchTable, patchText } from
 
 const POLL_INTERVAL_MS = 1000;
 const FETCH_TIMEOUT_MS = 5000;
+const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB"];
 const ABSENT = "–";
 
 const getElement = (id) => document.getElementById(id);
@@ -148,7 +149,19 @@ const SCHEDULER_TABLE = createNodeTable("scheduler", {}, { Workers: (node) => fo
 
 const formatAvailability = (pool) => `${formatCount(pool.available_count)} of ${formatCount(pool.worker_count)}`;
 
-function getAreaSeverity({ prefill, decode }) {
+function formatLink(usage) {
+  if (!usage) return ABSENT;
+  if (usage.is_cut) return "cut";
+  const exponent = BYTE_UNITS.findLastIndex((_, index) => index === 0 || usage.bytes_per_second >= 1000 ** index);
+  const rate = `${formatRate(usage.bytes_per_second / 1000 ** exponent)} ${BYTE_UNITS[exponent]}/s`;
+  return `${formatRatio(usage.utilization)} of ${rate}${usage.is_measured ? "" : ", assumed"}`;
+}
+
+const findLink = (area) => latestStatus.links.find((link) => link.zone === area.zone && link.domain === area.domain);
+
+function getAreaSeverity(area) {
+  const { prefill, decode } = area;
+  if (findLink(area)?.outbound.is_cut) return "critical";
   const availableCount = prefill.available_count + decode.available_count;
   if (availableCount === prefill.worker_count + decode.worker_count) return "";
   return availableCount === 0 ? "critical" : "warning";
@@ -161,6 +174,8 @@ const AREA_TABLE = {
     "Prefill load": (area) => formatRatio(area.prefill.mean_load_ratio),
     "Decode available": (area) => formatAvailability(area.decode),
     "Decode load": (area) => formatRatio(area.decode.mean_load_ratio),
+    "Uplink out": (area) => formatLink(findLink(area)?.outbound),
+    "Uplink in": (area) => formatLink(findLink(area)?.inbound),
   },
   textColumnCount: 1,
   getKey: (area) => JSON.stringify([area.zone, area.domain]),
