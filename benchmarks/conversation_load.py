@@ -13,6 +13,7 @@ import asyncio
 import json
 import math
 import random
+import sys
 import time
 from collections import defaultdict
 from dataclasses import dataclass
@@ -76,6 +77,7 @@ class LoadGenerator:
         first_token_time, data = await workload.read_stream(port, "/v1/responses", body)
         response = json.loads(data).get("response", {})
         if not (usage := response.get("usage")):
+            print(data.decode()[:300], file=sys.stderr)
             return None, Sample(len(body))
         cached_tokens = usage["input_tokens_details"]["cached_tokens"]
         sample = Sample(

@@ -71,3 +71,20 @@ fn choices_that_do_not_all_fit_are_refused_before_any_prefill() {
     request["n"] = 1.into();
     assert_eq!(client.post(COMPLETIONS, &request).status, 200);
 }
+
+#[test]
+fn choices_share_blocks_that_they_do_not_cache() {
+    let (cluster, client) = start_cluster(&[]);
+    let request = json!({
+        "prompt": vec![7; 100 * 512 + 1], "n": 16, "prompt_cache_options": {"mode": "explicit"},
+    });
+    for request_count in 1..=2 {
+        client.post(COMPLETIONS, &request).read_json(200);
+        let prefill_count = count_prefill_tokens(&cluster, 1) / (100 * 512);
+        // The blocks are dropped with their last pin, so a delayed choice computes them again.
+        assert!(
+            (request_count..8 * request_count).contains(&prefill_count),
+            "{prefill_count}"
+        );
+    }
+}

@@ -657,6 +657,21 @@ mod tests {
     }
 
     #[test]
+    fn nothing_is_cached_if_the_template_drops_the_breakpoint() {
+        let mut config = Config::default();
+        let template =
+            "{% for message in messages %}{{ message.name or message.content }}{% endfor %}";
+        config.api.chat_template = Some(template.into());
+        let mut body = build_explicit_chat("dropped", "dropped");
+        body["messages"][0]["name"] = "secret".into();
+        let message = json!({"role": "user", "content": " Why?"});
+        body["messages"].as_array_mut().unwrap().push(message);
+        let step = run_steps_while(&config, &Tokenizer::load(&config).unwrap(), &body, |_| true);
+        let prompt = step.unwrap().break_value().unwrap().prompt;
+        assert_eq!(prompt.cache_policy.max_cached_tokens, Some(0));
+    }
+
+    #[test]
     fn an_estimate_has_the_cache_policy() {
         let text = " word".repeat(100_000);
         let policy = estimate_request(build_explicit_chat(&text, &text)).cache_policy;

@@ -8,7 +8,7 @@ use kvfleet_protocol::RequestId;
 use serde_json::{Map, Value};
 
 use super::events::{AnswerEvent, Content, Usage, get_finish_reason_name};
-use super::{AnswerFormat, end_event, write_error_event};
+use super::{AnswerFormat, EMPTY_COMMENT, end_event, write_error_event};
 use crate::api::Api;
 use crate::clock::get_unix_time;
 use crate::error::ApiError;
@@ -66,6 +66,7 @@ impl ChoicesFormat {
         if is_held {
             self.held_chunks
                 .push((choice_index, output.split_off(start)));
+            output.extend_from_slice(EMPTY_COMMENT);
         }
         if usage.is_final() {
             if self.options.includes_usage {

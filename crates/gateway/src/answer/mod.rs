@@ -36,6 +36,9 @@ use crate::preparation::PreparedRequest;
 use crate::storage::{ResponseId, StoredOutput};
 use crate::tokenizer::Tokenizer;
 
+/// Stands for tokens that have no output yet, because an empty HTTP chunk would end the response.
+const EMPTY_COMMENT: &[u8] = b":\n\n";
+
 /// The wire format of one response. Unless it is streamed, each choice has one event, in order.
 trait AnswerFormat: Send {
     /// `usage` includes `event`.
@@ -137,8 +140,7 @@ impl AnswerWriter {
             }
         }
         if self.is_streaming && output.len() == start {
-            // A comment, because an empty HTTP chunk would end the response.
-            output.extend_from_slice(b":\n\n");
+            output.extend_from_slice(EMPTY_COMMENT);
         }
     }
 

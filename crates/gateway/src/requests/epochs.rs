@@ -12,8 +12,13 @@ use rand::Rng;
 use super::request::Phase;
 use super::{RequestManager, Resumption, Submission};
 
+/// Keeps a `request_nonce` other than 0, with which the choices of one response share their transient blocks.
 pub(super) fn bind_cache_policy(prompt: &mut Prompt, random: &mut impl Rng, block_tokens: u32) {
-    let request_nonce = (prompt.cache_policy.max_cached_tokens).map_or(0, |_| random.random());
+    let request_nonce = match (prompt.cache_policy.max_cached_tokens, prompt.request_nonce) {
+        (None, _) => 0,
+        (Some(_), 0) => random.random(),
+        (Some(_), nonce) => nonce,
+    };
     prompt.bind_cache_policy(request_nonce, block_tokens);
 }
 

@@ -147,7 +147,7 @@ impl<C> RequestManager<C> {
         submission.prompt = Arc::new(Prompt {
             namespace: Namespace::default(),
             cache_policy: submission.prompt.cache_policy,
-            request_nonce: 0,
+            request_nonce: submission.prompt.request_nonce,
             owner: Default::default(),
             log_position: None,
             chain: keys.collect(),

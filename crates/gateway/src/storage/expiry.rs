@@ -72,6 +72,7 @@ async fn check_conversation(records: &Records, marker: Path, cutoff: u64) -> Res
             for path in &paths {
                 records.delete_object(path).await?;
             }
+            records.delete_unfinished_files(name).await?;
         }
     }
     records.delete_object(&marker).await

@@ -15,7 +15,6 @@ use anyhow::Context;
 use bytes::Bytes;
 use http::StatusCode;
 use kvfleet_config::GatewayConfig;
-use object_store::ObjectStore;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
@@ -55,9 +54,9 @@ impl ResponseStore {
         let Some(location) = config.get_response_store() else {
             return Ok(None);
         };
-        let objects = open_objects(location)
+        let records = open_records(location)
             .with_context(|| format!("cannot open gateway.response_store {location:?}"))?;
-        let records = Arc::new(Records::new(objects));
+        let records = Arc::new(records);
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
@@ -191,20 +190,23 @@ impl ResponseStore {
     }
 }
 
-fn open_objects(location: &str) -> anyhow::Result<Box<dyn ObjectStore>> {
+fn open_records(location: &str) -> anyhow::Result<Records> {
     if let Some(path) = location.strip_prefix("s3://") {
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
         let bucket = AmazonS3Builder::from_env()
             .with_bucket_name(bucket)
             .build()?;
-        return Ok(Box::new(PrefixStore::new(bucket, prefix)));
+        return Ok(Records::new(
+            Box::new(PrefixStore::new(bucket, prefix)),
+            None,
+        ));
     }
     std::fs::DirBuilder::new()
         .recursive(true)
         .mode(0o700)
         .create(location)?;
-    let directory = LocalFileSystem::new_with_prefix(location)?;
-    Ok(Box::new(
-        directory.with_fsync(true).with_automatic_cleanup(true),
-    ))
+    let files = LocalFileSystem::new_with_prefix(location)?
+        .with_fsync(true)
+        .with_automatic_cleanup(true);
+    Ok(Records::new(Box::new(files), Some(location.into())))
 }

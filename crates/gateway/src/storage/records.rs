@@ -8,6 +8,9 @@
 //!
 //! `NAME` is a hash of the tenant and [`ResponseId::conversation`]. An empty object of a response counts as deleted.
 
+use std::io::ErrorKind;
+use std::path::PathBuf;
+
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -79,11 +82,14 @@ struct Turn {
 
 pub(super) struct Records {
     pub objects: LimitStore<Box<dyn ObjectStore>>,
+    /// The root of `objects`, if they are local files.
+    directory: Option<PathBuf>,
 }
 
 impl Records {
-    pub fn new(objects: Box<dyn ObjectStore>) -> Self {
+    pub fn new(objects: Box<dyn ObjectStore>, directory: Option<PathBuf>) -> Self {
         Self {
+            directory,
             objects: LimitStore::new(objects, MAX_CONCURRENT_OPERATIONS),
         }
     }
@@ -189,6 +195,18 @@ impl Records {
             }
         }
         Ok(has_existed)
+    }
+
+    /// A gateway that is killed during a write to a directory leaves a file, which `objects` does not list.
+    pub async fn delete_unfinished_files(&self, conversation_name: &str) -> Result<()> {
+        let Some(directory) = &self.directory else {
+            return Ok(());
+        };
+        let path = directory.join(get_conversation_path(conversation_name).as_ref());
+        match tokio::fs::remove_dir_all(path).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => Ok(result?),
+        }
     }
 
     pub async fn send_probe(&self) -> Result<()> {

@@ -1,4 +1,3 @@
-use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use serde_json::json;
 
@@ -8,10 +7,10 @@ use super::*;
 
 const DAY: u64 = 86_400;
 
-fn open_records() -> (Records, tempfile::TempDir) {
+fn create_records() -> (Records, tempfile::TempDir) {
     let directory = tempfile::tempdir().unwrap();
-    let objects = open_objects(directory.path().to_str().unwrap()).unwrap();
-    (Records::new(objects), directory)
+    let records = open_records(directory.path().to_str().unwrap()).unwrap();
+    (records, directory)
 }
 
 /// Appends a turn whose input is its number, and which expires a day after `now`.
@@ -45,7 +44,7 @@ async fn read_history(records: &Records, id: ResponseId, now: u64) -> Option<His
 
 #[tokio::test]
 async fn a_history_has_every_turn_or_none() {
-    let records = Records::new(Box::new(object_store::memory::InMemory::new()));
+    let records = Records::new(Box::new(object_store::memory::InMemory::new()), None);
     let (mut history, mut ids) = (History::default(), Vec::new());
     for _ in 0..2 * MAX_LISTED_ANCESTORS + 3 {
         ids.push(append_turn(&records, history, 0).await.unwrap());
@@ -64,7 +63,7 @@ async fn a_history_has_every_turn_or_none() {
 
 #[tokio::test]
 async fn a_conversation_is_removed_only_after_its_last_response_has_expired() {
-    let (records, _directory) = open_records();
+    let (records, directory) = create_records();
     let first = append_turn(&records, History::default(), 0).await.unwrap();
     let read_first = async || read_history(&records, first, DAY).await.unwrap();
     let second = append_turn(&records, read_first().await, DAY)
@@ -85,16 +84,27 @@ async fn a_conversation_is_removed_only_after_its_last_response_has_expired() {
         2
     );
 
+    let list_conversations = || directory.path().join("conversations").read_dir().unwrap();
+    std::fs::write(
+        list_conversations()
+            .next()
+            .unwrap()
+            .unwrap()
+            .path()
+            .join("unfinished.turn#1"),
+        "text",
+    )
+    .unwrap();
     remove_expired(&records, 2 * DAY + REMOVAL_DELAY_SECONDS)
         .await
         .unwrap();
-    let objects: Vec<_> = records.objects.list(None).try_collect().await.unwrap();
-    assert_eq!(objects, []);
+    assert_eq!(list_conversations().count(), 0);
+    assert!(!directory.path().join("expiry").exists());
 }
 
 #[tokio::test]
 async fn a_turn_of_format_1_is_read_and_one_of_a_later_format_fails() {
-    let (records, _directory) = open_records();
+    let (records, _directory) = create_records();
     let id = ResponseId::parse(&format!("resp_{}", "0".repeat(74))).unwrap();
     let path = format!("conversations/fc82de9e8db92faa6d3b8f3f18ae9b03/{id}.turn").into();
     for version in [1, 2] {

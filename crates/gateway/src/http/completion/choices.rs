@@ -72,6 +72,8 @@ pub(super) struct ChoiceSubmitter<'a> {
     pub handler: &'a CompletionHandler,
     pub head: &'a RequestHead,
     pub id: RequestId,
+    /// The random [`Prompt::request_nonce`] of every choice.
+    pub request_nonce: u64,
     /// Includes `cutoff_extension`.
     pub arrived_at: Instant,
     /// Delays the refusal cutoff, but not the deadline.
@@ -89,6 +91,7 @@ impl ChoiceSubmitter<'_> {
         let placeholder = Arc::new(Prompt {
             chain: estimate.chain,
             cache_policy: estimate.cache_policy,
+            request_nonce: self.request_nonce,
             ..build_prompt(
                 Namespace::default(),
                 &[],
@@ -115,6 +118,7 @@ impl ChoiceSubmitter<'_> {
         let timeout = self.get_timeout(prepared.limits);
         for (index, request) in choices.requests.iter().enumerate() {
             let mut prompt = Prompt::clone(&prepared.prompt);
+            prompt.request_nonce = self.request_nonce;
             // As in vLLM, so that seeded choices differ.
             if let Some(input) = &mut prompt.engine_input {
                 input.sampling.seed = input

@@ -159,6 +159,7 @@ impl CompletionHandler {
             handler: self,
             head,
             id: record.id,
+            request_nonce: rand::random(),
             arrived_at: upload.arrived_at,
             cutoff_extension: upload.arrived_at - record.arrived_at,
         };

@@ -9,6 +9,7 @@ use super::{
     parse_object, wrap_function,
 };
 use crate::error::ApiError;
+use crate::parsing::cache_options::BREAKPOINT_KEY;
 use crate::parsing::fields::{FieldTable, Fields, StopStrings, UNSUPPORTED_CAUSE, reject_fields};
 use crate::parsing::messages::strip_billing_header;
 use crate::parsing::reject_empty;
@@ -160,6 +161,15 @@ pub(in crate::parsing) fn adapt_request(
         body.shift_remove("context_management");
     }
     reject_fields(&body, UNSUPPORTED_FIELDS, UNSUPPORTED_CAUSE)?;
+    if ["system", "messages"]
+        .iter()
+        .filter_map(|&key| body.get(key))
+        .any(has_breakpoint)
+    {
+        return Err(ApiError::reject_unsupported(format!(
+            "`{BREAKPOINT_KEY}` needs /v1/chat/completions or /v1/responses"
+        )));
+    }
     let request: Request = deserialize_value("", body)?;
     if request.messages.is_empty() {
         return Err(reject_empty("messages"));
@@ -194,6 +204,15 @@ pub(in crate::parsing) fn adapt_request(
         conversation: Some(conversation),
         ..fields.into()
     })
+}
+
+/// `items` is an array of messages or of blocks.
+fn has_breakpoint(items: &Value) -> bool {
+    items
+        .as_array()
+        .into_iter()
+        .flatten()
+        .any(|item| !item[BREAKPOINT_KEY].is_null() || has_breakpoint(&item["content"]))
 }
 
 fn keeps_whole_context(context_management: &Value) -> bool {

@@ -207,6 +207,11 @@ fn errors_of_a_message_name_its_fields() {
         ("thinking", r#"{"type":"enabled"}"#, "`budget_tokens`"),
         ("output_config", format, "`output_config.format`"),
         ("mcp_servers", "[{}]", "`mcp_servers`"),
+        (
+            "system",
+            r#"[{"prompt_cache_breakpoint":{}}]"#,
+            "breakpoint",
+        ),
     ];
     let body = json!({"system": "a", "messages": [{"role": "user", "content": "a"}]});
     assert_errors(Api::Messages, &body, &cases);

@@ -5,8 +5,9 @@ use serde_json::Value;
 
 use crate::tokenizer::{Message, PartIndex};
 
-/// Unicode reserves it for a program's internal use, so no template writes it.
-const TAG: char = '\u{FDD3}';
+/// Unicode reserves both tags for a program's internal use, so no template writes them.
+const BREAKPOINT_TAG: char = '\u{FDD3}';
+const LATER_PART_TAG: char = '\u{FDD4}';
 
 /// Tags the end of the part at `breakpoint`, and the start of each later part.
 pub(super) fn tag_messages(mut messages: Vec<Message>, breakpoint: PartIndex) -> Vec<Message> {
@@ -14,9 +15,11 @@ pub(super) fn tag_messages(mut messages: Vec<Message>, breakpoint: PartIndex) ->
         let parts = message["content"].as_array_mut().into_iter().flatten();
         for (part_index, part) in parts.enumerate() {
             match &mut part["text"] {
-                Value::String(text) if (message_index, part_index) == breakpoint => text.push(TAG),
+                Value::String(text) if (message_index, part_index) == breakpoint => {
+                    text.push(BREAKPOINT_TAG)
+                }
                 Value::String(text) if (message_index, part_index) > breakpoint => {
-                    text.insert(0, TAG)
+                    text.insert(0, LATER_PART_TAG)
                 }
                 _ => {}
             }
@@ -25,9 +28,9 @@ pub(super) fn tag_messages(mut messages: Vec<Message>, breakpoint: PartIndex) ->
     messages
 }
 
-/// Returns the length of `text` before the first tag, or 0 if the template has dropped every tag.
+/// Returns the length of `text` before the first tag, or 0 if the template has dropped the breakpoint.
 pub(super) fn count_bytes_before_tag(text: &str, tagged_text: &str) -> usize {
-    if text == tagged_text {
+    if tagged_text.matches(BREAKPOINT_TAG).count() <= text.matches(BREAKPOINT_TAG).count() {
         return 0;
     }
     let pairs = text.bytes().zip(tagged_text.bytes());
