@@ -47,13 +47,13 @@ pub struct PoolConfig {
     #[serde(with = "kvfleet_model::duration")]
     pub share_protection: Duration,
     /// Which blocks leave a full worker first: `lru`, or `learned`, those with the fewest expected hits
-    /// for their space. That gains up to 8 points of hits in small caches, and is off because it loses up
-    /// to 1 in large ones. Use it against scans and loops. See journal/learned-value.md.
+    /// for their space. That keeps hits through scans and loops, and is off because the learned orders
+    /// lost up to a point of hits on a public trace. Use it for such traffic. See journal/learned-value.md.
     pub eviction: BlockOrder,
     /// Which blocks are written if the SSD cannot take all: `lru`, the next to leave DRAM, or `learned`,
-    /// those with the most expected hits. The default is `learned` with a wear budget. Without one it is
-    /// `lru`, since `learned` gains 3 points of hits on average but can lose half a point. Use it for
-    /// slow SSDs. See the same entry.
+    /// those with the most expected hits, which saves about 5% of prefill. The default is `learned` with a
+    /// wear budget, and otherwise `lru`, because `learned` can lose 6 points of hits on a small, fast SSD.
+    /// Use it for slow SSDs too. See the same entry.
     pub ssd_admission: Option<BlockOrder>,
 }
 

@@ -1,0 +1,55 @@
+# Learned orders of SSD admission and eviction
+
+## Problem
+
+At 3 drive writes a day an SSD takes under a tenth of the new blocks, and LRU gives it those that are about to leave DRAM, most of which are never used
+again. LRU also loses a frequent document to a scan, and hits nothing of a loop that exceeds the pool.
+
+## Which lever matters
+
+A throwaway model of whole documents in one pooled cache ran the sessions of `returning` at load 0.65. It gives the share of tokens that are computed:
+
+| | 3 drive writes a day | 10 |
+| --- | --- | --- |
+| LRU | 64.3% | 51.8% |
+| Eviction by hit density alone, in both tiers | 61.5% | 50.0% |
+| Admission alone, of the oldest block of the best class | 59.9% | 47.4% |
+| Admission alone, also of the youngest | 59.7% | 45.9% |
+| That and eviction | 59.5% | 45.9% |
+| Also the last think time as a feature | 59.2% | 45.4% |
+| Admission and eviction, with turn counts that a miss resets | 62.0% | 47.0% |
+
+So admission gives nearly everything, DRAM can stay LRU, and think times are not worth a feature. The first plan, for workers to count uses alone, was a wrong guess:
+it loses half of the gain at 3. No variant reached the aim of 12% fewer tokens at 3; the best saves 8%.
+
+## Design
+
+A scheduler keeps one entry for each session, and sends the turn count and the idle time with the plan. The worker that stores a missed chain
+counts it as a reuse of that age. The statistics therefore cover ages beyond eviction, without keeping sample blocks for longer.
+
+- Only idle periods that are old enough count toward an age. Otherwise a class that has just appeared, as in each pass of a loop, looks worthless.
+- A class gets a lifetime, and queues order by last use plus lifetime. That keeps one queue for each tenant instead of one for each class.
+  A sweep renews the lifetimes, or those of a quiet night would outrank all blocks of the next peak.
+- Filling the capacity strictly by hit density failed on loops: in each pass that changed the class, hits fell from 48% to 6%, because the new class evicted the old. Classes near the
+  threshold now each keep a share, chosen by hash. A store's test gets over 40% after four passes, against none for LRU. No cluster was run on a loop.
+
+## Results in the simulator
+
+| Run | LRU | Learned | Levers |
+| --- | --- | --- | --- |
+| `returning`, load 0.5, flat cap of 3, seed 1, fast links and short answers | 43.7% hits | 46.4% (4.8% fewer computed tokens) | Admission |
+| The same as a short run | 41.5% | 44.0% | Admission; eviction changes nothing, as the SSD never fills |
+| Mooncake's trace, caches of 3%, 10% and 30% of its blocks | 10.3%, 26.2%, 36.2% | 11.1%, 26.8%, 36.1% | Both |
+| The same, 10% in DRAM only | 28.1% | 28.6% | Eviction |
+| Bailian's first 3,000 rows, 4% (DRAM only), 10% and 30% | 10.4%, 13.0%, 26.0% | 11.1%, 14.7%, 25.1% | Both |
+
+`random` seeds 4401 to 4500 ran on 2+3 workers with 48 GB of DRAM and 64 GB of SSD, at load 0.6 for 400 s after 200 s. Both levers together gained 1.9 points of hits on average and
+up to 14, but five seeds lost over a point, the worst 5.2. On the three worst, admission alone lost 6.1, 2.3 and 1.0 points, and eviction alone, without cache shares, gained 0.7 to 1.8.
+Under a cap of 139 MB/s, admission alone gained 3.0 points on average over the first 12 seeds, and lost at most 0.6.
+
+So both stay off by default, except for admission under a wear budget.
+
+## Next
+
+The SSDs of the losing seeds turn over in about a minute, so an early write probably shortens a block's life there. Admission could select only while the SSD keeps blocks several
+times longer than DRAM. That is untested. Size and tenant are not features yet, pool values get no turn counts from a scheduler, and the table's cost with 1,000 workers was not measured.
