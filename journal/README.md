@@ -28,6 +28,8 @@ the code of their time, and [the docs](../docs/architecture.md) describe the pre
 - [ssd-format](ssd-format.md): Fixed slots with checksummed records need no header, sync or compaction.
 - [pool-order-bursts](pool-order-bursts.md): Copy orders grew with the square of a prompt's length. They are hints, so a full connection drops them.
 - [cache-policies](cache-policies.md): A tag in a block's key carries its retention policy along every path that copies it.
+- [wear-budget](wear-budget.md): Spending a day's SSD writes in its busiest hours gives 1.2 to 1.3 times the capacity of a flat cap.
+- [learned-value](learned-value.md): SSD admission gives nearly all of the gain, and needs turn counts that outlast an eviction.
 - [deletion](deletion.md): An epoch in the keys keeps later requests from naming a deleted block.
 - [deletion-log](deletion-log.md): Deletions cannot be rebuilt from the workers that happen to connect. They need a replicated log, but no leader.
 - [roster](roster.md): File times cannot reveal a restored disk, so every start counts as possibly old.

@@ -39,6 +39,7 @@ counts it as a reuse of that age. The statistics therefore cover ages beyond evi
 | --- | --- | --- | --- |
 | `returning`, load 0.5, flat cap of 3, seed 1, fast links and short answers | 43.7% hits | 46.4% (4.8% fewer computed tokens) | Admission |
 | The same as a short run | 41.5% | 44.0% | Admission; eviction changes nothing, as the SSD never fills |
+| `rated`, load 1.12, seed 4401, 10 minutes after 45 | 69.0%, and 99.33% good | 69.0%, and 99.32% good | Both |
 | Mooncake's trace, caches of 3%, 10% and 30% of its blocks | 10.3%, 26.2%, 36.2% | 11.1%, 26.8%, 36.1% | Both |
 | The same, 10% in DRAM only | 28.1% | 28.6% | Eviction |
 | Bailian's first 3,000 rows, 4% (DRAM only), 10% and 30% | 10.4%, 13.0%, 26.0% | 11.1%, 14.7%, 25.1% | Both |
