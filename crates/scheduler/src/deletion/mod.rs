@@ -108,7 +108,6 @@ impl DeletionService {
     /// Starts the round whose answers show [`Self::take_final_write`] which peers still run, and
     /// returns its number. An idle log has no other rounds.
     pub fn start_final_round(&mut self, now: Timestamp) -> u64 {
-        (self.followers).save_start_revisions(&mut self.replica.storage);
         let round = self.replica.request_round();
         self.advance(now);
         round
