@@ -46,3 +46,9 @@ does the latter, and the mode is gone, with the client's handling of a refusal t
 `chaos` ended a drain with SIGKILL after the fault's duration, so a hung drain passed. It now waits
 for the exit. A gateway's streams can take a minute, so the wait ends without a verdict before the
 node's next fault, which keeps each seed's schedule. On seed 21, 9 of 11 drains were judged.
+
+## A request's fields
+
+`Request` had 28 fields. They are now grouped by lifetime: `Admission` and `PromptState` are enums whose data exists only in
+its state, `Attempt` has the live attempt, and `AttemptHistory` what earlier ones leave. `Phase` stays a plain enum, because a
+placement and its participants span four phases. A simulation at load 2 had the same history digest before and after.

@@ -1,0 +1,51 @@
+# Stored responses
+
+## Problem
+
+Every follow-up resent its document, up to 820 KB in a load like `rated`. Unlike blocks, that text cannot be recomputed, so it
+cannot live in the pool. Gateways keep it in a directory or in S3, through `object_store`. Of the designs below, only the chosen ones were built.
+
+## Design
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Reading a chain | A turn lists 64 ancestors, so turn 50 takes two round trips. | Parent pointers take 50. Listing the conversation grows with its branches, and one document may have thousands of questions. |
+| Objects | A turn and a response | With one, each follow-up would read every earlier copy of `instructions` and `tools`. |
+| A cache in the gateway | None | A deletion through another gateway would have to invalidate it. |
+| When to write | After the last token, before the last event | An earlier write frees memory sooner, but a refused request would leave text whose id no client knows. |
+| Expiry | Whole conversations, through markers by hour | A scan reads the whole bucket. S3 lifecycle rules would remove a live response's ancestors. |
+| Admission | The id has the prompt's length and the history's size. | Waiting for the read makes refusals late. |
+| `cache_salt` | A follow-up must repeat it. | Admission needs the scope before the read, and without the salt a deletion would miss the follow-up's blocks. |
+
+The local back end syncs nothing by default. With `with_fsync` it syncs writes but not deletions, so a deletion first writes an
+empty object. It also hides the files of interrupted writes from listings; 19 kills of gateways left two, and expiry now removes them.
+
+A follow-up that waits for a dead store would hold reservations that other requests need. So a read may take only 2 s, and once a probe
+has waited 250 ms, follow-ups are refused without an estimate.
+
+## Measurements
+
+`benchmarks/conversation_load.py --seconds 40`, 60 requests/s, 8+12 workers at one byte a token, three gateways, a local directory. Everything
+ran on three cores of a busy machine, in the development profile. Each cell is stored / resent.
+
+| Seed | Follow-ups: hits | p50 TTFT, ms | p99 | Turn 50: p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 98.59% / 98.59% | 65 / 65 | 182 / 193 | 62 / 60 | 158 / 120 |
+| 2 | 98.64% / 98.68% | 69 / 70 | 873 / 893 | 73 / 68 | 1,085 / 1,080 |
+| 3 | 98.58% / 98.68% | 66 / 64 | 638 / 706 | 77 / 77 | 732 / 795 |
+
+Every follow-up was good, and no stored one sent over 1,439 bytes. Turn 50 has under 200 samples a run, too few for a p99. A first run of
+seed 2 stopped in its setup, on an error that the script did not yet print. 1,813 further such turns had none.
+
+For 50 s, 40 clients branched conversations while nodes were killed 30 times and paused 10 times. After a restart of the cluster, all 9,780
+completed responses were readable, hidden from another tenant, and equal to the answer for the resent conversation.
+
+A wrong lead: the second write to a new SeaweedFS server timed out. `boto3` alone shows the same stall of 13 to 19 s.
+
+## Open
+
+- Two reads from a remote S3 will often exceed 20 ms. Follow-ups are then admitted as uncached prompts, which a loaded fleet refuses. The id
+  should also name the cached chain, in a form that the scheduler can look up. S3 was not measured under load.
+- The default memory for bodies holds about 800 uploads of 240 KB that wait for their answers' ends.
+- The store has no metrics of its own, and `chaos` sends no stored responses.
+- `background: true` and `Last-Event-ID` are not built.
