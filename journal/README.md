@@ -82,7 +82,7 @@ the code of their time, and [the docs](../docs/architecture.md) describe the pre
 - [link-scheduling](link-scheduling.md): Where a link is slower than configured, the queue forms in the kernel. Workers must measure their rates.
 - [bulk-transfer](bulk-transfer.md): On loopback, `vmsplice` beats the zero-copy socket calls and io_uring.
 - [small-transfers](small-transfers.md): Their own threads alone did not make small requests fast beside bulk transfers.
-- [fetch-connections](fetch-connections.md): One shared connection for each pair of workers, opened in advance, replaces eight handshakes a request.
+- [fetch-connections](fetch-connections.md): One shared connection for each pair of workers, opened in advance, replaces eight handshakes a request. Between domains, few stay open.
 - [control-network](control-network.md): Idle connections hold no buffer, and the kernel detects dead paths.
 - [encryption](encryption.md): The cost of TLS was mostly copies, so a large block is encrypted once and sent as it is.
 - [first-touch](first-touch.md): A page fault inside `recv` locks the whole address space, so block memory is made resident in advance.

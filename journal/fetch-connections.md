@@ -34,3 +34,33 @@ connection for 15 minutes.
 - A corrupt length prefix or TCP's backoff after a partition would stall every later fetch of the pair.
   A connection that has answered nothing for 2 s is replaced.
 - Keepalives at the control network's 1 s would be a million packets a second. They are at 120 s.
+
+## Connections that follow the topology
+
+The mesh gave each worker a socket for every other, and each join up to 1,024 handshakes. Now that plans keep a
+session in its domain, most of those would never be used. A worker preconnects and keeps connections only within its
+domain. Of the others it keeps the 32 most recently used, for 60 s. A fleet without names is one domain, and is unchanged.
+
+- A timeout alone would leave the count proportional to the rate of remote fetches, and a limit alone would never free anything.
+- The old eviction closed a busy connection right after its last write. That close is a reset, which discards bytes in flight. A
+  connection's own task now closes it, after a second without a frame. A fetch that races with that is repeated on a new connection.
+
+`benchmarks/connections.py`, dev profile, on three cores of a busy machine, with `--schedulers 1 --stream-interval 200ms`. At load 0.2,
+`worker.report_interval` was 200 ms and `scheduler.worker_timeout` 2 s. At load 0.015 they were 1 s and 5 s. All runs had three gateways, and CPU time includes the idle cost.
+
+| Workers | Load | Topology | Seeds | Mean sockets | Dials a request | CPU ms a request | p99 TTFT, ms | Good, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 120 | 0.2 | None: the full mesh | 1, 2, 3 | 129, 132, 131 | 0.05, 0.00, 0.02 | 15.9, 15.1, 14.5 | 320, 299, 305 | 100 |
+| 120 | 0.2 | Domains of 20, plans that ignore them | 1 | 61 | 1.67 | 19.0 | 320 | 99.3 |
+| 120 | 0.2 | Domains of 20 | 1, 2, 3 | 31, 31, 31 | 0.00 | 13.7, 14.3, 12.5 | 328, 298, 305 | 99.8, 100, 100 |
+| 120 | 0.015 | Domains of 20 | 1 | 31, at most 34 | 0.05 | 41.6 | 222 | 100 |
+| 360 | 0.015 | Domains of 20 | 1 | 26, at most 33 | 0.24 | 36.8 | 297 | 100 |
+
+The second row is this change by itself, and its worst case: the handshakes cost 19% more CPU time. With the default
+intervals at load 0.3, where the mesh was 99.0% good and nearly filled the cores, that variant collapsed in both runs. So a
+flat fleet keeps its mesh. Baseline policies and domains of one role should pay that cost too; they were not measured.
+
+The last two rows have only 200 and 632 requests, so their p99 is noisy; both medians were 33 ms. The 360 workers had not yet opened
+every connection of their domains. My guess is that preconnects timed out during the start, since they are not repeated.
+1,020 workers saturated the three cores while they started, so there is no figure for that size. Every gateway still dials every worker,
+which at nine gateways would add 6 sockets to the 31.

@@ -54,7 +54,7 @@ The released worker and Python client then print the upgrade step. An old listen
 
 **The procedure.** Restarting everything at once took 6.5 s without service, and failed the open requests. Full caches would add
 their time to reach the SSDs. But two versions that refuse each other are a partition, and each side of a partition
-serves. Upgrading in two halves left no gap beyond those between arrivals, and 99.4 to 99.9% good at load 0.4 (seeds 1 to 4, dev profile, two clusters on three cores). At load
+serves. Upgrading in two halves left no gap beyond those between arrivals, and 98.7 to 99.9% good at load 0.4 (seeds 1 to 5, dev profile, two clusters on three cores). At load
 0.9 half of the fleet is too small, and 73% were good. The new half starts cold, because stored blocks wait for every scheduler's log.
 
 **Test frames.** The samples were frames captured from 0.2.0, so fuzzing never saw a later message. Tests now build
