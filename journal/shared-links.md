@@ -57,6 +57,11 @@ uplink of 200 GB/s to 335 GB/s. Now only the mean throughput gets that headroom.
 **A loophole.** A plan without its routes saw no cost for the decode worker's fetch, and won whenever the prefill worker had the blocks in DRAM.
 On `hot-prefix` up to 13% of the blocks were planned as computed, although none was. Destinations now count all cached blocks.
 
+**A flat network.** With 40+60 workers at load 1.12 (seed 4311, 140 s), the history digest equals that of release 0.4.0.
+
+**A sudden hot prefix** still crosses too often: 12.5 times between six domains for a burst of 2,500 readers. The likely cause is that the table of blocks in flight
+keeps only five bookings of a chain, so a decision does not see every domain that is already fetching it.
+
 ## Other workloads
 
 `random` at load 0.9, with 40 s of warm-up and 30 s scored, before the slow start. The load is a share of the flat network's ceiling.
@@ -93,4 +98,4 @@ worked too, but every further message changes the simulator's order of events, a
 The scheduler's load example with 2,000 workers and 6,000 requests/s used 0.28 cores for the planner on a flat network, and 0.40 with `--domain-size 20`.
 These are single runs on oversubscribed cores, without link-time optimization, so their round trips mean nothing. The profile has no single cause: a decision prices about
 twice as many candidates, a split ranks up to 20 more workers instead of 8, and the areas' rankings take about 5%. A backlogged planner could skip the zone's
-candidates and split only within a domain. That was not tried.
+candidates and split only within a domain. In three alternating runs at 9,000 requests/s, that took 0.48 to 0.54 cores against 0.49 to 0.56, and was not kept.
