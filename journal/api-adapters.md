@@ -41,6 +41,10 @@ The cost is a second plan for each choice, and admission as if the prompt were n
 fleet's decode memory get a 429, although no retry can succeed. At first each choice drew its own nonce for transient blocks, so with
 explicit caching an idle cluster refused 16 x 60,000 tokens. They now share one.
 
+Both open faults have expected failures in `tests/http_api/choices.rs`. An estimate's keys are inverted, so that no prompt waits for
+blocks that it never computes. Admission as cached therefore needs a plan request that looks up keys without announcing them.
+A 400 for oversized choices needs the fleet's decode memory, which a gateway does not know.
+
 ## Cache breakpoints
 
 A template may trim, drop or move text, so a chat with explicit caching is rendered again with a tag after the breakpoint and before

@@ -46,6 +46,7 @@ A wrong lead: the second write to a new SeaweedFS server timed out. `boto3` alon
 
 - Two reads from a remote S3 will often exceed 20 ms. Follow-ups are then admitted as uncached prompts, which a loaded fleet refuses. The id
   should also name the cached chain, in a form that the scheduler can look up. S3 was not measured under load.
+  `a_follow_up_with_a_slow_store_read_is_admitted_as_cached` is the expected failure.
 - The default memory for bodies holds about 800 uploads of 240 KB that wait for their answers' ends.
 - The store has no metrics of its own, and `chaos` sends no stored responses.
 - `background: true` and `Last-Event-ID` are not built.

@@ -88,3 +88,31 @@ fn choices_share_blocks_that_they_do_not_cache() {
         );
     }
 }
+
+/// Known issue: the status is 429, although no retry can succeed.
+#[test]
+#[should_panic(expected = "request_refused")]
+fn choices_that_exceed_the_decode_memory_of_the_fleet_are_an_invalid_request() {
+    let (_cluster, mut client) = start_cluster(&["hardware.decode_memory_tokens=8000"]);
+    // No credit covers this deadline, so only a scheduler can admit the choices.
+    client.headers = vec![("x-request-timeout-ms", "240000".to_owned())];
+    let request = json!({"prompt": [7], "n": 2, "max_tokens": 5000, "ignore_eos": true});
+    client
+        .post(COMPLETIONS, &request)
+        .read_error(400, "invalid_request_error");
+}
+
+/// Known issue: choices are admitted as estimates, whose keys match no cached block.
+#[test]
+#[should_panic(expected = "request_refused")]
+fn choices_of_a_cached_prompt_are_admitted_as_cached() {
+    let (_cluster, mut client) = start_cluster(&["hardware.prefill_tokens_per_second=2000"]);
+    let mut request = json!({"prompt": vec![7; 16 * 512 + 1], "max_tokens": 1});
+    client.post(COMPLETIONS, &request).read_json(200);
+
+    // The prefill of the uncached prompt takes 4 s, and no credit covers this deadline.
+    client.headers = vec![("x-request-timeout-ms", "2000".to_owned())];
+    request["n"] = 4.into();
+    let reply = client.post(COMPLETIONS, &request);
+    assert!(reply.get_number("x-admitted-after-ms").is_some());
+}

@@ -22,6 +22,7 @@ mod retention;
 mod security;
 mod slow_bodies;
 mod stop;
+mod stored_responses;
 mod tenant_shares;
 mod tokens;
 mod upgrade;
