@@ -110,6 +110,7 @@ the code of their time, and [the docs](../docs/architecture.md) describe the pre
 - [client-retries](client-retries.md): At rated load, retries prolong an outage far beyond its end.
 - [load-generator](load-generator.md): Bodies are slices of one encoded corpus, and verification is the largest cost in user space.
 - [simulator-speed](simulator-speed.md): One thread is bound by cache misses, so nodes run in parallel, with the same history.
+- [simulated-topology](simulated-topology.md): One shard owns all shared links, so the history stays independent of the threads. Real processes are compared with it.
 - [worker-cpu-in-simulation](worker-cpu-in-simulation.md): Simulation needs fewer events, not fewer instructions.
 - [fleet-search](fleet-search.md): A search without a long warm-up answers with too small a fleet.
 - [thousand-processes](thousand-processes.md): With 1,000 processes on a machine, CPU time follows wake-ups.

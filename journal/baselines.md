@@ -42,3 +42,39 @@ A worker holds either nearly all of a prompt or none of it, so the threshold har
   isolate how much of that is due to decode workers that reuse the prefix.
 - It learns speeds and output lengths, books its plans, and overlaps fetching with computing.
 - `local-cache` has the same early rejection.
+
+## On the reference topology
+
+48+72 workers in three zones and six domains, full-size caches, 300 ms report delay, 10% jitter, seed 7101, one run each.
+
+A fleet-wide baseline sends 0.66 bytes out of a zone for each prompt byte, which fills the zone links at about load 0.11. On `rated`,
+after 5 minutes of warm-up:
+
+| Good at load | 0.05 | 0.07 | 0.1 |
+| --- | --- | --- | --- |
+| `mooncake` | 99.91% | 96.30% | 56.26% |
+| `local-cache` | 99.98% | 98.34% | 67.83% |
+
+No operator would run that. The real baseline is one `mooncake` fleet for each domain (`simulate --independent-domains`). Each row
+is one run: 15 minutes at its first load, and then 150 s at each load. The steps save CPU time, but the caches lag behind them, so
+a capacity may be slightly too high.
+
+| Workload | Routing | Load: good | Capacity |
+| --- | --- | --- | --- |
+| `rated` | `hash` | 1.0: 99.37%; 1.025: 99.23%; 1.05: 99.16%; 1.075: 98.75% | About 1.06 |
+| `rated` | `least-tokens` | 1.025: 99.61%; 1.05: 99.49%; 1.075: 99.31%; 1.1: 99.07% | At least 1.10 |
+| `bursty` | `least-tokens` | 0.75: 99.85%; 0.8: 99.76%; 0.85: 99.53%; 0.9: 99.01% | At least 0.90 |
+| `hot-prefix` | `least-tokens` | 1.0: 99.86%; 1.035: 99.36%; 1.07: 98.77%; 1.1: 98.05% | About 1.06 |
+| `shared-documents` | `least-tokens` | 1.0: 99.89%; 1.035: 99.77%; 1.07: 99.10%; 1.1: 98.75% | About 1.08 |
+
+The ceilings are 1.15 for `rated`, 1.08 for `hot-prefix` and 1.11 for `shared-documents`. The baseline's misses are uneven: over each run,
+its worst range of prompt lengths is only 89% to 97% good.
+
+- **Routing.** Hashing leaves each domain Poisson arrivals. A load balancer with sticky sessions can instead give each new document to
+  the domain with the fewest uploaded tokens, which gains about 4%. Compare with that one.
+- **Shared prefixes.** A hash of the document would send all of a hot prefix to one domain. So only the first 8 sessions of a prefix stay
+  together. With `hash` on `shared-documents` at load 1.05 (seed 1), 8 gave 78.7% hits and 1 gave 77.7%. Both were 99.9% good.
+- **Wrong guess.** Independent fleets were expected to lose much more on shared content. They do not: a popular prefix costs each domain
+  one prefill, and both workloads end within 3% of their ceilings.
+- **The balancing threshold** again hardly matters. One domain at load 1.03 was 99.10%, 99.18%, 99.26% and 99.22% good with 1, 1.1, 1.5
+  and 4. The tables use the default of 1, so 1.5 might add about 0.01 to a capacity.

@@ -1,0 +1,66 @@
+# Simulating zones and domains
+
+## Problem
+
+The simulator had a non-blocking network, so it could not show what placement costs on a real one. With the links below, the
+topology-blind `kvfleet` policy was 77% good at load 1.0 on 48+72 workers, in a run of 20 s.
+
+## Who owns a shared link
+
+A node's link belongs to its shard. A shared link has senders in every shard, and the history must not depend on the threads.
+
+| Option | Verdict |
+| --- | --- |
+| Shards of whole domains | Not built. The gateways share the clients, so they need one shard, and a zone spans several. |
+| Each link in a shard of its own | Not built. A packet between zones has five legs, which cuts the shards' lookahead to a fifth of the latency. |
+| All links in the last scheduler's shard | Chosen. There are two legs, and only that shard's lookahead is halved. A standby scheduler has time to spare. |
+
+Control messages are encoded to get their size, so no table of sizes can go out of date. Shared links have the same 5 ms token bucket
+as the nodes' links, whose bursts would otherwise show as queues that no real link has. On a flat network, the history digests of a
+default run and of fault seed 84 equaled those of 0.4.0.
+
+Every zone has the same number of domains. So 1,000 workers form 51 domains of 19 or 20, and not 50 in unequal zones.
+
+## Mistakes
+
+- Bytes were first counted when they entered a queue. A slowed zone link then seemed to carry 1.7 times its rate. They now count on
+  delivery, and a link's busy time excludes its backlog.
+- The first runs ended with leaked transfers, which looked like a fault of the model. They were health probes. One has up to 256 KiB
+  of real bytes, or 2.3 GB at full size, so probes alone kept the zone links congested. See [shared links](shared-links.md).
+- Fault seeds first gave narrow links to every policy. All 8 seeds that failed, of about 600, had a baseline policy. The two that were
+  examined had a zone link 71% and 93% busy over the whole run. A baseline cannot recover from that, so its seeds have wide links.
+
+## Real processes
+
+`shaped_links.py --zones` gives each zone a bridge with two trunks. One is shaped in both directions and leads to the other zones. The
+other leads to the schedulers and gateways, whose messages do not shrink with the blocks. Isolated bridge ports keep the two apart, so
+no packet filter is needed.
+
+Short runs with three zones and 1% links, 8 bytes a token, and 25 s scored after 40 s. Other jobs shared the machine, and the p99 lag of
+the load generator shows how much. Runs marked * used `kvfleet up`, with the zones' outbound traffic shaped on loopback.
+
+| Fleet, load | Cores | Generator lag | Real: good; p99 TTFT of completed | Simulated |
+| --- | --- | --- | --- | --- |
+| 12+18, 0.8 | 3 | 11 ms | 100%; 628 ms | 100%; 603 ms |
+| 24+36, 0.9 | 3 | 3,320 ms | 0% | 100%; 651 ms |
+| 24+36, 0.9 * | 7 | 54 ms | 91.1%; 2,570 ms | The same |
+| 24+36, 0.9 * | 7 | 3 ms | 100%; 672 ms | The same |
+| The same with links of 100% * | 7 | 5 ms | 100%; 657 ms | Not run |
+| 24+36, 1.1 | 7 | 16 ms | 100%; 1,373 ms | 99.97% |
+| 24+36, 1.15 | 7 | 151 ms | 62.7%, mostly for chunk gaps; 2.4% refused | 98.8%; 1.2% refused |
+| 24+36, 1.2 | 7 | 64 ms | 96.6%; 2.9% refused | 97.1%; 2.9% refused |
+
+Both capacities lie between 1.10 and 1.15, but the real runs above 1.1 lacked CPU time and need an idle machine.
+The run with 91.1% is not explained: its hit ratio fell from 68.7% to
+63.6%, so a short lack of CPU time may have started recomputations across zones that then sustained the overload.
+
+## 5,000 workers
+
+`simulate --prefill 2000 --zones 3 --domain-size 20 --report-delay 300ms --jitter 10% --short-run --warm-up 0s --duration 25s --seed 7102`
+was 100% good at 14,983 requests/s, with a p99 TTFT of 557 ms and 0.005 bytes between domains for each prompt byte. It had no warm-up:
+DRAM filled, and the SSDs did not. Three threads ran it at 0.05 times real time.
+
+## Fault seeds
+
+Seeds 0..1000 pass. Of 7200000..7200700, 7200150 fails: 2+3 workers in two zones, two of them elastic, complete 51 of 72 requests after
+healing, against 71 without faults. The rest are refused. The cause is not traced.
