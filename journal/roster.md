@@ -40,7 +40,7 @@ copy has the original's id and replaces it, whatever the original wrote later. S
 announced, at most every 5 s of writes and after the last write of a drain. Schedulers save the revisions once
 a second, because 1,000 workers report 200 in that time. The cost is one rename and one sync of the
 directory in each such interval, during which no SSD write starts. What remains is a copy made in the last
-6 s before the original is killed or loses every scheduler. Closing that needs a majority write for each SSD write.
+6 s before the original is killed or loses every scheduler. See [the remaining false 200s](#the-remaining-false-200s).
 
 An independent tester (a model) found two false 200s in the first form of this. Schedulers saved a revision only at a disconnection, so a stop of
 all nodes lost every report of that run. And a drain raised the revision at its start, so a copy made during the drain had the last one.
@@ -50,6 +50,32 @@ deletions pending for good. Now the scheduler tells the worker, and only a highe
 
 Each restart leaves a replaced entry. Dropping one is safe, since the worst result is a pending deletion, so the merge drops
 them after 4,096 to 8,192 joins. The rule reads only the merged state, so all copies and the file agree.
+
+## The remaining false 200s
+
+Two cases remain. Each follows from a choice for availability, and has an exact fix that gives up that choice. None of the options below was built.
+`crates/scheduler/src/deletion/tests/known_issues.rs` has an expected failure for each case, and shows that the worker gets the deletion when it reconnects.
+
+**A copy replaces an original with unrecorded writes.** In one run, a worker crashes just before an SSD write and restarts on its directory.
+In another, the directory is copied at that instant, the original completes the write and is killed, paused or cut off, and the copy starts.
+The schedulers receive the same messages in both. So any protocol that returns to 200 after a crash without an operator does so in both.
+
+| Option | Effect and cost |
+| --- | --- |
+| A majority write for each SSD write | Not exact, although first thought so: the copy can still be made just before the write. It reduces 6 s to the writes in flight, for a round trip and a majority's syncs on each. |
+| Bind the id to the machine or the inode | Not exact: a snapshot of the machine or volume keeps them. |
+| Leases | Not exact: a killed or paused process erases nothing at expiry. |
+| Replace only a start whose directory records a clean stop | Exact, except for backups. After every worker crash, all deletions get 202 until an operator declares that no other copy exists. With 1,000 workers that would be routine, and a script that declares it restores the false 200. |
+
+**The only roster entries of a never-verified worker are lost.** Once the schedulers that it reached have lost their disks or been rolled back,
+every reachable node has the state of a run in which that worker never started. Its blocks are only in DRAM. A worker with an earlier start on the
+roster is not affected, because deletions still wait for that start.
+
+| Option | Effect and cost |
+| --- | --- |
+| Cache nothing until a majority has the worker or an earlier start on the roster | Exact, and the cheapest. Workers that are added while no majority is reachable serve without hits, so a new fleet that starts then recomputes every prompt. The store would have to erase each block when its request ends. |
+| Cache nothing while unverified | Exact and simpler, but restarted workers lose their hits too. With two of three schedulers dead and all workers restarted, `deletion-log.md` measured a hit ratio of 43%. |
+| Leave the roster unconfirmed after any scheduler's restart | Exact. Any start may be a rollback, so every crash of one scheduler would need `confirm-roster`. |
 
 ## Data of earlier releases
 

@@ -4,6 +4,7 @@ mod clones;
 mod connections;
 mod conversion;
 mod epochs;
+mod known_issues;
 mod restarts;
 mod roster;
 

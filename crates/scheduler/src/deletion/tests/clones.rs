@@ -4,10 +4,10 @@ use kvfleet_protocol::DirectoryStart;
 
 use super::*;
 
-const CLONE: usize = 102;
+pub(super) const CLONE: usize = 102;
 
 /// `starts` has each start's id and revision, the running one last.
-fn create_state(starts: &[(u64, u64)]) -> WorkerLogState {
+pub(super) fn create_state(starts: &[(u64, u64)]) -> WorkerLogState {
     let mut earlier_starts = Vec::from_iter(starts.iter().map(|&(id, revision)| DirectoryStart {
         id: WorkerId(id),
         revision,
@@ -23,7 +23,7 @@ fn create_state(starts: &[(u64, u64)]) -> WorkerLogState {
 
 impl Schedulers {
     /// Connects `worker` to scheduler `node`.
-    fn start_directory(&mut self, node: usize, worker: usize, starts: &[(u64, u64)]) {
+    pub(super) fn start_directory(&mut self, node: usize, worker: usize, starts: &[(u64, u64)]) {
         self.connect_peer(node, worker, Role::Decode);
         self.send_log_state(worker, node, create_state(starts));
         self.run_ticks();

@@ -70,10 +70,18 @@ impl Schedulers {
         self.run_ticks();
     }
 
-    /// Returns the answer of scheduler 0 to a gateway that has every record.
     fn request_confirmations(&mut self, request: DeletionRequest) -> Confirmations {
+        self.send_request(request);
+        self.take_confirmations()
+    }
+
+    pub(super) fn send_request(&mut self, request: DeletionRequest) {
         self.send_message(GATEWAY, 0, DeletionMessage::Request(1, request));
         self.deliver_messages(|_, _| true);
+    }
+
+    /// Returns the answer of scheduler 0 to a gateway that has every record.
+    pub(super) fn take_confirmations(&mut self) -> Confirmations {
         let storage = &self.services[0].replica.storage;
         let state = FollowerState {
             cluster: storage.get_state().get_cluster_id(),
