@@ -4,17 +4,18 @@ mod common;
 mod frozen_scenarios;
 
 use common::{create_scenario, run_scenario};
-use kvfleet_sim::check_fault_run;
+use frozen_scenarios::load_scenario;
+use kvfleet_sim::{Scenario, check_fault_run, generate_scenario};
 
 fn check_seed(seed: u64) {
-    check_variants(&[seed], 1);
+    check_variants(&[seed].map(load_scenario), 1);
 }
 
 /// Runs each scenario with `variant_count` latencies, 1 us apart. Any change of the nodes' timing
 /// gives a scenario another history, so one run cannot show that a rare failure is gone.
-fn check_variants(seeds: &[u64], variant_count: u64) {
-    for (variant, &seed) in itertools::iproduct!(0..variant_count, seeds) {
-        let mut scenario = frozen_scenarios::load_scenario(seed);
+fn check_variants(scenarios: &[Scenario], variant_count: u64) {
+    for (variant, scenario) in itertools::iproduct!(0..variant_count, scenarios) {
+        let (mut scenario, seed) = (scenario.clone(), scenario.workload.seed);
         scenario.network.latency += std::time::Duration::from_micros(variant);
         let result = check_fault_run(&scenario, &run_scenario(&scenario));
         assert!(result.is_ok(), "seed {seed}, variant {variant}: {result:?}");
@@ -142,7 +143,7 @@ fn an_elastic_fleet_regains_its_prefill_workers_after_a_partition() {
 #[test]
 #[should_panic(expected = "requests completed and 0 failed, against")]
 fn a_fleet_of_four_fixed_workers_recovers_with_tight_deadlines() {
-    check_variants(&[8_119_152], 16);
+    check_variants(&[8_119_152].map(load_scenario), 16);
 }
 
 /// Known issue: after a refill in overload, a small fleet with tight deadlines can keep refusing requests.
@@ -157,7 +158,7 @@ fn a_small_fleet_recovers_from_a_refill_with_tight_deadlines() {
 #[test]
 #[should_panic(expected = "requests completed and 0 failed, against")]
 fn small_fleets_recover_from_faults_in_every_history() {
-    check_variants(&[8_118_821, 12_107_892, 15_103_569], 64);
+    check_variants(&[8_118_821, 12_107_892, 15_103_569].map(load_scenario), 64);
 }
 
 #[test]
@@ -209,4 +210,11 @@ fn new_arrivals_are_good_10_s_after_an_outage_at_rated_load_with_retries() {
     report.require_no_violations().unwrap();
     let share = report.recovery.unwrap().healed.good_share;
     assert!(share >= 0.97, "{share} of the new arrivals are good");
+}
+
+/// Known issue: see `journal/simulated-topology.md`.
+#[test]
+#[should_panic(expected = "requests completed and 0 failed, against")]
+fn a_small_elastic_fleet_in_two_zones_recovers_from_its_faults() {
+    check_variants(&[generate_scenario(7_200_150)], 64);
 }
