@@ -187,10 +187,12 @@ impl NamedWorker<'_> {
             .query::<SchedulerStatus>(Method::GET, "/status")
             .await?;
         // Only the schedulers of its deployment know its role.
+        let mut is_available_elsewhere = false;
         for status in statuses.iter_mut().flatten() {
-            if (status.workers.iter())
-                .any(|worker| &*worker.name == name && worker.other_deployment.is_some())
+            if let Some(worker) = (status.workers.iter())
+                .find(|worker| &*worker.name == name && worker.other_deployment.is_some())
             {
+                is_available_elsewhere |= worker.condition.is_available();
                 status.workers.clear();
             }
         }
@@ -199,6 +201,11 @@ impl NamedWorker<'_> {
             .filter(|worker| worker.condition.is_available())
             .partition(|worker| &*worker.name == name);
         let Some(role) = own.first().map(|worker| worker.role) else {
+            ensure!(
+                !is_available_elsewhere,
+                "worker {name:?} may be the last of its role in another deployment. Add the --url \
+                 of a scheduler of that deployment, or pass --force"
+            );
             return Ok(());
         };
         let mut has_other =

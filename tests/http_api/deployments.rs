@@ -205,6 +205,37 @@ fn a_worker_is_healthy_only_with_a_scheduler_of_its_version_and_weights() {
 }
 
 #[test]
+fn a_smaller_deployment_has_a_complete_scheduler_and_keeps_its_last_worker() {
+    let cluster = TestCluster::start(&["--prefill=2", "--decode=3", "--schedulers=2"]);
+    let _nodes =
+        ["prefill-1", "decode-1", "scheduler-1"].map(|name| switch_version(&cluster, name, &[]));
+    wait_until("the scheduler is healthy", || {
+        is_node_healthy(&cluster, "scheduler-1").then_some(())
+    });
+    // A scheduler that has too few workers can stay complete for 6 s.
+    std::thread::sleep(Duration::from_secs(8));
+    wait_until("its index is complete", || {
+        let status: Value =
+            serde_json::from_str(&fetch_admin_page(&cluster, "scheduler-1", "/status")).unwrap();
+        (status["overview"]["is_index_complete"] == true).then_some(())
+    });
+    for scheduler in ["scheduler-0", "scheduler-1"] {
+        let url = cluster.get_process(scheduler)["admin_url"]
+            .as_str()
+            .unwrap();
+        let output = Command::new(BINARY)
+            .args(["decommission", "prefill-1", "--url", url])
+            .output()
+            .unwrap();
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && error.contains("--force"),
+            "{output:?}"
+        );
+    }
+}
+
+#[test]
 fn an_alias_is_listed_and_shares_the_blocks_of_its_model() {
     let (_cluster, client) = crate::start_cluster(&[r#"model.aliases=["latest"]"#]);
     let models = client.get("/v1/models").read_json(200);

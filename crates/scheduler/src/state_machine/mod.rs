@@ -500,11 +500,12 @@ impl Scheduler {
         self.fleet.remove_worker(worker, &mut self.telemetry);
     }
 
-    fn handle_report(&mut self, now: Timestamp, peer: NodeId, report: Box<WorkerReport>) {
+    fn handle_report(&mut self, now: Timestamp, peer: NodeId, mut report: Box<WorkerReport>) {
         let (fleet, telemetry) = (&mut self.fleet, &mut self.telemetry);
         if let Some(worker) = fleet.get_workers().find_index(peer)
             && fleet.get_workers()[worker].is_connected()
         {
+            fleet.get_session(worker).filter_report(&mut report);
             if report.profile.is_some() && fleet.get_session(worker).meter.is_none() {
                 self.readiness.record_join(now);
             }

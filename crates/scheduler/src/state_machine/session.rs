@@ -76,6 +76,8 @@ impl Session {
     pub fn filter_report(&self, report: &mut WorkerReport) {
         if self.other_deployment.is_some() {
             report.role = None;
+            // It counts the workers of that deployment, and would make this scheduler incomplete.
+            report.peer_worker_count = 0;
             report.updates.clear();
             report.load.prefill_queue.clear();
         }

@@ -234,7 +234,6 @@ impl FleetTracker {
         let id = self.workers[worker].id;
         let mut send = |message| outputs.push_back(NetworkCommand::Send(id, message));
         self.silence.record_message(worker);
-        self.sessions[worker].filter_report(&mut report);
         self.start_new_stream(now, worker, &report);
         let session = &mut self.sessions[worker];
         session.last_seen_at = now;
