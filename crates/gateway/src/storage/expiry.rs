@@ -50,6 +50,7 @@ pub(super) async fn remove_expired(records: &Records, now: u64) -> Result<()> {
                     check_conversation(records, marker.location, cutoff)
                 })
                 .await?;
+            records.delete_empty_directory(&directory).await;
         }
     }
     Ok(())

@@ -205,8 +205,7 @@ fn open_records(location: &str) -> anyhow::Result<Records> {
         .recursive(true)
         .mode(0o700)
         .create(location)?;
-    let files = LocalFileSystem::new_with_prefix(location)?
-        .with_fsync(true)
-        .with_automatic_cleanup(true);
+    // Only expiry removes directories. Automatic cleanup would remove one that a concurrent call still uses.
+    let files = LocalFileSystem::new_with_prefix(location)?.with_fsync(true);
     Ok(Records::new(Box::new(files), Some(location.into())))
 }

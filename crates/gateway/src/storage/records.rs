@@ -209,6 +209,13 @@ impl Records {
         }
     }
 
+    /// Keeps a local directory that has an entry, such as a marker that another gateway has just written.
+    pub async fn delete_empty_directory(&self, prefix: &Path) {
+        if let Some(directory) = &self.directory {
+            let _ = tokio::fs::remove_dir(directory.join(prefix.as_ref())).await;
+        }
+    }
+
     pub async fn send_probe(&self) -> Result<()> {
         ignore_not_found(self.objects.head(&"probe".into()).await).map(drop)
     }

@@ -99,7 +99,23 @@ async fn a_conversation_is_removed_only_after_its_last_response_has_expired() {
         .await
         .unwrap();
     assert_eq!(list_conversations().count(), 0);
-    assert!(!directory.path().join("expiry").exists());
+    let hours = directory.path().join("expiry").read_dir().unwrap();
+    assert_eq!(hours.count(), 0);
+}
+
+/// A concurrent write or deletion fails if the directory disappears before it is synced.
+#[tokio::test]
+async fn a_deletion_keeps_the_directory_of_its_conversation_until_expiry() {
+    let (records, directory) = create_records();
+    let id = append_turn(&records, History::default(), 0).await.unwrap();
+    assert!(records.delete_response("tenant", id).await.unwrap());
+    let list_conversations = || directory.path().join("conversations").read_dir().unwrap();
+    assert_eq!(list_conversations().count(), 1);
+
+    remove_expired(&records, DAY + REMOVAL_DELAY_SECONDS)
+        .await
+        .unwrap();
+    assert_eq!(list_conversations().count(), 0);
 }
 
 #[tokio::test]
