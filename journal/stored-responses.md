@@ -42,10 +42,23 @@ completed responses were readable, hidden from another tenant, and equal to the 
 
 A wrong lead: the second write to a new SeaweedFS server timed out. `boto3` alone shows the same stall of 13 to 19 s.
 
+## Bugs
+
+**A continued message became two.** A turn stores the assistant's start and the answer as separate items, and a follow-up rendered each as
+a message: 91 tokens instead of 73, and another answer. An assistant's message now joins an unfinished one before it. A flag in the turn's
+header would not have fixed the same items when a client resends them.
+
+**Concurrent deletions failed.** With two of one response, 0.5% got a 502: the back end's automatic cleanup removed the directory that the
+other call still used. Only expiry removes directories now.
+
 ## Open
 
+- A deletion cannot tell a response in progress from an unknown id, so it gives a 404 and the text is stored later. A tombstone for every
+  unknown id would let a client fill the store. A marker before the first event would add a write to the time to first token.
+  `a_response_can_be_deleted_while_it_streams` is the expected failure.
 - Two reads from a remote S3 will often exceed 20 ms. Follow-ups are then admitted as uncached prompts, which a loaded fleet refuses. The id
-  should also name the cached chain, in a form that the scheduler can look up. S3 was not measured under load.
+  should also name the cached chain, in a form that the scheduler can look up. With a mock S3, 8+12 workers and 54 requests/s of
+  60,000 tokens, 100% completed at a latency of 0 ms, 99.7% at 25, 98.8% at 60, and 94.5 and 95.3% at 100, where resending completed 100%.
   `a_follow_up_with_a_slow_store_read_is_admitted_as_cached` is the expected failure.
 - The default memory for bodies holds about 800 uploads of 240 KB that wait for their answers' ends.
 - The store has no metrics of its own, and `chaos` sends no stored responses.

@@ -137,6 +137,12 @@ impl Reply {
             .collect()
     }
 
+    /// Returns the data of the next event, and keeps the stream open.
+    pub fn read_next_data(&mut self) -> Value {
+        let mut lines = (&mut self.body).lines().map(Result::unwrap);
+        parse_data_line(&lines.find(|line| line.starts_with("data: ")).unwrap())
+    }
+
     /// Returns the chunks of a stream that ends with `[DONE]`.
     pub fn read_chunks(self) -> Vec<Value> {
         let mut events = self.read_events();

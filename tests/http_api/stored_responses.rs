@@ -1,14 +1,67 @@
-//! The admission of follow-ups. `tests/python/test_stored_responses.py` covers the store itself.
+//! Stored responses. `tests/python/test_stored_responses.py` covers the SDK, tenants, crashes and S3.
 
 use std::fs::{read_dir, remove_file};
 
 use nix::sys::stat::Mode;
 use nix::unistd::mkfifo;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::start_cluster;
 
 const RESPONSES: &str = "/v1/responses";
+
+#[test]
+fn a_follow_up_has_a_continued_message_as_one_message() {
+    let (_cluster, client) = start_cluster(&[]);
+    let create_response = |mut request: Value| {
+        request["max_output_tokens"] = 3.into();
+        request["ignore_eos"] = true.into();
+        let response = client.post(RESPONSES, &request).read_json(200);
+        let text = response["output"][0]["content"][0]["text"].as_str();
+        (response["id"].clone(), text.unwrap().to_owned())
+    };
+    let question = json!({"role": "user", "content": "Why?"});
+    for (status, continue_final_message, is_continued) in [
+        ("incomplete", None, true),
+        ("incomplete", Some(false), false),
+        ("completed", None, false),
+        ("completed", Some(true), true),
+    ] {
+        let start = json!({"role": "assistant", "content": "Because", "status": status});
+        let (id, text) = create_response(
+            json!({"input": [question, start], "continue_final_message": continue_final_message}),
+        );
+        let contents = match is_continued {
+            true => vec![format!("Because{text}")],
+            false => vec!["Because".to_owned(), text],
+        };
+        let mut input = vec![question.clone()];
+        input.extend(
+            contents
+                .iter()
+                .map(|text| json!({"role": "assistant", "content": text})),
+        );
+        input.push(question.clone());
+        assert_eq!(
+            create_response(json!({"input": [question], "previous_response_id": id})).1,
+            create_response(json!({"input": input})).1,
+            "status {status}, continue_final_message {continue_final_message:?}"
+        );
+    }
+}
+
+/// Known issue: the deletion gets a 404, and the response is stored when it ends.
+#[test]
+#[should_panic(expected = "response_not_found")]
+fn a_response_can_be_deleted_while_it_streams() {
+    let (_cluster, client) = start_cluster(&[]);
+    let request =
+        json!({"input": "a", "max_output_tokens": 10_000, "ignore_eos": true, "stream": true});
+    let mut stream = client.post(RESPONSES, &request);
+    let event = stream.read_next_data();
+    let path = format!("{RESPONSES}/{}", event["response"]["id"].as_str().unwrap());
+    client.send("DELETE", &path, "").unwrap().read_json(200);
+}
 
 /// Known issue: the estimate of a follow-up has no block keys until its history is read.
 #[test]

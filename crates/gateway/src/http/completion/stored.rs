@@ -65,7 +65,9 @@ impl CompletionHandler {
         head: &Parts,
     ) -> Result<JsonResponse, ApiError> {
         let reject_id = || {
-            let message = format!("the response {id:?} was not stored, has expired or was deleted");
+            let message = format!(
+                "the response {id:?} is still in progress, was not stored, has expired or was deleted"
+            );
             ApiError::reject(StatusCode::NOT_FOUND, "response_not_found", message)
         };
         let mut parameters = head.uri.query().unwrap_or_default().split('&');

@@ -109,6 +109,8 @@ struct Turn {
     reasoning: Option<String>,
     tool_calls: Vec<Value>,
     tool_call_id: Option<String>,
+    /// Its last message has a `status` other than `completed`.
+    is_unfinished: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, serde::Deserialize, strum::IntoStaticStr)]

@@ -155,7 +155,7 @@ pub(in crate::parsing) fn adapt_request(
         fields.set_other_field("verbosity", text.verbosity);
         fields.set_other_field("response_format", text.format.map(convert_format));
     }
-    let input = match request.input {
+    let mut input = match request.input {
         text @ Value::String(_) => json!([{"role": "user", "content": text}]),
         Value::Array(items) if !items.is_empty() => items.into(),
         Value::Array(_) | Value::Null => return Err(reject_empty("input")),
@@ -165,6 +165,17 @@ pub(in crate::parsing) fn adapt_request(
             ));
         }
     };
+    // Only the items are stored, so their status must tell a follow-up whether the answer continued them.
+    if let Some(is_continued) = fields.continue_final_message
+        && let Some(Value::Object(item)) = input.as_array_mut().and_then(|items| items.last_mut())
+    {
+        let status = if is_continued {
+            "incomplete"
+        } else {
+            "completed"
+        };
+        item.insert("status".into(), status.into());
+    }
     let previous_id = match request.previous_response_id {
         Some(_) if config.get_response_store().is_none() => {
             return Err(ApiError::reject_unsupported(
@@ -248,10 +259,7 @@ pub(in crate::parsing) fn convert_input(
 ) -> Result<(), ApiError> {
     let earlier_items = deserialize_items("previous_response_id", earlier_items.into())?;
     let items = deserialize_items("input", input)?;
-    let is_unfinished = matches!(
-        items.last(),
-        Some(Item::Message { status: Some(status), .. }) if status != "completed"
-    );
+    let ends_with_message = matches!(items.last(), Some(Item::Message { .. }));
     let mut turns = Vec::new();
     if !instructions.is_null() {
         turns.push(Turn::new(Role::System, vec![instructions]));
@@ -263,7 +271,11 @@ pub(in crate::parsing) fn convert_input(
     {
         append_item(&mut turns, index, item)?;
     }
-    if is_unfinished && turns.last().is_some_and(Turn::is_continuable) {
+    if ends_with_message
+        && turns
+            .last()
+            .is_some_and(|turn| turn.is_unfinished && turn.is_continuable())
+    {
         fields.continue_final_message.get_or_insert(true);
     }
     fields.messages = Some(turns.into_iter().map(Turn::into_message).collect());
@@ -278,13 +290,30 @@ fn append_item(turns: &mut Vec<Turn>, index: usize, item: Item) -> Result<(), Ap
     };
     let mut turn;
     match item {
-        Item::Message { role, content, .. } => {
+        Item::Message {
+            role,
+            content,
+            status,
+        } => {
             turn = match role {
-                Role::Assistant => take_assistant_turn(|turn| !turn.is_continuable()),
+                Role::Assistant => {
+                    take_assistant_turn(|turn| turn.is_unfinished || !turn.is_continuable())
+                }
                 _ => Turn::new(role, Vec::new()),
             };
-            turn.parts
-                .extend(convert_parts(&format!("input[{index}].content"), content)?);
+            let mut parts = convert_parts(&format!("input[{index}].content"), content)?;
+            // A template may separate parts, so a continuation joins the text that it continues. That
+            // text loses its cache breakpoint, which would otherwise cover the continuation.
+            if turn.is_continuable()
+                && let Some(Value::String(continuation)) =
+                    parts.first_mut().map(|part| &mut part["text"])
+                && let Some(Value::String(start)) =
+                    turn.parts.pop().map(|mut part| part["text"].take())
+            {
+                *continuation = start + continuation;
+            }
+            turn.parts.extend(parts);
+            turn.is_unfinished = status.is_some_and(|status| status != "completed");
         }
         Item::Reasoning {
             content,

@@ -82,6 +82,32 @@ fn a_tool_loop_has_the_same_prompt_in_every_api() {
     }
 }
 
+#[test]
+fn an_unfinished_message_and_its_continuations_are_one_text() {
+    let question = json!({"role": "user", "content": "Why?"});
+    // A breakpoint inside the joined text must not move to its end.
+    let start =
+        json!([{"type": "text", "text": "Be", "prompt_cache_breakpoint": {"mode": "explicit"}}]);
+    let input = json!([
+        {"role": "assistant", "content": start, "status": "in_progress"},
+        {"role": "assistant", "content": "ca", "status": "incomplete"},
+        {"role": "assistant", "content": "use", "status": "completed"},
+        {"role": "assistant", "content": "Also", "status": "incomplete"},
+        question,
+    ]);
+    let messages = json!([
+        {"role": "assistant", "content": "Because"},
+        {"role": "assistant", "content": "Also"},
+        question,
+    ]);
+    let options = json!({"mode": "explicit"});
+    assert_same_prompt(
+        Api::Responses,
+        &json!({"input": input, "prompt_cache_options": options}),
+        &json!({"messages": messages, "prompt_cache_options": options}),
+    );
+}
+
 fn list_pointers(value: &Value) -> Vec<String> {
     let children: Vec<(String, _)> = match value {
         Value::Array(items) => (0..)
