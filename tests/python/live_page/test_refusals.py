@@ -21,6 +21,7 @@ import pytest
 from local_cluster import TOKEN, send_request, wait_until
 from page_queries import expect_verdict, find_row, save_screenshot
 from playwright.sync_api import expect
+from xxhash import xxh3_64_intdigest
 
 REFUSAL_SAMPLE = r'requests_total\{outcome="refused",reason="(\w+)"\} (\d+)'
 MANY_CONNECTIONS = "--set=gateway.max_connections=100"
@@ -131,11 +132,12 @@ def receive_exactly(source, size):
     return data
 
 
-def receive_without_checksum(source):
-    """Returns the next frame in the form of 0.3.0, whose value a proxy may edit."""
-    length = int.from_bytes(receive_exactly(source, 4), "little")
-    value = receive_exactly(source, length)[:-CHECKSUM_SIZE]
-    return len(value).to_bytes(4, "little") + value
+def rewrite_next_frame(source, old, new):
+    """Returns the next frame with `new` in place of `old`, and a valid checksum."""
+    header = receive_exactly(source, 4)
+    payload = receive_exactly(source, int.from_bytes(header, "little"))
+    value = payload[:-CHECKSUM_SIZE].replace(old, new)
+    return header + value + xxh3_64_intdigest(value).to_bytes(CHECKSUM_SIZE, "little")
 
 
 def rewrite_scheduler_refusals(start_cluster, reason):
@@ -158,7 +160,7 @@ def rewrite_scheduler_refusals(start_cluster, reason):
                             unstarted.remove(source)
                             data = receive_exactly(source, PREAMBLE_SIZE)
                         else:
-                            data = receive_without_checksum(source).replace(*names)
+                            data = rewrite_next_frame(source, *names)
                         peers[source].sendall(data)
 
     server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Proxy)
