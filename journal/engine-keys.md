@@ -68,8 +68,24 @@ cannot see a deletion. The option was removed, with those guards.
 The shared-memory mode [gave wrong answers](bugs/shm-paused-load-copies-other-chunks.md). In 0.5.7.post1 it comes from `--shm-name`, from `shm_name` in
 `--l1-manager`, or from the default of `L1MemoryManagerConfig` in a program that builds its own server. Lazy allocation, several L1 managers or a small `/dev/shm`
 turn it off again. Parsing the flags would miss some of that, so the server checks LMCache's result, `shm_pool_info`. A rank has no setting of its own, and checks the
-name in the reply to each registration. The transfer mode `lmcache_driven` also uses shared memory on a CPU, but for the engine's cache: the server
-copies, as it does with a GPU. By reading it is not affected, so it is accepted.
+name in the reply to each registration.
+
+## LMCache transfers that outlive their blocks
+
+In the mode `lmcache_driven`, the default on GPUs, the server copies the engine's blocks. It was first accepted after a reading of the source, which was wrong.
+An independent tester (a model) paused the server of a CPU engine for 16 to 20 s. The heartbeat failed, LMCache's `get_finished` reported the pending transfers
+as finished, and vLLM reused their blocks. The resumed server stored other requests' blocks under the first key, and a second engine that hit them gave other
+tokens (2 of 2). A queued load overwrote a running request's blocks, which changed its log probabilities by 1.3 (2 of 2).
+
+| Option | Result |
+| --- | --- |
+| Keep the blocks until the server replies | Not built. A rank cannot tell a paused server from one that has exited, which never replies. |
+| Set the mode to `engine_driven` | Not built. On a GPU, `AsyncEngineDrivenTransferContext` reads the blocks in a thread, after the server's reply to `prepare_store`. By its source, stores keep the same window. |
+| Give every rank the synchronous `EngineDrivenTransferContext`, and refuse `lmcache_driven` (chosen) | Each copy ends within its step. After pauses of 40 s, the second engine hit 768 tokens and gave the expected answer (2 of 2). |
+
+By its source, that context supports CUDA tensors: it selects its kernels by their device, and synchronizes it around each copy. It has not been run on a GPU, so its cost there
+is unknown. GPU engines now also block while their server is paused, as CPU engines did. A server accepts only `lmcache_driven` by default, so an upgraded GPU engine
+would have waited for `lmcache.mp.mq_timeout` and exited. The L2 adapter therefore enables `engine_driven` in its server.
 
 ## LMCache stores that outlive a deletion's record
 

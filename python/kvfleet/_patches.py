@@ -122,8 +122,18 @@ class Patch(enum.Enum):
         "A rank must refuse a server that offers shared memory.",
         "lmcache.v1.multiprocess.transfer_context.worker_transfer.create_engine_driven_context",
     )
+    LMCACHE_RANK_TRANSFER_MODE = (
+        _LMCACHE,
+        "An asynchronous transfer can access blocks that vLLM has reused, and no option disables those on a GPU.",
+        "lmcache.integration.vllm.vllm_multi_process_adapter.create_transfer_context",
+    )
 
     # An LMCache server with `KvfleetL2Adapter`.
+    LMCACHE_SERVER_TRANSFER_MODE = (
+        _LMCACHE,
+        "By default, a server does not register a rank that copies its own blocks.",
+        "lmcache.v1.multiprocess.modules.engine_driven_transfer.EngineDrivenTransferModule.create",
+    )
     LMCACHE_SERVER_MEMORY = (
         _LMCACHE,
         "An L2 adapter does not learn whether its server has shared memory, which it must refuse.",

@@ -10,6 +10,7 @@ from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
+import torch
 from answers import complete
 from harness import Cluster, find_free_port, start_engines, wait_until
 from kvfleet.lmcache import KvfleetL2Adapter
@@ -20,6 +21,7 @@ from lmcache.integration.vllm.mp_lookup_state import LookupState
 from lmcache.integration.vllm.vllm_multi_process_adapter import (
     HeartbeatThread,
     LMCacheMPSchedulerAdapter,
+    LMCacheMPWorkerAdapter,
 )
 from lmcache.v1.multiprocess.futures import MessagingFuture
 from lmcache.v1.multiprocess.modules.engine_driven_transfer import (
@@ -135,7 +137,7 @@ def test_a_heartbeat_of_a_restarted_server_ends_a_lost_lookup(pool: Cluster) -> 
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="Known issue: a CPU engine blocks if its LMCache server exits during a transfer",
+    reason="Known issue: an engine blocks if its LMCache server exits during a transfer",
 )
 def test_a_failed_heartbeat_ends_a_transfer() -> None:
     def prepare_store(*_) -> MessagingFuture:
@@ -157,7 +159,10 @@ def test_a_failed_heartbeat_ends_a_transfer() -> None:
 @pytest.mark.parametrize(
     "memory_flags",
     [
-        ["--l1-size-gb", 0.01, "--no-l1-use-lazy", "--shm-name", SHM_NAME],
+        [
+            *("--l1-size-gb", 0.01, "--no-l1-use-lazy", "--shm-name", SHM_NAME),
+            *("--supported-transfer-mode", "auto"),
+        ],
         [
             "--l1-manager",
             json.dumps(SHM_MANAGER),
@@ -193,3 +198,44 @@ def test_a_rank_refuses_a_server_that_offers_shared_memory(
     assert isinstance(create_context(shm_name=""), EngineDrivenContextInline)
     with pytest.raises(ValueError, match="without --shm-name"):
         create_context(shm_name=SHM_NAME)
+
+
+@pytest.fixture
+def create_transfer_context(config, monkeypatch: pytest.MonkeyPatch):  # noqa: F811
+    """Return a function that takes the value of `lmcache.mp.mp_transfer_mode`."""
+
+    def create_context(mode: str | None):
+        rank = Mock(_mp_transfer_mode=mode)
+        return LMCacheMPWorkerAdapter._create_transfer_context(
+            rank, {"layer": torch.zeros(1)}
+        )
+
+    monkeypatch.setattr(LMCacheMPConnector, "__init__", lambda *_: None)
+    KvfleetLMCacheConnector(config, KVConnectorRole.WORKER, None)
+    return create_context
+
+
+@pytest.mark.parametrize("mode", [None, "auto", "engine_driven"])
+def test_a_gpu_rank_transfers_synchronously(
+    create_transfer_context, monkeypatch: pytest.MonkeyPatch, mode: str | None
+) -> None:
+    monkeypatch.setattr(worker_transfer, "get_device", lambda _: torch.device("cuda"))
+    monkeypatch.setattr(worker_transfer, "_supports_async_primitives", lambda: True)
+    context = create_transfer_context(mode)
+    # The asynchronous context is a subclass.
+    assert type(context) is worker_transfer.EngineDrivenTransferContext
+
+
+@pytest.mark.parametrize(
+    ("option", "variable"),
+    [("lmcache_driven", "auto"), ("LMCache_Driven", "auto"), (None, "lmcache_driven")],
+)
+def test_a_rank_refuses_lmcache_driven_transfers(
+    create_transfer_context,
+    monkeypatch: pytest.MonkeyPatch,
+    option: str | None,
+    variable: str,
+) -> None:
+    monkeypatch.setenv("LMCACHE_MP_TRANSFER_MODE", variable)
+    with pytest.raises(ValueError, match="without lmcache.mp.mp_transfer_mode"):
+        create_transfer_context(option)

@@ -264,12 +264,7 @@ def start_lmcache_server(
             port,
         ),
         *("--http-host", "127.0.0.1", "--http-port", find_free_port()),
-        *(
-            "--eviction-policy",
-            "LRU",
-            "--supported-transfer-mode",
-            "auto",
-        ),
+        *("--eviction-policy", "LRU"),
         *("--disable-metrics", "--l2-adapter", build_adapter_config(pool)),
         *memory_flags,
     ]

@@ -24,6 +24,7 @@ from kvfleet.lmcache.keys import MODEL_NAME_PREFIX, KeySalt, hash_generation
 from kvfleet.lmcache.restarts import reject_unknown_ranks
 from kvfleet.lmcache.scopes import ScopeService
 from kvfleet.lmcache.shared_memory import guard_server
+from kvfleet.lmcache.transfer_mode import enable_engine_driven_transfers
 
 logger = logging.getLogger(__name__)
 
@@ -110,6 +111,7 @@ class KvfleetL2Adapter:
             ScopeService(self._pool).register_handler()
             reject_unknown_ranks()
             guard_server()
+            enable_engine_driven_transfers()
         self._lock_seconds = _read_lock_seconds()
         self._has_last_call_failed = False
         self._batch_executor = ThreadPoolExecutor(_CONCURRENT_BATCHES, "kvfleet-batch")

@@ -26,6 +26,7 @@ from kvfleet._patches import Patch
 from kvfleet.lmcache.keys import MODEL_NAME_PREFIX, KeySalt, hash_adapter_path
 from kvfleet.lmcache.scopes import SCOPE_TIMEOUT_SECONDS, request_scope
 from kvfleet.lmcache.shared_memory import guard_rank
+from kvfleet.lmcache.transfer_mode import require_synchronous_transfers
 from kvfleet.vllm.adapters import AdapterGuard, AdapterUse, read_source
 from kvfleet.vllm.connector import create_executor, logger
 from kvfleet.vllm.delay import RequestDelayer
@@ -94,6 +95,7 @@ class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
         else:
             self._adapter_guard = AdapterGuard()
             guard_rank()
+            require_synchronous_transfers()
 
     def create_lmcache_mp_worker_adapter(self, model_name: str, **options: Any) -> Any:
         return super().create_lmcache_mp_worker_adapter(
