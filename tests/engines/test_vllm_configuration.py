@@ -14,9 +14,10 @@ import torch
 from gpu_copy import LAYOUTS, MemoryStore
 from harness import download_model, find_free_port, wait_until
 from kvfleet._paged_cache import BlockView, HostCache
+from kvfleet._patches import _ORIGINALS
 from kvfleet.vllm import KvfleetPoolConnector, KvfleetWorkerConnector
 from kvfleet.vllm import connector as connector_module
-from kvfleet.vllm.adapters import read_source
+from kvfleet.vllm.adapters import AdapterGuard, read_source
 from kvfleet.vllm.connector import StepTransfers, Transfer, view_cache
 from kvfleet.vllm.fingerprint import compute_fingerprint
 from kvfleet.vllm.namespace import KeyNamespaces
@@ -24,6 +25,7 @@ from transformers import Llama4TextConfig
 from vllm.config import KVTransferConfig, ModelConfig, VllmConfig, WeightTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.lora.request import LoRARequest
+from vllm.lora.worker_manager import WorkerLoRAManager
 from vllm.v1 import kv_cache_interface as specs
 from vllm.v1.kv_cache_layout import KVCacheLayout
 
@@ -297,6 +299,24 @@ def test_engines_share_only_adapters_with_equal_contents(
     assert active.get_namespace(read_source(hub_lora)) != twin.get_namespace(
         read_source(hub_lora)
     )
+
+
+@pytest.mark.parametrize("has_second_load", [False, True])
+def test_a_second_engine_does_not_disable_the_first_adapter_guard(
+    monkeypatch: pytest.MonkeyPatch, has_second_load: bool
+) -> None:
+    target = (WorkerLoRAManager, "_load_adapter")
+    monkeypatch.setattr(*target, lambda *_: None)
+    monkeypatch.setitem(_ORIGINALS, target, lambda *_: None)
+    first_guard, second_guard = AdapterGuard(), AdapterGuard()
+    first_manager, second_manager = object(), object()
+    loaded, requested = (LoRARequest(name, 1, f"owner/{name}") for name in "ab")
+    WorkerLoRAManager._load_adapter(first_manager, loaded)
+    if has_second_load:
+        WorkerLoRAManager._load_adapter(second_manager, requested)
+    for guard in [first_guard, second_guard]:
+        guard.check_uses([(1, read_source(requested))])
+        assert guard.invalid_paths == {requested.lora_path}
 
 
 def test_the_worker_connector_refuses_a_reset(config: VllmConfig) -> None:
