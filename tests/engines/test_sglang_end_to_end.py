@@ -39,16 +39,21 @@ SERVER_FLAGS = [
 ]
 
 
-@contextmanager
-def start_servers(pool: Cluster, model: Path, *flag_lists: list) -> Iterator[list[str]]:
+def build_extra_config(pool: Cluster, namespace: str) -> str:
     config = {
         "backend_name": "kvfleet",
         "module_path": "kvfleet.sglang",
         "class_name": "KvfleetHiCacheStorage",
         "interface_v1": 1,
         "hicache_storage_pass_prefix_keys": True,
-        "kvfleet": {"schedulers": pool.get_schedulers(), "namespace": "test"},
+        "kvfleet": {"schedulers": pool.get_schedulers(), "namespace": namespace},
     }
+    return json.dumps(config)
+
+
+@contextmanager
+def start_servers(pool: Cluster, model: Path, *flag_lists: list) -> Iterator[list[str]]:
+    config = build_extra_config(pool, "test")
     with ExitStack() as stack:
         processes = {}
         for flags in flag_lists:
@@ -56,7 +61,7 @@ def start_servers(pool: Cluster, model: Path, *flag_lists: list) -> Iterator[lis
             command = [
                 *(sys.executable, Path(__file__).with_name("sglang_cpu_server.py")),
                 *("--model-path", model, "--port", port, *SERVER_FLAGS, *flags),
-                *("--hicache-storage-backend-extra-config", json.dumps(config)),
+                *("--hicache-storage-backend-extra-config", config),
             ]
             log_path = model.parent / f"sglang-{port}.log"
             processes[f"http://127.0.0.1:{port}"] = stack.enter_context(
@@ -84,6 +89,18 @@ def generate_answer(url: str, salt: str) -> tuple[int, list[int]]:
     body = {"input_ids": PROMPT, "cache_salt": salt, "sampling_params": parameters}
     answer = post_json(f"{url}/generate", body)
     return answer["meta_info"]["cached_tokens"], answer["output_ids"]
+
+
+def send_admin_request(method: str, url: str, body: dict) -> None:
+    def is_accepted() -> bool:
+        # SGLang refuses while a store is in progress.
+        with suppress(urllib.error.HTTPError), urllib.request.urlopen(request):
+            return True
+        return False
+
+    content = json.dumps(body).encode()
+    request = urllib.request.Request(url, content, ADMIN_HEADERS, method=method)
+    wait_until(f"{method} {url} succeeds", is_accepted)
 
 
 def wait_for_deletion(pool: Cluster) -> None:
@@ -120,22 +137,10 @@ def test_a_deletion_covers_the_radix_cache_after_a_detachment(
     pool: Cluster, servers
 ) -> None:
     """It needs epoch 0, so it precedes any tenant deletion. `servers[1]` stays detached."""
-
-    def detach_backend() -> bool:
-        # SGLang refuses while a store is in progress.
-        with suppress(urllib.error.HTTPError), urllib.request.urlopen(detachment):
-            return True
-        return False
-
     url = servers[1]
-    detachment = urllib.request.Request(
-        f"{url}/hicache/storage-backend",
-        headers=ADMIN_HEADERS,
-        method="DELETE",
-    )
     _, expected = generate_answer(url, "detached")
     delete_salt(pool, "detached")
-    wait_until("the back end is detached", detach_backend)
+    send_admin_request("DELETE", f"{url}/hicache/storage-backend", {})
     assert generate_answer(url, "detached") == (0, expected)
     assert generate_answer(url, "detached") == (CACHED_TOKENS, expected)
 
@@ -166,7 +171,7 @@ def test_the_radix_cache_misses_only_during_an_outage(pool: Cluster, servers) ->
 def test_an_update_of_the_weights_changes_the_pool_keys(
     pool: Cluster, servers, tmp_path: Path
 ) -> None:
-    """It is last, because `servers[0]` shares no pages afterwards."""
+    """`servers[0]` shares no pages afterwards, until it attaches the back end again."""
     url = servers[0]
     with wait_for_saves(pool, PAGE_COUNT):
         _, old_answer = generate_answer(url, "update")
@@ -181,3 +186,26 @@ def test_an_update_of_the_weights_changes_the_pool_keys(
     _, expected = generate_answer(url, "uncached")
     assert expected != old_answer
     assert generate_answer(url, "update") == (0, expected)
+
+
+def test_an_attachment_stores_no_pages_that_depend_on_earlier_weights(
+    pool: Cluster, servers, tmp_path: Path
+) -> None:
+    writer, reader = servers[:2]
+    _, old_answer = generate_answer(writer, "attachment")
+    update = {"model_path": str(create_model(tmp_path, seed=3)), "flush_cache": False}
+    attachment = {
+        "hicache_storage_backend": "dynamic",
+        "hicache_storage_backend_extra_config_json": build_extra_config(pool, "new"),
+        "hicache_storage_prefetch_policy": "wait_complete",
+    }
+    for url in [writer, reader]:
+        send_admin_request("POST", f"{url}/update_weights_from_disk", update)
+        send_admin_request("DELETE", f"{url}/hicache/storage-backend", {})
+        send_admin_request("PUT", f"{url}/hicache/storage-backend", attachment)
+    with wait_for_saves(pool, PAGE_COUNT):
+        _, expected = generate_answer(reader, "reference")
+    assert expected != old_answer
+    with wait_for_saves(pool, PAGE_COUNT):
+        assert generate_answer(writer, "attachment") == (0, expected)
+    assert generate_answer(reader, "attachment") == (CACHED_TOKENS, expected)

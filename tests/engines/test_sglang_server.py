@@ -347,6 +347,26 @@ def test_a_new_pool_gets_no_pages_of_earlier_requests(
     assert store_pages(earlier_request) == [False] * 2
 
 
+def test_a_late_attachment_stores_only_the_pages_of_later_requests(
+    pool: Cluster, tmp_path: Path, radix_cache, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("kvfleet.sglang.storage.EPOCH_QUEUE", queue := EpochQueue())
+    scheduler, indices = MockScheduler(tmp_path), get_token_indices(0, 1)
+    scheduler.request_receiver = object()
+    earlier_keys = ["unobserved-0", "unobserved-1"]
+    for _ in range(2):
+        backend = scheduler.attach_backend(pool)
+        keys = offload_pages(None, receive_request(queue, pool, "late"))
+        assert keys != earlier_keys
+        assert backend.batch_set_v1(keys, indices) == [True] * 2
+        # With the policy `write_back`, SGLang stores a page at its eviction.
+        assert backend.batch_set_v1(earlier_keys, indices) == [False] * 2
+        # A request that is received together with the first attachment bypasses `queue`.
+        unbound_keys = offload_pages(None, create_request("late"))
+        assert backend.batch_set_v1(unbound_keys, indices) == [False] * 2
+        earlier_keys = keys
+
+
 def test_a_truncation_changes_no_pool_keys(tmp_path: Path, radix_cache) -> None:
     with start_pool(tmp_path, "1GiB", "--set=pool.max_idle_age=10s") as pool:
         backend, _ = create_backend(pool, timeout=60)

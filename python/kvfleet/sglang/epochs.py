@@ -49,6 +49,8 @@ class EpochQueue:
         # Those of the attached back ends. A decode server can have two.
         self.pools: list[LazyClient] = []
         self.detachment_count = 0
+        # The random id of the latest attachment to a running server, whose pages may be of other weights.
+        self.attachment_id: str | None = None
         self._messages: deque[_QueuedMessage] = deque()
         self._executor = futures.ThreadPoolExecutor(_CONCURRENT_CALLS, "kvfleet-scope")
         self._epoch_selector = EpochSelector()
@@ -106,6 +108,8 @@ class EpochQueue:
         self._last_arrival_time = entry.arrival_time
         salt = _get_salt(request)
         digest = self._epoch_selector.derive_salt(salt, scope)
+        if self.attachment_id:
+            digest = hash_salt_factors(digest, [self.attachment_id])
         # A client's salt that resembles a joined one must not select the pool keys of another salt.
         if digest or is_joined_salt(salt):
             epoch = self._epoch_selector.select_epoch(scope)

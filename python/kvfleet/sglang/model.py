@@ -20,7 +20,8 @@ from kvfleet.sglang.weights import LOADED_TENSOR_HASHES, WEIGHT_UPDATES
 def hash_model(config: Any) -> str:
     """`config` is a `HiCacheStorageConfig`. All ranks must call this together, as they attach a back end."""
     factors: list[object] = []
-    if runner := _find_model_runner():
+    if worker := _find_scheduler_attribute("tp_worker"):
+        runner = worker.model_runner
         factors = [
             # The config's `model_name` is the served name with the cache's format, not a path.
             _describe_checkpoint(runner.model_config.model_path),
@@ -31,11 +32,16 @@ def hash_model(config: Any) -> str:
     return hashlib.sha256(content.encode()).hexdigest()
 
 
-def _find_model_runner() -> Any:
+def is_server_running() -> bool:
+    """A scheduler creates its `request_receiver` after the back ends that it starts with."""
+    return _find_scheduler_attribute("request_receiver") is not None
+
+
+def _find_scheduler_attribute(name: str) -> Any:
     """A server's scheduler is among the callers of a back end's constructor. No global refers to it."""
     for frame, _ in traceback.walk_stack(inspect.currentframe()):
-        if worker := getattr(frame.f_locals.get("self"), "tp_worker", None):
-            return worker.model_runner
+        if value := getattr(frame.f_locals.get("self"), name, None):
+            return value
     return None
 
 

@@ -23,7 +23,7 @@ from kvfleet._scopes import RecentValues
 from kvfleet._threads import TransferExecutor, count_leading_successes
 from kvfleet.sglang.epochs import EPOCH_QUEUE, observe_messages
 from kvfleet.sglang.keys import get_pool_key, observe_hashes, observe_salts
-from kvfleet.sglang.model import hash_model
+from kvfleet.sglang.model import hash_model, is_server_running
 from kvfleet.sglang.requests import REQUEST_START_TIMES, observe_requests
 from kvfleet.sglang.weights import WEIGHT_UPDATES
 
@@ -91,6 +91,9 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         self._pool = LazyClient(options, logger)
         self._scopes = RecentValues[str]()
         self._start_time = time.monotonic()
+        self._is_late_attachment = is_server_running()
+        if self._is_late_attachment:
+            EPOCH_QUEUE.attachment_id = uuid.uuid4().hex
         observe_salts()
         observe_requests()
         observe_messages()
@@ -234,6 +237,12 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
     def _select_store_scope(self, keys: list[str]) -> str:
         """A request with the last of `keys` has all of them. One with an earlier key may not."""
         start_time = REQUEST_START_TIMES.find_value(keys[-1:])
+        # A request that was received together with the first attachment has neither a joined salt,
+        # which gives its pages separate pool keys, nor its true start time.
+        if self._is_late_attachment and (
+            (start_time or 0) < self._start_time or get_pool_key(keys[-1]) == keys[-1]
+        ):
+            raise ValueError("their request may precede the attachment of the back end")
         if not start_time and (scope := self._scopes.find_value(keys[-1:])):
             return scope
         # Pages of an unknown request may be as old as this back end.
