@@ -307,11 +307,7 @@ fn no_admitted_answer_is_too_long_for_its_deadline() {
 }
 
 #[test]
-fn a_fleet_on_a_network_with_high_jitter_serves_again_after_faults() {
+fn single_deletion_seeds_run_from_the_command_line() {
     check_deletion_seed("912273");
-}
-
-#[test]
-fn a_crash_during_the_creation_of_the_log_is_no_sign_of_a_loss() {
     check_deletion_seed("2107189");
 }

@@ -50,15 +50,3 @@ fn the_checker_detects_bugs_in_torn_writes_lost_logs_and_requests() {
         );
     }
 }
-
-#[test]
-fn restored_schedulers_pull_from_a_gateway_that_restarted_with_the_cluster() {
-    for seed in [3109169, 3109870] {
-        run_deletion_seed(seed, None).unwrap();
-    }
-}
-
-#[test]
-fn the_simulated_operator_declares_no_intact_log_lost() {
-    run_deletion_seed(3119887, None).unwrap();
-}

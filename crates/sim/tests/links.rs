@@ -71,8 +71,3 @@ fn no_handoff_on_links_of_30_megabytes_per_second_outlasts_its_deadline() {
         assert_eq!(failed_count, 0, "admitted requests failed");
     }
 }
-
-#[test]
-fn probes_do_not_starve_requests_on_a_network_with_high_jitter() {
-    kvfleet_sim::run_deletion_seed(913_615, None).unwrap();
-}

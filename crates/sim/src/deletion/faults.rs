@@ -24,7 +24,7 @@ const MAX_FAULT_DURATION: Duration = Duration::from_secs(6);
 const TORN_WRITE_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Action {
+pub(super) enum Action {
     Kill,
     /// Every node stops, and they start in any order.
     KillAll,
@@ -53,7 +53,9 @@ enum Action {
     FillVolume,
 }
 
-const WEIGHTED_ACTIONS: [(Action, u32); 16] = [
+pub(super) type WeightedActions = &'static [(Action, u32)];
+
+pub(super) const WEIGHTED_ACTIONS: WeightedActions = &[
     (Action::Kill, 30),
     (Action::KillAll, 8),
     (Action::Pause, 15),
@@ -93,6 +95,7 @@ struct Backup {
 
 pub(super) struct Faults {
     topology: Topology,
+    weighted_actions: WeightedActions,
     random: Xoshiro256PlusPlus,
     ends: BTreeMap<FaultEnd, Timestamp>,
     copies: Vec<Backup>,
@@ -131,11 +134,12 @@ fn has_unlisted_changes(cluster: &Cluster) -> bool {
 
 impl Faults {
     /// Schedules the first start of each node.
-    pub fn new(cluster: &mut Cluster, seed: u64) -> Self {
+    pub fn new(cluster: &mut Cluster, seed: u64, weighted_actions: WeightedActions) -> Self {
         let topology = cluster.setup.scenario.topology;
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let mut faults = Self {
             topology,
+            weighted_actions,
             min_listed_count: pick(&mut random, &[1, 3, 3, 5]).min(topology.schedulers as usize),
             random,
             ends: BTreeMap::new(),
@@ -158,7 +162,8 @@ impl Faults {
     }
 
     pub fn start_fault(&mut self, cluster: &mut Cluster, checker: &mut Checker) {
-        let choice = WEIGHTED_ACTIONS.choose_weighted(&mut self.random, |&(_, weight)| weight);
+        let choice =
+            (self.weighted_actions).choose_weighted(&mut self.random, |&(_, weight)| weight);
         let action = match cluster.setup.scenario.planted_bug {
             // Among the other faults, under one seed in 1,000 tears a write that exposes this bug.
             Some(PlantedBug::SkipScrub) => Action::TearWrite,

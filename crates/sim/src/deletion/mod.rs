@@ -8,6 +8,8 @@ mod caching;
 mod checker;
 mod disks;
 mod faults;
+#[cfg(test)]
+mod regression_seeds;
 mod requests;
 mod restarts;
 mod restores;
@@ -34,7 +36,7 @@ use crate::shard::{Setup, Shard};
 use crate::{PlantedBug, Scenario, Topology};
 use checker::Checker;
 pub use checker::DeletionCounts;
-use faults::Faults;
+use faults::{Faults, WEIGHTED_ACTIONS, WeightedActions};
 pub(crate) use requests::Response;
 
 const FAULT_PHASE: Duration = Duration::from_secs(20);
@@ -62,6 +64,14 @@ pub fn run_deletion_seed(
     seed: u64,
     planted_bug: Option<PlantedBug>,
 ) -> anyhow::Result<DeletionCounts> {
+    run_seed_with_actions(seed, planted_bug, WEIGHTED_ACTIONS)
+}
+
+fn run_seed_with_actions(
+    seed: u64,
+    planted_bug: Option<PlantedBug>,
+    weighted_actions: WeightedActions,
+) -> anyhow::Result<DeletionCounts> {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
     let mut scenario = Scenario {
         planted_bug,
@@ -75,7 +85,7 @@ pub fn run_deletion_seed(
     let mut cluster = create_cluster(scenario)?;
     let mut run = DeletionRun {
         checker: Checker::new(&cluster),
-        faults: Faults::new(&mut cluster, random.random()),
+        faults: Faults::new(&mut cluster, random.random(), weighted_actions),
         cluster,
         random,
     };

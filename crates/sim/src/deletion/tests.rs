@@ -95,7 +95,7 @@ fn a_restarted_gateway_hits_after_a_restore_of_all_other_nodes() {
     let (mut cluster, gateway) = (create_cluster(scenario).unwrap(), 1);
     let mut run = DeletionRun {
         checker: Checker::new(&cluster),
-        faults: Faults::new(&mut cluster, 0),
+        faults: Faults::new(&mut cluster, 0, WEIGHTED_ACTIONS),
         cluster,
         random: Xoshiro256PlusPlus::seed_from_u64(0),
     };
