@@ -60,5 +60,6 @@ fix. So each was run with 16 latencies, 1 us apart:
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Failures in 16 | 16 | 16 | 16 | 7 | 2 | 1 | 0 |
 
-The first four are systematic, and are the ones to debug. 8119152 must now pass in all 16 histories. The last three share one expected
-failure over 64 histories each, which stops at the first failure. The tests match the kind of failure, and no longer its counts.
+The first four are systematic, and are the ones to debug. Each seed that still fails has its own expected failure, over 1 to 12 histories.
+Matching only the kind of failure would accept a collapse. So every history must keep the promises, fail in no other way, and complete
+a minimum count of requests, which is 5 to 9% below the lowest one measured.

@@ -8,6 +8,6 @@ busy machine, and pass alone. The other 9,997 pass, and so do deletion seeds 120
 
 **Cause.** Not traced. No fix was tried, for lack of time.
 
-**Test.** `small_fleets_recover_from_faults_in_every_history` is expected to fail.
+**Test.** `a_baseline_with_one_prefill_worker_recovers_from_faults_in_overload` is expected to fail.
 
 **Cost.** None.

@@ -4,7 +4,7 @@
 
 | Seed | Completed after healing | Without faults | Expected failure |
 | --- | --- | --- | --- |
-| 8118821: eight elastic workers, `rated` at load 2 | 61 of 82 | 82 | `small_fleets_recover_from_faults_in_every_history` |
+| 8118821: eight elastic workers, `rated` at load 2 | 61 of 82 | 82 | `an_elastic_fleet_recovers_from_deletions_in_overload` |
 | 8119152: 2+2 fixed workers, `tight-deadlines` at load 2 | 30 of 51 | 44 | `a_fleet_of_four_fixed_workers_recovers_with_tight_deadlines` |
 
 The other requests after healing were refused, and none failed.

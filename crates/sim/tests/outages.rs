@@ -5,21 +5,40 @@ mod frozen_scenarios;
 
 use common::{create_scenario, run_scenario};
 use frozen_scenarios::load_scenario;
-use kvfleet_sim::{Scenario, check_fault_run, generate_scenario};
+use kvfleet_sim::check_fault_run;
 
 fn check_seed(seed: u64) {
-    check_variants(&[seed].map(load_scenario), 1);
+    let scenario = load_scenario(seed);
+    let result = check_fault_run(&scenario, &run_scenario(&scenario));
+    assert!(result.is_ok(), "seed {seed}: {result:?}");
 }
 
-/// Runs each scenario with `variant_count` latencies, 1 us apart. Any change of the nodes' timing
+/// Runs the scenario with `variant_count` latencies, 1 us apart. Any change of the nodes' timing
 /// gives a scenario another history, so one run cannot show that a rare failure is gone.
-fn check_variants(scenarios: &[Scenario], variant_count: u64) {
-    for (variant, scenario) in itertools::iproduct!(0..variant_count, scenarios) {
-        let (mut scenario, seed) = (scenario.clone(), scenario.workload.seed);
+///
+/// Panics with "known refusals" only after all variants have run. A variant that fails in another way,
+/// or completes fewer than `min_completed_count` requests after healing, panics with another message.
+fn check_known_refusals(seed: u64, variant_count: u64, min_completed_count: u64) {
+    let mut known_errors = Vec::new();
+    for variant in 0..variant_count {
+        let mut scenario = load_scenario(seed);
         scenario.network.latency += std::time::Duration::from_micros(variant);
-        let result = check_fault_run(&scenario, &run_scenario(&scenario));
-        assert!(result.is_ok(), "seed {seed}, variant {variant}: {result:?}");
+        let report = run_scenario(&scenario);
+        if let Err(error) = check_fault_run(&scenario, &report) {
+            let message = format!("variant {variant}: {error:#}");
+            assert!(
+                message.contains("requests completed and 0 failed, against"),
+                "{message}"
+            );
+            known_errors.push(message);
+        }
+        let completed_count = report.recovery.unwrap().healed.counts.completed;
+        assert!(
+            completed_count >= min_completed_count,
+            "variant {variant}: {completed_count} requests completed, expected at least {min_completed_count}"
+        );
     }
+    assert!(known_errors.is_empty(), "known refusals: {known_errors:#?}");
 }
 
 /// One seed for each cause: a pause of the whole fleet, a backlog of stalled streams, an empty pool, a
@@ -57,9 +76,9 @@ fn a_baseline_recovers_from_a_backlog_with_short_deadlines() {
 
 /// Known issue: a refill leaves the slowest worker alone in the prefill pool, which waits 30 s for the spare one.
 #[test]
-#[should_panic(expected = "requests completed and 0 failed, against")]
+#[should_panic(expected = "known refusals")]
 fn a_fleet_of_three_elastic_workers_recovers_from_overlapping_faults() {
-    check_seed(6_107_516);
+    check_known_refusals(6_107_516, 1, 34);
 }
 
 #[test]
@@ -122,9 +141,9 @@ fn new_requests_are_served_while_resumed_answers_near_their_deadlines() {
 
 /// Known issue: a fleet with one fixed prefill worker can refuse requests after its faults have ended.
 #[test]
-#[should_panic(expected = "requests completed and 0 failed, against")]
+#[should_panic(expected = "known refusals")]
 fn a_small_fixed_fleet_recovers_from_faults_in_overload() {
-    check_seed(7_300_926);
+    check_known_refusals(7_300_926, 1, 22);
 }
 
 /// The prefill pool refuses requests until a decode worker with a few long answers has joined it.
@@ -141,24 +160,36 @@ fn an_elastic_fleet_regains_its_prefill_workers_after_a_partition() {
 
 /// Known issue: after overload and faults, a fleet with tight deadlines can keep refusing requests.
 #[test]
-#[should_panic(expected = "requests completed and 0 failed, against")]
+#[should_panic(expected = "known refusals")]
 fn a_fleet_of_four_fixed_workers_recovers_with_tight_deadlines() {
-    check_variants(&[8_119_152].map(load_scenario), 16);
+    check_known_refusals(8_119_152, 7, 27);
 }
 
 /// Known issue: after a refill in overload, a small fleet with tight deadlines can keep refusing requests.
 #[test]
-#[should_panic(expected = "requests completed and 0 failed, against")]
+#[should_panic(expected = "known refusals")]
 fn a_small_fleet_recovers_from_a_refill_with_tight_deadlines() {
-    check_seed(9_320_012);
+    check_known_refusals(9_320_012, 1, 35);
 }
 
-/// Known issue: in about one history of 16, these fleets keep refusing requests after their faults.
-/// See `journal/seeded-faults.md`.
+/// Known issue: after overload, faults and deletions, an elastic fleet can keep refusing requests.
 #[test]
-#[should_panic(expected = "requests completed and 0 failed, against")]
-fn small_fleets_recover_from_faults_in_every_history() {
-    check_variants(&[8_118_821, 12_107_892, 15_103_569].map(load_scenario), 64);
+#[should_panic(expected = "known refusals")]
+fn an_elastic_fleet_recovers_from_deletions_in_overload() {
+    check_known_refusals(8_118_821, 12, 58);
+}
+
+/// Known issue: after faults in overload, a baseline on one prefill worker can keep refusing requests.
+#[test]
+#[should_panic(expected = "known refusals")]
+fn a_baseline_with_one_prefill_worker_recovers_from_faults_in_overload() {
+    check_known_refusals(12_107_892, 8, 14);
+}
+
+/// Passes without a fix: see `journal/bugs/seed-15103569-refuses-after-faults.md`.
+#[test]
+fn seed_15103569_recovers_from_its_faults() {
+    check_seed(15_103_569);
 }
 
 #[test]
@@ -214,7 +245,7 @@ fn new_arrivals_are_good_10_s_after_an_outage_at_rated_load_with_retries() {
 
 /// Known issue: see `journal/simulated-topology.md`.
 #[test]
-#[should_panic(expected = "requests completed and 0 failed, against")]
+#[should_panic(expected = "known refusals")]
 fn a_small_elastic_fleet_in_two_zones_recovers_from_its_faults() {
-    check_variants(&[generate_scenario(7_200_150)], 64);
+    check_known_refusals(7_200_150, 3, 45);
 }

@@ -20,6 +20,9 @@ struct FrozenScenario {
     prefill_workers: u32,
     decode_workers: u32,
     elastic_workers: u32,
+    zones: Option<u32>,
+    oversubscription: Option<f64>,
+    zone_link_share: Option<f64>,
     workload: String,
     #[serde(with = "kvfleet_model::duration")]
     latency: Duration,
@@ -32,6 +35,7 @@ struct FrozenScenario {
     straggler_share: f64,
     estimate_share: f64,
     disconnect_share: f64,
+    has_cache_policies: bool,
     config: Config,
     faults: Vec<String>,
 }
@@ -66,10 +70,15 @@ pub fn load_scenario(seed: u64) -> Scenario {
         max_job_delay: frozen.max_job_delay,
         estimate_share: frozen.estimate_share,
         disconnect_share: frozen.disconnect_share,
+        has_cache_policies: frozen.has_cache_policies,
         ..Scenario::new(frozen.config, workload, topology)
     };
-    scenario.network.latency = frozen.latency;
-    scenario.network.latency_jitter = frozen.latency_jitter;
-    scenario.network.report_delay = frozen.report_delay;
+    scenario.topology.locations.zones = frozen.zones;
+    let network = &mut scenario.network;
+    network.oversubscription = frozen.oversubscription.unwrap_or(network.oversubscription);
+    network.zone_link_share = frozen.zone_link_share.unwrap_or(network.zone_link_share);
+    network.latency = frozen.latency;
+    network.latency_jitter = frozen.latency_jitter;
+    network.report_delay = frozen.report_delay;
     scenario
 }
