@@ -5,8 +5,9 @@ mod common;
 use std::time::Duration;
 
 use common::{create_scenario, run_scenario};
-use kvfleet_config::PolicyName;
-use kvfleet_sim::{DomainRouting, Scenario, check_fault_run};
+use kvfleet_bench::WorkloadOptions;
+use kvfleet_config::{Config, PolicyName};
+use kvfleet_sim::{DomainRouting, Scenario, Topology, check_fault_run};
 
 /// Returns 8+12 workers in two zones of two domains, with a policy that ignores their locations.
 fn create_zoned_scenario(seconds: u64, faults: &[&str]) -> Scenario {
@@ -128,5 +129,40 @@ fn the_default_policy_keeps_its_blocks_off_narrow_links_and_survives_a_slow_upli
             && report.cross_domain_bytes_per_prompt_byte.unwrap() <= 0.25
             && report.cross_zone_bytes_per_prompt_byte.unwrap() <= 0.03,
         "{report}"
+    );
+}
+
+/// Known issue: shedding does not count shared links. See `journal/shared-links.md`.
+#[test]
+#[should_panic(expected = "admitted requests are late")]
+fn a_fleet_with_saturated_zone_links_refuses_the_requests_that_would_be_late() {
+    let workload = WorkloadOptions {
+        workload: clap::ValueEnum::from_str("random", false).unwrap(),
+        seed: 5,
+        load: 0.9,
+        warm_up: Some(Duration::from_secs(40)),
+        duration: Some(Duration::from_secs(30)),
+        ..WorkloadOptions::default()
+    };
+    let fleet = workload.get_drawn_fleet().unwrap();
+    let [flat_share, zoned_share] = [None, Some(3)].map(|zones| {
+        let mut topology = Topology::new(3, 3, fleet.prefill_workers, fleet.decode_workers);
+        topology.locations.zones = zones;
+        let report = run_scenario(&Scenario::new(
+            Config::default(),
+            workload.clone(),
+            topology,
+        ));
+        report.require_no_violations().unwrap();
+        let counts = report.total.counts;
+        counts.good as f64 / counts.admitted as f64
+    });
+    assert!(
+        flat_share >= 0.97 && zoned_share >= 0.4,
+        "good share of admitted requests: {flat_share} on a flat network, {zoned_share} in zones"
+    );
+    assert!(
+        zoned_share >= 0.97,
+        "admitted requests are late: {zoned_share} are good"
     );
 }
