@@ -83,6 +83,20 @@ gain, and were not kept:
 
 The next step is to make shared links a resource of shedding, and to predict them as processor sharing.
 
+## Fault seeds that do not recover
+
+Both seeds have two zones with links at 1%. They are expected failures in `crates/sim/tests/topology_seeds.rs`.
+
+**Seed 110** completes 21 of 29 requests after healing, against 29 without faults. While zone-1's prefill worker is away, its only decode worker switches to
+prefill. The other one returns, so the zone has two prefill workers, and all of their handoffs cross its link. Zones exchange roles only after 20 s of
+a stable fleet, and none did in this run. With a rule that keeps a zone's last worker of a role while another zone has a spare elastic one, the seed passes. That rule
+was not run on other seeds, except 758, which still fails, so it was not kept.
+
+**Seed 758** completes none of 69. Both zones have both roles, but partitions at load 2 leave a backlog of resumed requests, some with over 80 attempts. From 26 s
+to the last arrival, every plan is for such a request, and goes from a prefill worker of zone-1 to a decode worker of zone-0. Zone-1's link has a mean utilization of 78% over the run.
+Three sampled new requests had predicted first tokens of 17 to 30 s with no prefill pressure, and were refused. The likely cause is that `StalledBudget` charges resumed requests
+for prefill time only, so nothing limits their share of a shared link. No remedy for that was tried.
+
 ## Reachability
 
 Four modules and the role observer each inferred who reaches whom. `health/reachability` now has one `Boundary` test, which serves the

@@ -1,0 +1,23 @@
+//! Fault seeds whose fleets have zones and do not recover. See `journal/shared-links.md`.
+
+use kvfleet_sim::{check_fault_run, generate_scenario, run_simulation};
+
+fn check_seed(seed: u64) {
+    let scenario = generate_scenario(seed);
+    let report = run_simulation(&scenario, &|| {}).unwrap();
+    check_fault_run(&scenario, &report).unwrap();
+}
+
+/// Known issue: the handoffs of resumed requests saturate a zone's link.
+#[test]
+#[should_panic(expected = "requests completed and 0 failed")]
+fn six_elastic_workers_in_two_zones_recover_from_faults() {
+    check_seed(758);
+}
+
+/// Known issue: a role switch takes a zone's only decode worker.
+#[test]
+#[should_panic(expected = "requests completed and 0 failed, against")]
+fn five_workers_in_two_zones_recover_from_a_role_switch() {
+    check_seed(110);
+}
