@@ -135,12 +135,12 @@ miss the next turn's pages.
 
 Found by an independent tester (a model). A server computed a prefix, got new weights with `flush_cache: false`, and attached
 the back end. It computed later pages on the old prefix and stored them under the new digest. Another server hit 768 tokens
-and gave a wrong answer. Without an attachment the server does the same to itself, which is a known issue.
+and gave a wrong answer. Without an attachment the server did the same to itself, after a later flush.
 
-The radix cache's salt now covers a random id of the last attachment to a running server. The
-pool's keys omit it. An attachment leaves the radix cache cold. A server that starts with the back end keeps its salts.
+The radix cache's salt now covers the time of the last update and a random id of the last attachment to a running server. The
+pool's keys cover neither. Each event leaves the radix cache cold. A server that starts with the back end keeps its salts.
 
 A salt does not suffice: `write_back` stores an old page at its eviction, and a request that is received together with the
 attachment has an earlier salt. A back end that is attached late therefore stores only the pages of requests that arrived
-after it and have a joined salt. `test_an_attachment_stores_no_pages_that_depend_on_earlier_weights` and
+after it and have a joined salt. `test_the_radix_cache_misses_after_an_update_and_after_an_attachment` and
 `test_a_late_attachment_stores_only_the_pages_of_later_requests` test the two parts.

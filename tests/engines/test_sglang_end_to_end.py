@@ -188,7 +188,7 @@ def test_an_update_of_the_weights_changes_the_pool_keys(
     assert generate_answer(url, "update") == (0, expected)
 
 
-def test_an_attachment_stores_no_pages_that_depend_on_earlier_weights(
+def test_the_radix_cache_misses_after_an_update_and_after_an_attachment(
     pool: Cluster, servers, tmp_path: Path
 ) -> None:
     writer, reader = servers[:2]
@@ -201,11 +201,13 @@ def test_an_attachment_stores_no_pages_that_depend_on_earlier_weights(
     }
     for url in [writer, reader]:
         send_admin_request("POST", f"{url}/update_weights_from_disk", update)
+    cached_tokens, expected = generate_answer(writer, "attachment")
+    assert cached_tokens == 0 and expected != old_answer
+    for url in [writer, reader]:
         send_admin_request("DELETE", f"{url}/hicache/storage-backend", {})
         send_admin_request("PUT", f"{url}/hicache/storage-backend", attachment)
     with wait_for_saves(pool, PAGE_COUNT):
-        _, expected = generate_answer(reader, "reference")
-    assert expected != old_answer
+        assert generate_answer(reader, "reference") == (0, expected)
     with wait_for_saves(pool, PAGE_COUNT):
         assert generate_answer(writer, "attachment") == (0, expected)
     assert generate_answer(reader, "attachment") == (CACHED_TOKENS, expected)

@@ -20,6 +20,7 @@ from kvfleet._lazy_client import LazyClient
 from kvfleet._patches import Patch
 from kvfleet._scopes import EpochSelector, hash_salt_factors, parse_owner
 from kvfleet.sglang.keys import is_joined_salt, join_salts
+from kvfleet.sglang.weights import WEIGHT_UPDATES
 
 logger = logging.getLogger(__name__)
 
@@ -108,8 +109,10 @@ class EpochQueue:
         self._last_arrival_time = entry.arrival_time
         salt = _get_salt(request)
         digest = self._epoch_selector.derive_salt(salt, scope)
-        if self.attachment_id:
-            digest = hash_salt_factors(digest, [self.attachment_id])
+        # No stored page may depend on a page of other weights, which an update need not flush.
+        weight_factors = [self.attachment_id, WEIGHT_UPDATES.last_time]
+        if any(weight_factors):
+            digest = hash_salt_factors(digest, weight_factors)
         # A client's salt that resembles a joined one must not select the pool keys of another salt.
         if digest or is_joined_salt(salt):
             epoch = self._epoch_selector.select_epoch(scope)
