@@ -33,7 +33,10 @@ def hash_model(config: Any) -> str:
 
 
 def is_server_running() -> bool:
-    """A scheduler creates its `request_receiver` after the back ends that it starts with."""
+    """A scheduler creates its `request_receiver` after its radix cache's first back end.
+
+    The decode offload manager's back end comes later, and so gets the stricter rules of a late attachment.
+    """
     return _find_scheduler_attribute("request_receiver") is not None
 
 
