@@ -45,6 +45,7 @@ the load generator shows how much. Runs marked * used `kvfleet up`, with the zon
 | 24+36, 0.9 | 3 | 3,320 ms | 0% | 100%; 651 ms |
 | 24+36, 0.9 * | 7 | 54 ms | 91.1%; 2,570 ms | The same |
 | 24+36, 0.9 * | 7 | 3 ms | 100%; 672 ms | The same |
+| 24+36, 0.9, three runs * | 16 | 2 ms | 100%; 639 to 650 ms | The same |
 | The same with links of 100% * | 7 | 5 ms | 100%; 657 ms | Not run |
 | 24+36, 1.1 | 7 | 16 ms | 100%; 1,373 ms | 99.97% |
 | 24+36, 1.15 | 7 | 151 ms | 62.7%, mostly for chunk gaps; 2.4% refused | 98.8%; 1.2% refused |
@@ -53,6 +54,16 @@ the load generator shows how much. Runs marked * used `kvfleet up`, with the zon
 Both capacities lie between 1.10 and 1.15, but the real runs above 1.1 lacked CPU time and need an idle machine.
 The run with 91.1% is not explained: its hit ratio fell from 68.7% to
 63.6%, so a short lack of CPU time may have started recomputations across zones that then sustained the overload.
+
+## Cost on a flat network
+
+`bench --prefill 8 --decode 12 --load 1.0 --duration 45s --seed 90417` ran alternately on release builds of 3af3484 and 81837c6, on 32 idle cores.
+All six runs were 100% good. The difference includes every change between the two commits, and was not traced.
+
+| Commit | p99 TTFT | CPU time |
+| --- | --- | --- |
+| 3af3484 | 1,272, 1,243, 1,245 ms | 52.9, 60.5, 50.6 s |
+| 81837c6 | 1,263, 1,356, 1,330 ms | 61.9, 53.2, 56.8 s |
 
 ## 5,000 workers
 
