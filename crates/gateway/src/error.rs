@@ -138,6 +138,22 @@ impl From<Failure> for ApiError {
                 StatusCode::BAD_GATEWAY,
                 "engines failed repeatedly while they ran it, so it was not moved again",
             ),
+            Failure::StreamLost => (
+                StatusCode::BAD_GATEWAY,
+                "no reachable worker has the answer that it resumes",
+            ),
+            Failure::Superseded => (
+                StatusCode::BAD_GATEWAY,
+                "its answer continues on another connection",
+            ),
+            Failure::StoreFailed => (
+                StatusCode::BAD_GATEWAY,
+                "the response store failed or did not answer in time",
+            ),
+            Failure::Revoked => {
+                let message = "the response was cancelled or deleted";
+                return Self::reject(StatusCode::GONE, failure.as_str(), message);
+            }
             Failure::EngineRejected(ref cause) => {
                 let message = format!("the engine rejected the request: {cause}");
                 return Self::reject(StatusCode::BAD_REQUEST, failure.as_str(), message);

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AbortReason, AdmissionCredit, AnswerDeltas, AttemptId, DeletionMessage, GatewayReport,
-    HandoverMessage, LookupMessage, MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest,
-    PoolOrder, RejectionReason, Reservation, RoleAuthority, RoleProposal, SchedulerHeartbeat,
-    TokenBatch, TrafficSummary, WorkerReport,
+    HandoverMessage, LeaseMessage, LookupMessage, MembershipUpdate, NodeId, Plan, PlanReply,
+    PlanRequest, PoolOrder, RejectionReason, Reservation, RoleAuthority, RoleProposal,
+    SchedulerHeartbeat, TokenBatch, TrafficSummary, WorkerReport,
 };
 
 /// The blocks of a snapshot that the first report of a stream carries.
@@ -82,6 +82,8 @@ pub enum Message {
 
     /// Between a gateway and a worker that share attempts, when nothing else was sent.
     Heartbeat,
+    /// Between a gateway and a worker.
+    Lease(Box<LeaseMessage>),
 
     // Worker to scheduler.
     Report(Box<WorkerReport>),

@@ -460,6 +460,7 @@ impl Clients {
             has_stop_condition: false,
             is_streaming: true,
             resumption: None,
+            lease: None,
         });
         let mut send = |delay, input| {
             self.actions.push_back(ClientAction::Send(

@@ -116,7 +116,10 @@ impl<E: Engine> Worker<E> {
                 scheduler_rank,
             } => match peer.role {
                 Role::Scheduler => worker.add_scheduler(now, peer.id, scheduler_rank),
-                Role::Gateway => worker.requests.add_gateway(now, peer.id),
+                Role::Gateway => {
+                    let (requests, mut context) = worker.borrow_requests(now);
+                    requests.add_gateway(&mut context, peer.id, peer.incarnation);
+                }
                 _ => {}
             },
             NetworkEvent::Received(node, Message::Deletion(message)) => {

@@ -35,6 +35,7 @@ impl<C> RequestManager<C> {
             request.count_reported_prefill(computed_tokens, self.block_tokens);
             if !request.attempt.has_pending_participant() {
                 let decode_worker = request.attempt.participants[0].worker;
+                self.open_lease(now, slot, true);
                 self.send_to_worker(now, decode_worker, Message::Activate(attempt));
             }
         }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    CacheScope, FinishReason, GatewayState, NetworkCommand, OutputLimits, Prompt, RefusalReason,
-    RequestId, Timestamp,
+    CacheScope, FinishReason, GatewayState, LeaseTerms, NetworkCommand, OutputLimits, Prompt,
+    RefusalReason, RequestId, Timestamp,
 };
 use strum::IntoEnumIterator;
 
@@ -42,6 +42,8 @@ pub struct Submission {
     pub is_streaming: bool,
     /// Present if the request continues one that another gateway may have admitted.
     pub resumption: Option<Resumption>,
+    /// Present if another gateway may attach to the answer, or revoke it.
+    pub lease: Option<LeaseTerms>,
 }
 
 /// What a client knows of the first attempt of a request.
@@ -107,6 +109,14 @@ pub enum Failure {
     EngineFailed,
     /// An engine found it invalid, for the given cause (HTTP 400).
     EngineRejected(Box<str>),
+    /// No reachable worker has the answer that it resumes (HTTP 502).
+    StreamLost,
+    /// Another request has attached to its answer (HTTP 502).
+    Superseded,
+    /// Its response was cancelled or deleted (HTTP 410).
+    Revoked,
+    /// The response store failed or did not answer in time (HTTP 502).
+    StoreFailed,
 }
 
 impl Failure {
@@ -117,6 +127,10 @@ impl Failure {
             Self::RetriesExhausted => "retries_exhausted",
             Self::EngineFailed => "engine_failed",
             Self::EngineRejected(_) => "engine_rejected",
+            Self::StreamLost => "stream_lost",
+            Self::Superseded => "stream_superseded",
+            Self::Revoked => "response_cancelled",
+            Self::StoreFailed => "store_failed",
         }
     }
 }
@@ -176,6 +190,8 @@ pub struct RequestCounters {
     pub failed_reservation_count: u64,
     /// Started attempts that were abandoned for a new plan.
     pub migration_count: u64,
+    /// Requests that attached to the lease of an answer.
+    pub attachment_count: u64,
     /// Workers that went silent or disconnected while they had attempts.
     pub worker_failure_count: u64,
 }

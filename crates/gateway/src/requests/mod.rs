@@ -4,7 +4,7 @@
 //! No `Start` precedes admission. Only `finish_request` closes a request, after which no lookup
 //! finds it.
 //!
-//! A request's transitions are in `admission`, `placement`, `execution` and `recovery`. The other
+//! A request's transitions are in `admission`, `placement`, `execution`, `recovery` and `leases`. The other
 //! modules are parts with private state.
 
 mod admission;
@@ -14,6 +14,8 @@ mod deletions;
 mod epochs;
 mod execution;
 mod interface;
+mod lease_search;
+mod leases;
 mod placement;
 mod playout;
 mod readiness;
@@ -46,6 +48,8 @@ use credit::CreditAccount;
 use deletions::Deletions;
 pub use deletions::{DeletedScopes, DeletionOutcome};
 pub use interface::*;
+use lease_search::LeaseSearch;
+pub use leases::{Claim, LeaseTask};
 use playout::Playout;
 use readiness::Readiness;
 use request::{Phase, PromptState};
@@ -84,6 +88,8 @@ pub struct RequestManager<C> {
     retry_budget: RetryBudget,
     /// When a scheduler last said that a worker is switching to an empty pool.
     last_refill_notice_at: Timestamp,
+    lease_search: LeaseSearch,
+    lease_tasks: VecDeque<LeaseTask>,
     playout: Playout,
     summary: OutcomeSummary,
     counters: RequestCounters,
@@ -112,6 +118,8 @@ impl<C> RequestManager<C> {
             deletions: Deletions::default(),
             retry_budget: RetryBudget::default(),
             last_refill_notice_at: Timestamp::ZERO,
+            lease_search: LeaseSearch::default(),
+            lease_tasks: VecDeque::new(),
             playout: Playout::new(config),
             summary: OutcomeSummary::default(),
             counters: RequestCounters::default(),
@@ -316,6 +324,7 @@ impl<C> RequestManager<C> {
             (self.schedulers).broadcast_message(now, message, &mut self.commands);
         }
         self.schedulers.handle_timeout(now, &mut self.commands);
+        self.advance_lease_search(now);
         self.deletions.handle_timeout(now);
         (self.deletions).announce_new_records(now, self.workers.iter_connected_workers());
         while let Some(slot) = self.requests.pop_due_timer(now) {
@@ -328,6 +337,7 @@ impl<C> RequestManager<C> {
         let timeouts = [
             self.requests.poll_timeout(),
             self.workers.poll_timeout(),
+            self.lease_search.poll_timeout(),
             self.playout.poll_timeout(),
             self.summary.poll_timeout(),
             self.schedulers.poll_timeout(),
@@ -401,6 +411,7 @@ impl<C> RequestManager<C> {
                 computed_tokens,
             } => self.handle_prefill_finished(now, worker, attempt, computed_tokens),
             Message::Deletion(message) => self.deletions.handle_worker_message(worker, &message),
+            Message::Lease(message) => self.handle_lease_message(now, worker, *message),
             Message::Aborted(attempt, reason) => self.handle_aborted(now, worker, attempt, reason),
             Message::EngineRejected { attempt, cause } => {
                 self.handle_engine_rejection(now, attempt, cause);
@@ -431,6 +442,7 @@ impl<C> RequestManager<C> {
         }
         match phase {
             _ if now < ends_at => self.requests.enter_phase(now, slot, phase, ends_at),
+            Phase::Attaching => self.fail_request(now, slot, Failure::StreamLost),
             Phase::Waiting => self.start_next_attempt(now, slot),
             Phase::Planning => self.handle_planning_timeout(now, slot),
             Phase::Reserving => self.handle_reservation_timeout(now, slot),

@@ -322,7 +322,10 @@ impl<C> RequestManager<C> {
         }
     }
 
-    fn start_attempt(&mut self, now: Timestamp, slot: usize) {
+    pub(super) fn start_attempt(&mut self, now: Timestamp, slot: usize) {
+        if self.defer_start_for_claim(now, slot) {
+            return;
+        }
         let request = &mut self.requests[slot];
         let attempt = request.attempt.id;
         let Some(placement) = &mut request.attempt.placement else {
@@ -339,6 +342,7 @@ impl<C> RequestManager<C> {
             let worker = participant.worker;
             self.send_to_worker(now, worker, Message::Start(attempt));
         }
+        self.open_lease(now, slot, false);
         if let Some(placement) = &mut self.requests[slot].attempt.placement {
             (self.schedulers).announce_plan(now, placement, &plan, &mut self.commands);
         }

@@ -1,9 +1,10 @@
 //! The state of one open request.
 
-use kvfleet_protocol::{AttemptId, Chain, NodeId, Timestamp};
+use kvfleet_protocol::{AttemptId, Chain, NodeId, StreamKey, Timestamp};
 use smallvec::SmallVec;
 
 use super::attempt::Attempt;
+use super::leases::LeaseState;
 use super::playout::Delivery;
 use super::{Refusal, Submission, subtract_delivery_margin};
 
@@ -13,6 +14,8 @@ pub(super) enum Phase {
     Waiting,
     /// No attempt is live. The next one starts when the retry budget allows.
     Queued,
+    /// It looks for the lease of an answer that another request began.
+    Attaching,
     Planning,
     Reserving,
     /// The workers hold the reservations of an estimate, which is renewed at `phase_ends_at`.
@@ -67,6 +70,8 @@ pub(super) struct AttemptHistory {
     computed_tokens: u32,
     /// What attempts have computed beyond their plans, because fetches failed.
     unplanned_tokens: u32,
+    /// The cached tokens of the request that began the answer, if that was another one.
+    pub leased_cached_tokens: Option<u32>,
 }
 
 pub(super) struct Request<C> {
@@ -84,6 +89,7 @@ pub(super) struct Request<C> {
     /// Every token that has arrived.
     pub output: Vec<u32>,
     pub delivery: Delivery,
+    pub lease: LeaseState,
 }
 
 impl<C> Request<C> {
@@ -117,12 +123,17 @@ impl<C> Request<C> {
             },
             output: Vec::new(),
             delivery: Delivery::default(),
+            lease: LeaseState::default(),
             submission,
         }
     }
 
     pub fn is_admitted(&self) -> bool {
         matches!(self.admission, Admission::Admitted { .. })
+    }
+
+    pub fn get_stream(&self) -> Option<StreamKey> {
+        self.submission.lease.as_ref().map(|terms| terms.stream)
     }
 
     pub fn is_estimate(&self) -> bool {
@@ -157,6 +168,9 @@ impl<C> Request<C> {
     }
 
     pub fn get_cached_tokens(&self, block_tokens: u32) -> u32 {
+        if let Some(cached_tokens) = self.history.leased_cached_tokens {
+            return cached_tokens;
+        }
         let prompt_tokens = self.submission.prompt.get_token_count(block_tokens);
         prompt_tokens.saturating_sub(
             self.history

@@ -117,6 +117,7 @@ impl Requests {
             priority: 0,
             timeout: Duration::from_secs(60),
             has_stop_condition: false,
+            lease: None,
             is_streaming: true,
             resumption: None,
         };

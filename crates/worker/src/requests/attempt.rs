@@ -47,7 +47,7 @@ pub(super) struct Attempt {
     /// The attempt is aborted if its first token cannot be produced by this time.
     pub first_token_limit_at: Timestamp,
     start_limit_at: Timestamp,
-    deadline_at: Timestamp,
+    pub deadline_at: Timestamp,
 }
 
 impl Attempt {

@@ -1,5 +1,6 @@
 //! The decode requests of a worker, from their reservation to their last token.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
@@ -11,7 +12,7 @@ use super::attempt::{Attempt, Phase};
 use super::context::Context;
 use super::decode_memory::{SequenceSize, select_overflow_victim};
 use super::estimator::Estimator;
-use super::gateways::{AttemptEnd, GatewayId, Gateways};
+use super::gateways::{AttemptEnd, GatewayId, Gateways, RequestKey};
 use crate::blocks::AcquisitionId;
 use crate::engine::{DecodeId, DecodeInput, Engine};
 
@@ -86,6 +87,39 @@ impl DecodeRequests {
 
     pub fn get_attempt_id(&self, id: DecodeId) -> Option<AttemptId> {
         Some(self.requests.get(id)?.attempt_id)
+    }
+
+    pub fn get_attempt(&self, id: DecodeId) -> &Attempt {
+        &self.requests[id].attempt
+    }
+
+    pub fn is_running(&self, id: DecodeId) -> bool {
+        matches!(self.requests[id].stage, Stage::Running { .. })
+    }
+
+    /// Continues a sequence as `attempt` of `gateway`. Returns false if it is not running.
+    pub fn transfer_sequence(
+        &mut self,
+        gateways: &mut Gateways,
+        id: DecodeId,
+        gateway: GatewayId,
+        attempt: AttemptId,
+    ) -> bool {
+        let request = &mut self.requests[id];
+        let Stage::Running { at_step } = request.stage else {
+            return false;
+        };
+        // The length of the answer is reported once, at its end.
+        gateways.remove_attempt_id(request.attempt_id, 0, AttemptEnd::Released);
+        (request.gateway, request.attempt_id) = (gateway, attempt);
+        Arc::make_mut(&mut request.attempt.reservation).attempt = attempt;
+        gateways.register_attempt(
+            gateway,
+            RequestKey::Decode(id),
+            request.attempt.create_reserved_update(),
+        );
+        gateways.record_update(AttemptUpdate::DecodeStarted { attempt, at_step });
+        true
     }
 
     pub fn get_reserved_tokens(&self) -> u64 {

@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    AbortReason, AttemptId, AttemptUpdate, FinishReason, GATEWAY_HEARTBEAT_INTERVAL, Message,
-    NodeId, Timestamp, TokenBatch, TokenRun,
+    AbortReason, AnswerState, AttemptId, AttemptUpdate, FinishReason, GATEWAY_HEARTBEAT_INTERVAL,
+    Message, NodeId, Timestamp, TokenBatch, TokenRun,
 };
 use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
 
+use super::lease_table::LeaseTable;
 use crate::engine::{DecodeId, PrefillId, Rejection};
 
 /// The silence after which a gateway's attempts are freed.
@@ -43,6 +44,7 @@ pub(super) enum AttemptEnd {
 
 struct Gateway {
     node: NodeId,
+    incarnation: u64,
     attempt_count: u32,
     last_received_at: Timestamp,
     last_sent_at: Timestamp,
@@ -52,8 +54,10 @@ struct Gateway {
 
 #[derive(Default)]
 pub(super) struct Gateways {
+    pub leases: LeaseTable,
     entries: SlotMap<GatewayId, Gateway>,
     ids: FxHashMap<NodeId, GatewayId>,
+    /// The gateway of a leased attempt may have been removed.
     attempts: FxHashMap<AttemptId, (GatewayId, RequestKey)>,
     /// The gateways whose batches have tokens.
     unsent: Vec<GatewayId>,
@@ -63,10 +67,11 @@ pub(super) struct Gateways {
 }
 
 impl Gateways {
-    pub fn insert_gateway(&mut self, now: Timestamp, node: NodeId) {
+    pub fn insert_gateway(&mut self, now: Timestamp, node: NodeId, incarnation: u64) {
         self.ids.entry(node).or_insert_with(|| {
             self.entries.insert(Gateway {
                 node,
+                incarnation,
                 attempt_count: 0,
                 last_received_at: now,
                 last_sent_at: now,
@@ -83,8 +88,37 @@ impl Gateways {
         self.ids.get(&node).copied()
     }
 
-    /// The gateway must have no attempt.
-    pub fn remove_gateway(&mut self, id: GatewayId) {
+    /// Returns the node and the incarnation of a connected gateway.
+    pub fn get_process(&self, id: GatewayId) -> (NodeId, u64) {
+        (self.entries[id].node, self.entries[id].incarnation)
+    }
+
+    /// Returns the connected gateway at `index` modulo their count.
+    pub fn select_gateway(&self, index: usize) -> Option<GatewayId> {
+        self.entries
+            .keys()
+            .nth(index.checked_rem(self.entries.len())?)
+    }
+
+    /// Returns the unfinished orphans to their gateways, if those were only silent for a time.
+    pub fn renew_leases(&mut self) {
+        for answer in self.leases.iter_answers_mut() {
+            if let Some((gateway, orphaned_at)) = answer.gateway.zip(answer.orphaned_at)
+                && !matches!(answer.state, AnswerState::Finished(_))
+                && self.entries[gateway].last_received_at > orphaned_at
+            {
+                (answer.orphaned_at, answer.offer_count) = (None, 0);
+            }
+        }
+    }
+
+    /// The gateway must have no attempt without a lease.
+    pub fn remove_gateway(&mut self, now: Timestamp, id: GatewayId) {
+        for answer in self.leases.iter_answers_mut() {
+            if answer.gateway.take_if(|gateway| *gateway == id).is_some() {
+                answer.orphaned_at.get_or_insert(now);
+            }
+        }
         if let Some(gateway) = self.entries.remove(id) {
             self.ids.remove(&gateway.node);
         }
@@ -126,20 +160,34 @@ impl Gateways {
         output_tokens: u32,
         end: AttemptEnd,
     ) {
-        let Some((gateway, _)) = self.attempts.remove(&attempt) else {
+        let Some(gateway) = self.remove_attempt_id(attempt, output_tokens, end) else {
             return;
         };
-        self.entries[gateway].attempt_count -= 1;
-        self.updates.push(AttemptUpdate::Ended {
-            attempt,
-            output_tokens,
-            is_end_of_sequence: end == AttemptEnd::Finished(FinishReason::Stop),
-        });
+        self.leases.record_attempt_end(now, attempt, end);
         if let AttemptEnd::Aborted(reason) = end {
             tracing::debug!(request_id = %attempt.request, ?reason, "aborted an attempt");
             self.send_token_batches(now);
             self.send_message(now, gateway, Message::Aborted(attempt, reason));
         }
+    }
+
+    /// Ends `attempt` for the schedulers, but not its lease. Returns its gateway.
+    pub fn remove_attempt_id(
+        &mut self,
+        attempt: AttemptId,
+        output_tokens: u32,
+        end: AttemptEnd,
+    ) -> Option<GatewayId> {
+        let (gateway, _) = self.attempts.remove(&attempt)?;
+        if let Some(entry) = self.entries.get_mut(gateway) {
+            entry.attempt_count -= 1;
+        }
+        self.updates.push(AttemptUpdate::Ended {
+            attempt,
+            output_tokens,
+            is_end_of_sequence: end == AttemptEnd::Finished(FinishReason::Stop),
+        });
+        Some(gateway)
     }
 
     pub fn record_update(&mut self, update: AttemptUpdate) {
@@ -156,7 +204,9 @@ impl Gateways {
     }
 
     pub fn send_message(&mut self, now: Timestamp, id: GatewayId, message: Message) {
-        let gateway = &mut self.entries[id];
+        let Some(gateway) = self.entries.get_mut(id) else {
+            return;
+        };
         gateway.last_sent_at = now;
         (self.outputs).push_back(RequestOutput::Send(gateway.node, message));
     }
@@ -182,7 +232,12 @@ impl Gateways {
     /// Adds `run` and its `tokens` to the gateway's next batch.
     #[inline]
     pub fn queue_tokens(&mut self, id: GatewayId, run: TokenRun, tokens: &[u32]) {
-        let batch = &mut self.entries[id].batch;
+        if let Some(answer) = self.leases.find_live_answer_mut(run.attempt) {
+            answer.lease.tokens.extend_from_slice(tokens);
+        }
+        let Some(Gateway { batch, .. }) = self.entries.get_mut(id) else {
+            return;
+        };
         if batch.runs.is_empty() {
             self.unsent.push(id);
         }

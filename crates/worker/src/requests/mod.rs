@@ -10,6 +10,8 @@ mod decode_memory;
 mod estimator;
 mod fence;
 mod gateways;
+mod lease_table;
+mod leases;
 mod prefill;
 mod prefill_order;
 mod prefill_request;
@@ -45,6 +47,7 @@ pub(crate) struct Requests {
     step_flush_interval: Option<Duration>,
     next_step_flush_at: Timestamp,
     is_flush_due: bool,
+    next_lease_scan_at: Timestamp,
     gateways: Gateways,
     estimator: Estimator,
     migration_pacer: MigrationPacer,
@@ -70,6 +73,7 @@ impl Requests {
                 .then_some(config.worker.stream_interval),
             next_step_flush_at: Timestamp::ZERO,
             is_flush_due: false,
+            next_lease_scan_at: Timestamp::ZERO,
             gateways: Gateways::default(),
             migration_pacer: MigrationPacer::new(config),
             estimator: Estimator::new(engine.cost),
@@ -81,8 +85,14 @@ impl Requests {
         }
     }
 
-    pub fn add_gateway(&mut self, now: Timestamp, node: NodeId) {
-        self.gateways.insert_gateway(now, node);
+    pub fn add_gateway<E: Engine>(
+        &mut self,
+        context: &mut Context<E>,
+        node: NodeId,
+        incarnation: u64,
+    ) {
+        self.gateways.insert_gateway(context.now, node, incarnation);
+        self.stop_abandoned_answers(context, (node, incarnation));
     }
 
     pub fn count_gateways(&self) -> usize {
@@ -94,10 +104,8 @@ impl Requests {
     }
 
     pub fn remove_gateway<E: Engine>(&mut self, context: &mut Context<E>, gateway: GatewayId) {
-        for key in self.gateways.list_attempts(|id| id == gateway) {
-            self.cancel_request(context, key, AttemptEnd::Released);
-        }
-        self.gateways.remove_gateway(gateway);
+        self.end_unleased_attempts(context, gateway, AttemptEnd::Released);
+        self.gateways.remove_gateway(context.now, gateway);
     }
 
     /// Without `is_accepting`, every reservation is rejected.
@@ -135,6 +143,7 @@ impl Requests {
                     }
                 }
             }
+            Message::Lease(message) => self.handle_lease_message(context, gateway, *message),
             Message::StopMatched(attempt) => {
                 if let Some(key @ RequestKey::Decode(_)) = self.gateways.find_attempt(attempt) {
                     self.cancel_request(context, key, AttemptEnd::Finished(FinishReason::Stop));
@@ -348,7 +357,8 @@ impl Requests {
                     (context.blocks).store_home_blocks(now, owner, &chain, first_index, &blocks);
                 }
             }
-            EngineEvent::AnswerDeltas(deltas) => {
+            EngineEvent::AnswerDeltas(mut deltas) => {
+                gateways.leases.record_deltas(&mut deltas);
                 gateways.send_attempt_message(now, deltas.attempt, Message::AnswerDeltas(deltas))
             }
             EngineEvent::DecodeFailed {
@@ -392,12 +402,10 @@ impl Requests {
         self.prefill.run_tick(context, &mut self.gateways);
         self.decode.expire_requests(context, &mut self.gateways);
         let sent_since = next_tick_at - self.heartbeat_interval;
-        let silent = self.gateways.check_liveness(context.now, pause, sent_since);
-        if !silent.is_empty() {
-            for key in self.gateways.list_attempts(|id| silent.contains(&id)) {
-                self.cancel_request(context, key, AttemptEnd::Aborted(AbortReason::Expired));
-            }
+        for gateway in self.gateways.check_liveness(context.now, pause, sent_since) {
+            self.end_unleased_attempts(context, gateway, AttemptEnd::Aborted(AbortReason::Expired));
         }
+        self.scan_leases(context);
     }
 
     /// Excludes a `pause` of this process from every time limit but the deadlines.

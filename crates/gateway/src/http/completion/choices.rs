@@ -157,6 +157,7 @@ impl ChoiceSubmitter<'_> {
                 has_stop_condition: options.text.has_stop_condition(),
                 is_streaming: options.is_streaming,
                 resumption: self.head.resumption,
+                lease: None,
                 timeout: self.get_timeout(longest_limits),
             };
             let deltas = options.is_engine_formatted.then(Arc::default);

@@ -256,6 +256,7 @@ impl Harness {
     fn create_submission(&self, id: RequestId) -> Submission {
         Submission {
             resumption: None,
+            lease: None,
             id,
             arrived_at: self.now,
             prompt: Arc::new(create_prompt(&[])),

@@ -1,0 +1,374 @@
+//! Leases on answers: opening one, attaching to that of another gateway, and being superseded.
+//! See `journal/stream-leases.md`.
+//!
+//! A real engine samples, so two attempts that continue the same tokens diverge. A client that names its
+//! position gets only a lease that has its tokens. The client of a background response cannot name it, so each
+//! attachment and each further attempt of such a response first claims the next fencing token in the store.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfleet_protocol::{
+    AnswerState, AttachCondition, Attachment, AttemptId, Lease, LeaseMessage, LeaseQuery,
+    LeaseTerms, NodeId, REVOKED_FENCING_TOKEN, RequestId, StreamFence, StreamKey, Timestamp,
+};
+
+use super::attempt::Participant;
+use super::request::{Admission, Phase, PromptState, Request};
+use super::table::QueuedEvent;
+use super::{Failure, Refusal, RequestManager, Submission};
+
+/// The longest wait for a worker that has reported a lease, including the claim.
+const ATTACH_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What a background response must record in the store before it proceeds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Claim {
+    /// An attachment to a lease with `fencing_token`. It takes the first free token after that one, and
+    /// fails if a token between them started an attempt.
+    Attach { fencing_token: u32 },
+    /// The holder of `fencing_token` leaves its attempt. It takes the next token, and fails if that is taken.
+    Restart { fencing_token: u32 },
+}
+
+/// What the driver must do for leases.
+#[derive(Debug, PartialEq, Eq)]
+pub enum LeaseTask {
+    /// Its result goes to [`RequestManager::finish_claim`].
+    Claim(RequestId, StreamKey, Claim),
+    /// The worker offers a background answer. Attach to it, or call [`RequestManager::decline_offer`].
+    Adopt(NodeId, LeaseTerms),
+}
+
+/// A request's part in its lease.
+#[derive(Default)]
+pub(super) struct LeaseState {
+    fencing_token: u32,
+    /// An attempt has run under `fencing_token`.
+    is_token_used: bool,
+    is_claim_pending: bool,
+    /// The workers that have reported a lease, each with its token. The first one is being tried.
+    candidates: Vec<(NodeId, u32)>,
+    /// Some worker has not replied to the search.
+    is_searching: bool,
+}
+
+impl<C> RequestManager<C> {
+    /// Opens a request that continues the answer of `submission.lease`, from its first token. The prompt,
+    /// the limits and the deadline are taken from the lease. Without one, it fails with
+    /// [`Failure::StreamLost`].
+    pub fn attach_stream(
+        &mut self,
+        now: Timestamp,
+        submission: Submission,
+        condition: AttachCondition,
+        context: C,
+    ) {
+        let query = submission.lease.as_ref().map(|terms| LeaseQuery {
+            request: submission.id,
+            stream: terms.stream,
+            condition,
+        });
+        let prompt_state = PromptState::Exact {
+            estimate_chain: None,
+        };
+        let admission = Admission::Admitted { charged_tokens: 0 };
+        let slot =
+            (self.requests).insert(Request::new(submission, prompt_state, admission, context));
+        let Some(query) = query.filter(|_| self.workers.get_connected_count() > 0) else {
+            return self.refuse_request(now, slot, Refusal::Unavailable);
+        };
+        self.requests[slot].lease.is_searching = true;
+        (self.requests).enter_phase(now, slot, Phase::Attaching, Timestamp::MAX);
+        self.lease_search.queue_query(query);
+        self.send_lease_batch(now);
+    }
+
+    /// Stops the answer of `stream` at any gateway, and keeps it from starting for `duration`.
+    pub fn revoke_stream(&mut self, now: Timestamp, stream: StreamKey, duration: Duration) {
+        self.lease_search.queue_fence(StreamFence {
+            stream,
+            fencing_token: REVOKED_FENCING_TOKEN,
+            duration,
+        });
+        self.send_lease_batch(now);
+    }
+
+    /// Has `worker` drop an answer whose outcome is stored.
+    pub fn decline_offer(&mut self, now: Timestamp, worker: NodeId, stream: StreamKey) {
+        self.drop_lease(now, worker, stream, REVOKED_FENCING_TOKEN);
+    }
+
+    pub fn poll_lease_task(&mut self) -> Option<LeaseTask> {
+        self.lease_tasks.pop_front()
+    }
+
+    /// `result` has the claimed token, or is [`Failure::Superseded`] if another claim precludes it.
+    pub fn finish_claim(&mut self, now: Timestamp, id: RequestId, result: Result<u32, Failure>) {
+        let Some(slot) = self.requests.find_slot(id) else {
+            return;
+        };
+        let request = &mut self.requests[slot];
+        request.lease.is_claim_pending = false;
+        match (request.phase, result) {
+            (Phase::Attaching, Ok(fencing_token)) => self.send_attach(now, slot, fencing_token),
+            (Phase::Attaching, Err(Failure::Superseded)) => {
+                let (worker, stale_token) = request.lease.candidates.remove(0);
+                if let Some(stream) = request.get_stream() {
+                    self.drop_lease(now, worker, stream, stale_token + 1);
+                }
+                self.try_next_candidate(now, slot);
+            }
+            (phase, Ok(fencing_token)) => {
+                (request.lease.fencing_token, request.lease.is_token_used) = (fencing_token, false);
+                if phase == Phase::Reserving && !request.attempt.has_pending_participant() {
+                    self.start_attempt(now, slot);
+                }
+            }
+            (_, Err(failure)) => self.fail_request(now, slot, failure),
+        }
+        self.resume_queued_requests(now);
+    }
+
+    /// Returns whether the reserved attempt must wait for a claim. It is made only now, so that a gateway
+    /// that reaches the store but no workers leaves the answer to another one.
+    pub(super) fn defer_start_for_claim(&mut self, now: Timestamp, slot: usize) -> bool {
+        let lease = &self.requests[slot].lease;
+        let claim = Claim::Restart {
+            fencing_token: lease.fencing_token,
+        };
+        let is_deferred = lease.is_token_used && self.request_claim(slot, claim);
+        if is_deferred {
+            (self.requests).enter_phase(now, slot, Phase::Reserving, Timestamp::MAX);
+        }
+        is_deferred
+    }
+
+    /// Sends the lease of a started attempt to its decode worker. Before activation, only an answer whose
+    /// client can already name it needs one.
+    pub(super) fn open_lease(&mut self, now: Timestamp, slot: usize, is_activation: bool) {
+        let request = &mut self.requests[slot];
+        let is_needed = |terms: &&LeaseTerms| {
+            is_activation || terms.is_background() || !request.output.is_empty()
+        };
+        let Some(terms) = request.submission.lease.as_ref().filter(is_needed) else {
+            return;
+        };
+        let lease = Lease {
+            terms: terms.clone(),
+            fencing_token: request.lease.fencing_token,
+            prompt: (!request.output.is_empty()).then(|| request.submission.prompt.clone()),
+            limits: request.submission.limits,
+            cached_tokens: request.get_cached_tokens(self.block_tokens),
+            tokens: request.output.clone(),
+            deltas: Vec::new(),
+        };
+        request.lease.is_token_used = true;
+        let (attempt, worker) = (request.attempt.id, request.attempt.participants[0].worker);
+        self.send_to_worker(now, worker, LeaseMessage::Open(attempt, lease).into());
+    }
+
+    pub(super) fn advance_lease_search(&mut self, now: Timestamp) {
+        for id in self.lease_search.take_expired_requests(now) {
+            self.end_search(now, id);
+        }
+        self.send_lease_batch(now);
+    }
+
+    fn send_lease_batch(&mut self, now: Timestamp) {
+        let timeout = self.config.worker_timeout;
+        (self.lease_search).send_due_batch(now, timeout, &mut self.workers, &mut self.commands);
+    }
+
+    pub(super) fn handle_lease_message(
+        &mut self,
+        now: Timestamp,
+        worker: NodeId,
+        message: LeaseMessage,
+    ) {
+        match message {
+            LeaseMessage::Found { round, matches } => {
+                for (id, fencing_token) in matches {
+                    if let Some(slot) = self.find_attaching_slot(id) {
+                        let candidates = &mut self.requests[slot].lease.candidates;
+                        candidates.push((worker, fencing_token));
+                        if candidates.len() == 1 {
+                            self.try_next_candidate(now, slot);
+                        }
+                    }
+                }
+                for id in self.lease_search.record_reply(round) {
+                    self.end_search(now, id);
+                }
+            }
+            LeaseMessage::Attached(attempt, attachment) => {
+                match (self.find_attaching_slot(attempt.request), attachment) {
+                    (Some(slot), Some(attachment)) => {
+                        self.continue_answer(now, slot, worker, attachment)
+                    }
+                    (Some(slot), None) => {
+                        (self.requests[slot].lease.candidates)
+                            .retain(|candidate| candidate.0 != worker);
+                        self.try_next_candidate(now, slot);
+                    }
+                    (None, Some(attachment)) => {
+                        let message = LeaseMessage::Detach(attempt, attachment.lease.terms.stream);
+                        self.send_to_worker(now, worker, message.into());
+                    }
+                    (None, None) => {}
+                }
+            }
+            LeaseMessage::Superseded {
+                attempt,
+                fencing_token,
+            } => self.handle_superseded(now, attempt, fencing_token),
+            LeaseMessage::Offer(terms) => {
+                self.lease_tasks.push_back(LeaseTask::Adopt(worker, terms))
+            }
+            _ => {}
+        }
+    }
+
+    /// The notice may concern an earlier attempt, which this request's own token has superseded.
+    fn handle_superseded(&mut self, now: Timestamp, attempt: AttemptId, fencing_token: u32) {
+        let Some(slot) = self.requests.find_slot(attempt.request) else {
+            return;
+        };
+        let lease = &self.requests[slot].lease;
+        if fencing_token == REVOKED_FENCING_TOKEN {
+            self.fail_request(now, slot, Failure::Revoked);
+        } else if fencing_token > lease.fencing_token && !lease.is_claim_pending {
+            self.fail_request(now, slot, Failure::Superseded);
+        }
+    }
+
+    fn find_attaching_slot(&self, id: RequestId) -> Option<usize> {
+        (self.requests.find_slot(id)).filter(|&slot| self.requests[slot].phase == Phase::Attaching)
+    }
+
+    fn end_search(&mut self, now: Timestamp, id: RequestId) {
+        if let Some(slot) = self.find_attaching_slot(id) {
+            self.requests[slot].lease.is_searching = false;
+            if self.requests[slot].lease.candidates.is_empty() {
+                self.try_next_candidate(now, slot);
+            }
+        }
+    }
+
+    fn try_next_candidate(&mut self, now: Timestamp, slot: usize) {
+        let lease = &self.requests[slot].lease;
+        if let Some(&(_, fencing_token)) = lease.candidates.first() {
+            (self.requests).enter_phase(now, slot, Phase::Attaching, now + ATTACH_TIMEOUT);
+            if !self.request_claim(slot, Claim::Attach { fencing_token }) {
+                self.send_attach(now, slot, fencing_token + 1);
+            }
+        } else if !lease.is_searching {
+            self.fail_request(now, slot, Failure::StreamLost);
+        }
+    }
+
+    /// Returns whether the request needs claims.
+    fn request_claim(&mut self, slot: usize, claim: Claim) -> bool {
+        let request = &mut self.requests[slot];
+        let Some(terms) = (request.submission.lease.as_ref()).filter(|terms| terms.is_background())
+        else {
+            return false;
+        };
+        if !std::mem::replace(&mut request.lease.is_claim_pending, true) {
+            (self.lease_tasks).push_back(LeaseTask::Claim(
+                request.submission.id,
+                terms.stream,
+                claim,
+            ));
+        }
+        true
+    }
+
+    fn send_attach(&mut self, now: Timestamp, slot: usize, fencing_token: u32) {
+        let request = &self.requests[slot];
+        if let Some((&(worker, _), stream)) =
+            request.lease.candidates.first().zip(request.get_stream())
+        {
+            let message = LeaseMessage::Attach {
+                attempt: request.attempt.id,
+                stream,
+                fencing_token,
+            };
+            self.send_to_worker(now, worker, message.into());
+        }
+    }
+
+    fn drop_lease(
+        &mut self,
+        now: Timestamp,
+        worker: NodeId,
+        stream: StreamKey,
+        fencing_token: u32,
+    ) {
+        let fence = StreamFence {
+            stream,
+            fencing_token,
+            duration: Duration::ZERO,
+        };
+        self.send_to_worker(now, worker, LeaseMessage::Fence(Arc::new([fence])).into());
+    }
+
+    fn continue_answer(
+        &mut self,
+        now: Timestamp,
+        slot: usize,
+        worker: NodeId,
+        attachment: Attachment,
+    ) {
+        let Attachment {
+            lease,
+            state,
+            deadline_after,
+        } = attachment;
+        // The former gateway may have lost its connection to `worker`, and be looking for other workers.
+        self.lease_search.queue_fence(StreamFence {
+            stream: lease.terms.stream,
+            fencing_token: lease.fencing_token,
+            duration: deadline_after,
+        });
+        self.counters.attachment_count += 1;
+        self.send_lease_batch(now);
+        let request = &mut self.requests[slot];
+        request.lease = LeaseState {
+            fencing_token: lease.fencing_token,
+            is_token_used: true,
+            ..LeaseState::default()
+        };
+        let elapsed = now - request.submission.arrived_at;
+        (request.submission.limits, request.submission.timeout) =
+            (lease.limits, elapsed + deadline_after);
+        if let Some(prompt) = lease.prompt {
+            request.submission.prompt = prompt;
+        }
+        request.output = lease.tokens;
+        request.history.started_attempt_count = 1;
+        request.history.leased_cached_tokens = Some(lease.cached_tokens);
+        let tokens = request.delivery.advance(now, request.output.len());
+        self.requests
+            .push_event(slot, QueuedEvent::Admitted(elapsed));
+        if let AnswerState::Finished(reason) = state {
+            return self.finish_request(now, slot, QueuedEvent::Completed(0, reason));
+        }
+        if !tokens.is_empty() {
+            self.requests.push_event(slot, QueuedEvent::Tokens(tokens));
+        }
+        let AnswerState::Running { offset } = state else {
+            return self.migrate_request(now, slot);
+        };
+        let attempt = &mut self.requests[slot].attempt;
+        attempt.offset = offset;
+        attempt.participants.push(Participant {
+            worker,
+            is_pending: false,
+        });
+        // `Attached` stands for the reply to a reservation.
+        self.workers.attach_request(now, worker, slot);
+        self.workers.record_reservation_reply(now, worker);
+        (self.requests).enter_phase(now, slot, Phase::Streaming, now + self.progress_timeout);
+    }
+}

@@ -1,0 +1,172 @@
+//! Leases, under which a decode worker keeps an answer so that another gateway can attach to it.
+//! See `journal/stream-leases.md`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use crate::{AttemptId, FinishReason, OutputLimits, Prompt, RequestId};
+
+/// How long a worker continues to generate an answer whose gateway is lost.
+pub const LEASE_DURATION: Duration = Duration::from_secs(10);
+/// The fencing token of an answer that no gateway may continue.
+pub const REVOKED_FENCING_TOKEN: u32 = u32::MAX;
+
+/// Names one answer across gateways. It is unguessable and bound to the tenant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StreamKey(#[serde(with = "serde_bytes")] pub [u8; 16]);
+
+/// Identifies a prefix of an answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamPosition {
+    pub token_count: u32,
+    pub hash: u64,
+}
+
+impl StreamPosition {
+    pub fn from_tokens(tokens: &[u32]) -> Self {
+        let mut position = Self::default();
+        position.append_tokens(tokens);
+        position
+    }
+
+    pub fn append_tokens(&mut self, tokens: &[u32]) {
+        self.token_count += tokens.len() as u32;
+        for &token in tokens {
+            let input = [self.hash, token.into()].map(u64::to_le_bytes);
+            self.hash = XxHash3_64::oneshot(input.as_flattened());
+        }
+    }
+
+    pub fn is_prefix_of(self, tokens: &[u32]) -> bool {
+        (tokens.get(..self.token_count as usize))
+            .is_some_and(|prefix| Self::from_tokens(prefix) == self)
+    }
+}
+
+/// What happens to an answer whose gateway is lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LeaseKind {
+    /// It ends. The lease only lets another gateway revoke it.
+    Revocable,
+    /// It waits for its client to reconnect.
+    Resumable,
+    /// The worker also offers it to other gateways, which find its request from `locator`. Each of its
+    /// fencing tokens is claimed in the response store.
+    Background { locator: Arc<str> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseTerms {
+    pub stream: StreamKey,
+    pub kind: LeaseKind,
+}
+
+impl LeaseTerms {
+    pub fn is_background(&self) -> bool {
+        matches!(self.kind, LeaseKind::Background { .. })
+    }
+}
+
+/// All that a gateway's state machine needs to continue an answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lease {
+    pub terms: LeaseTerms,
+    pub fencing_token: u32,
+    /// The client's prompt, with its deletion epoch. It is omitted if it is that of the attempt's
+    /// reservation, and dropped once the answer is complete.
+    pub prompt: Option<Arc<Prompt>>,
+    /// Those of the whole answer.
+    pub limits: OutputLimits,
+    pub cached_tokens: u32,
+    /// The answer so far, including the tokens of earlier attempts.
+    pub tokens: Vec<u32>,
+    /// See [`crate::AnswerDeltas`].
+    pub deltas: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AnswerState {
+    /// The attempt is live, and began after `offset` tokens.
+    Running {
+        offset: u32,
+    },
+    /// The answer needs a new attempt.
+    Stopped,
+    Finished(FinishReason),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Attachment {
+    pub lease: Lease,
+    pub state: AnswerState,
+    pub deadline_after: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseQuery {
+    pub request: RequestId,
+    pub stream: StreamKey,
+    pub condition: AttachCondition,
+}
+
+/// Which lease of a stream a gateway may attach to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AttachCondition {
+    /// One whose tokens start with those that the client has.
+    HasPrefix(StreamPosition),
+    /// One that its worker offers.
+    IsOffered,
+}
+
+/// Ends the leases of `stream` with a lower token, and refuses such leases for `duration`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamFence {
+    pub stream: StreamKey,
+    pub fencing_token: u32,
+    pub duration: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LeaseMessage {
+    // Gateway to worker.
+    /// To the decode worker of a started attempt. It may be repeated until `Activate`.
+    Open(AttemptId, Lease),
+    /// To every worker, which replies with `Found`.
+    Find {
+        round: u64,
+        queries: Arc<[LeaseQuery]>,
+    },
+    /// Moves the lease to the sender, under the new id `attempt`, if `fencing_token` exceeds its own.
+    Attach {
+        attempt: AttemptId,
+        stream: StreamKey,
+        fencing_token: u32,
+    },
+    /// The sender no longer waits for this `Attached`, so the answer has no gateway.
+    Detach(AttemptId, StreamKey),
+    Fence(Arc<[StreamFence]>),
+
+    // Worker to gateway.
+    /// `matches` has the fencing token of each lease that was found.
+    Found {
+        round: u64,
+        matches: Vec<(RequestId, u32)>,
+    },
+    Attached(AttemptId, Option<Attachment>),
+    /// The answer has a higher `fencing_token`, so the gateway must not continue it.
+    Superseded {
+        attempt: AttemptId,
+        fencing_token: u32,
+    },
+    /// A background answer may have no gateway that will store it.
+    Offer(LeaseTerms),
+}
+
+impl From<LeaseMessage> for crate::Message {
+    fn from(message: LeaseMessage) -> Self {
+        Self::Lease(Box::new(message))
+    }
+}
