@@ -40,7 +40,7 @@ copy has the original's id and replaces it, whatever the original wrote later. S
 announced, at most every 5 s of writes and after the last write of a drain. Schedulers save the revisions once
 a second, because 1,000 workers report 200 in that time. The cost is one rename and one sync of the
 directory in each such interval, during which no SSD write starts. What remains is a copy made in the last
-6 s before the original is killed or loses every scheduler. See [the remaining false 200s](#the-remaining-false-200s).
+6 s before the original is killed or loses every scheduler. See [below](#an-original-with-unrecorded-writes-is-a-backup).
 
 An independent tester (a model) found two false 200s in the first form of this. Schedulers saved a revision only at a disconnection, so a stop of
 all nodes lost every report of that run. And a drain raised the revision at its start, so a copy made during the drain had the last one.
@@ -51,31 +51,39 @@ deletions pending for good. Now the scheduler tells the worker, and only a highe
 Each restart leaves a replaced entry. Dropping one is safe, since the worst result is a pending deletion, so the merge drops
 them after 4,096 to 8,192 joins. The rule reads only the merged state, so all copies and the file agree.
 
-## The remaining false 200s
+## An original with unrecorded writes is a backup
 
-Two cases remain. Each follows from a choice for availability, and has an exact fix that gives up that choice. None of the options below was built.
-`crates/scheduler/src/deletion/tests/known_issues.rs` has an expected failure for each case, and shows that the worker gets the deletion when it reconnects.
+Compare two runs. In the first, a directory is copied, its worker writes one more block and is killed, paused or cut off, and the copy starts.
+In the second, a worker writes a block, a backup is taken that never runs, a power loss undoes the unsynced write, and the worker restarts.
+Every message is the same in both, and so is every byte of the directory that starts and of the one that stays behind. Only the words
+"original" and "copy" are exchanged. No protocol can wait for the first leftover without waiting for the second, which no node has heard of.
+So it would have to wait after every unclean stop. The docs therefore define a backup by what the schedulers have recorded.
 
-**A copy replaces an original with unrecorded writes.** In one run, a worker crashes just before an SSD write and restarts on its directory.
-In another, the directory is copied at that instant, the original completes the write and is killed, paused or cut off, and the copy starts.
-The schedulers receive the same messages in both. So any protocol that returns to 200 after a crash without an operator does so in both.
+The unrecorded writes are also the lesser part. The leftover has all older blocks too, with or without those writes, so no handling of them makes a 200 cover it.
 
 | Option | Effect and cost |
 | --- | --- |
 | A majority write for each SSD write | Not exact, although first thought so: the copy can still be made just before the write. It reduces 6 s to the writes in flight, for a round trip and a majority's syncs on each. |
 | Bind the id to the machine or the inode | Not exact: a snapshot of the machine or volume keeps them. |
-| Leases | Not exact: a killed or paused process erases nothing at expiry. |
+| A worker discards its unrecorded writes once it is cut off or restarts | Not exact: a killed original runs no code, and one that restarts gets the deletion anyway. |
+| The 200 waits out a lease, at whose end a worker erases | Not exact: a killed or paused process erases nothing. An outage of the schedulers would erase the whole pool. |
+| Encrypt writes, and save their key once a majority has recorded them | Not exact: the copy can be made just before the key is saved. |
 | Replace only a start whose directory records a clean stop | Exact, except for backups. After every worker crash, all deletions get 202 until an operator declares that no other copy exists. With 1,000 workers that would be routine, and a script that declares it restores the false 200. |
 
-**The only roster entries of a never-verified worker are lost.** Once the schedulers that it reached have lost their disks or been rolled back,
+## A worker that is on no roster
+
+A never-verified worker cached in DRAM, and that gave a false 200. Once the schedulers that it reached have lost their disks or been rolled back,
 every reachable node has the state of a run in which that worker never started. Its blocks are only in DRAM. A worker with an earlier start on the
 roster is not affected, because deletions still wait for that start.
 
 | Option | Effect and cost |
 | --- | --- |
-| Cache nothing until a majority has the worker or an earlier start on the roster | Exact, and the cheapest. Workers that are added while no majority is reachable serve without hits, so a new fleet that starts then recomputes every prompt. The store would have to erase each block when its request ends. |
+| Cache nothing until a majority has the worker or an earlier start on the roster | **Chosen.** Exact, and the cheapest. Workers that are added while no majority is reachable serve without hits, so a new fleet that starts then recomputes every prompt. Its blocks count as covered, so they leave with their last pin, and handoffs still work. |
 | Cache nothing while unverified | Exact and simpler, but restarted workers lose their hits too. With two of three schedulers dead and all workers restarted, `deletion-log.md` measured a hit ratio of 43%. |
 | Leave the roster unconfirmed after any scheduler's restart | Exact. Any start may be a rollback, so every crash of one scheduler would need `confirm-roster`. |
+
+A worker learns the cluster's id only from a verification, so the saved id is the evidence, and no message was added. A normal start loses nothing,
+because the first verification already dropped what was cached before it. A decommissioned directory has the id but no entry, so its last erasure saves a flag.
 
 ## Data of earlier releases
 
@@ -93,7 +101,7 @@ Both rules hid exactly these bugs. Now deletions go on throughout, a replaced di
 can be rolled back to copies of different ages while every other node restarts.
 
 After a restore, the checker also exempted every deletion since the backup from its main checks. It now exempts only those that
-no listed scheduler's disk has kept. It counts a copy of a running worker as the same history, so only unit and process tests cover revisions.
+no listed scheduler's disk has kept.
 
 That was not enough. Without the restart rule only 1 seed of 3,000 failed, because among other faults some node reveals the loss, or
 some worker is absent anyway. So a fifth of the seeds now end with a rollback of the healed cluster. With `benchmarks/deletion/safeguards.py`'s build:
@@ -103,6 +111,9 @@ some worker is absent anyway. So a fifth of the seeds now end with a rollback of
 | Without the restart rule | 22 |
 | With one id for each directory | 6 |
 | With both fixes | 0 |
+
+A tenth of the seeds then copy running workers, let them write, wait 7 s and start a copy. Another tenth start a new or decommissioned
+worker that reaches no node, and delete what it is given. The checker now reads DRAM too.
 
 ## A removed directory
 

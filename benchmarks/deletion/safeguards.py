@@ -137,6 +137,24 @@ SAFEGUARDS = [
         "!self.is_verified",
         "(TEXT && !REMOVED)",
     ),
+    (
+        "no-caching-before-the-roster",
+        STORE,
+        "|| identity.is_converted",
+        "TEXT || REMOVED",
+    ),
+    (
+        "decommission-is-saved",
+        STORE,
+        "!identity.is_decommissioned",
+        "(TEXT || REMOVED)",
+    ),
+    (
+        "writes-raise-the-revision",
+        "crates/store/src/purge.rs",
+        "self.start_revision.has_new_writes = true;",
+        "if !REMOVED { TEXT }",
+    ),
     ("erase-before-log-start", STORE, "log.ends_before(segment)", "TEXT && !REMOVED"),
     (
         "erase-for-another-cluster",

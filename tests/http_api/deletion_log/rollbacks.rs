@@ -217,3 +217,42 @@ fn hits_and_erasures_do_not_wait_for_the_confirmation_after_a_full_restart() {
     confirm_roster(cluster, client);
     delete_cache(client, QUERY, 200);
 }
+
+#[test]
+fn without_a_majority_only_workers_on_the_roster_cache() {
+    let mut deployment = Deployment::start();
+    deployment.start_nodes(&["prefill-1"]);
+    deployment.wait_for_roster(&SCHEDULERS, &["decode-0", "prefill-0", "prefill-1"]);
+    require_success(&deployment.cluster, &["decommission", "prefill-1"]);
+    deployment.stop_nodes(
+        &[&WORKERS[..], &["prefill-1"], &SCHEDULERS[1..]].concat(),
+        Signal::SIGKILL,
+    );
+
+    // One is new, and the other has left the roster.
+    deployment.start_nodes(&LATE_WORKERS);
+    wait_for_completion(&deployment.client);
+    for _ in 0..2 {
+        assert_eq!(complete_document(&deployment.client, 0, None), 0);
+        for name in LATE_WORKERS {
+            wait_until("the worker has dropped the request's blocks", || {
+                let metrics = fetch_admin_page(&deployment.cluster, name, "/metrics");
+                metrics
+                    .contains("kvfleet_dram_used_bytes 0\n")
+                    .then_some(())
+            });
+        }
+    }
+    deployment.stop_nodes(&LATE_WORKERS, Signal::SIGKILL);
+    deployment.start_nodes(&WORKERS);
+    wait_for_completion(&deployment.client);
+    wait_for_hit(&deployment.client, 0);
+}
+
+/// The gateway's health may still describe workers that were just killed.
+fn wait_for_completion(client: &Client) {
+    wait_until("a request completes", || {
+        let reply = client.post(COMPLETIONS, &json!({"prompt": [1], "max_tokens": 2}));
+        (reply.status == 200).then_some(())
+    });
+}

@@ -4,7 +4,7 @@ mod clones;
 mod connections;
 mod conversion;
 mod epochs;
-mod known_issues;
+mod reconnections;
 mod restarts;
 mod roster;
 

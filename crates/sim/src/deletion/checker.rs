@@ -225,6 +225,15 @@ impl Checker {
         (self.workers[&node].disk).create_copy(host.process.as_ref().map(|_| host.incarnation))
     }
 
+    /// Says that the schedulers have had the time to record a write that no copy of the disk has.
+    pub fn record_divergence(&mut self, node: NodeIndex) {
+        self.workers
+            .entry(node)
+            .or_default()
+            .disk
+            .record_divergence();
+    }
+
     /// Puts a disk into its worker, and keeps checking the one that it replaces.
     pub fn attach_disk(&mut self, cluster: &mut Cluster, mut disk: DetachedDisk) {
         let (node, history) = (
@@ -300,6 +309,7 @@ impl Checker {
         if cluster.now >= self.next_disk_check_at {
             self.next_disk_check_at = cluster.now + DISK_CHECK_INTERVAL;
             self.check_disks(cluster)?;
+            self.check_memory(cluster)?;
         }
         Ok(())
     }
@@ -346,6 +356,22 @@ impl Checker {
                     .get_worker()
                     .is_some_and(|worker| hidden_keys.any(|&key| is_served(worker, key))),
                 "{} serves a deleted document",
+                host.name
+            );
+        }
+        Ok(())
+    }
+
+    /// From a 200 on, no worker has a covered document in DRAM, even if no scheduler knows that worker.
+    fn check_memory(&self, cluster: &Cluster) -> anyhow::Result<()> {
+        for (&node, history) in &self.workers {
+            let host = cluster.get_node(node);
+            let mut keys = (self.complete_deletions.iter())
+                .filter(|(_, deletion)| history.disk.current_since <= deletion.sent_at)
+                .flat_map(|(_, deletion)| &deletion.keys);
+            ensure!(
+                !(host.get_worker()).is_some_and(|worker| keys.any(|&key| is_served(worker, key))),
+                "a deletion got a 200, but {} has a covered document in DRAM",
                 host.name
             );
         }

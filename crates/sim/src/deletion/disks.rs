@@ -11,6 +11,7 @@ use crate::NodeIndex;
 #[derive(Clone, Default)]
 pub(super) struct DiskHistory {
     /// The incarnations of its worker that were verified on it, or on the disk that it is a copy of.
+    /// One appears again for each recorded write that separates the disk from its earlier copies.
     pub incarnations: Vec<u32>,
     /// `MAX` from when a copy is put in until a scheduler has verified it.
     pub current_since: Timestamp,
@@ -20,8 +21,8 @@ impl DiskHistory {
     /// Returns the history of a copy that is made now, while `running_incarnation` may use the disk.
     pub fn create_copy(&self, running_incarnation: Option<u32>) -> Self {
         let mut incarnations = self.incarnations.clone();
-        incarnations.extend(running_incarnation);
-        incarnations.dedup();
+        incarnations
+            .extend(running_incarnation.filter(|last| self.incarnations.last() != Some(last)));
         Self {
             incarnations,
             current_since: Timestamp::MAX,
@@ -33,6 +34,10 @@ impl DiskHistory {
         if self.incarnations.last() != Some(&incarnation) {
             self.incarnations.push(incarnation);
         }
+    }
+
+    pub fn record_divergence(&mut self) {
+        self.incarnations.extend(self.incarnations.last().copied());
     }
 
     pub fn is_backup_of(&self, other: &Self) -> bool {

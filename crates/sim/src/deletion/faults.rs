@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::Cluster;
-use super::checker::Checker;
+use super::checker::{Checker, list_content_ids};
 use super::disks::{DetachedDisk, DiskHistory};
 use crate::event::Input;
 use crate::network::{Partition, PeerLink};
@@ -114,6 +114,11 @@ fn get_service(cluster: &mut Cluster, node: NodeIndex) -> Option<&mut DeletionSe
     }
 }
 
+fn request_decommission(cluster: &mut Cluster, worker: NodeIndex) {
+    let schedulers = cluster.setup.scenario.topology.get_nodes(Role::Scheduler);
+    (cluster.ready_inputs).extend(schedulers.map(|node| (node, Input::Decommission(worker))));
+}
+
 /// Returns whether only unlisted schedulers have saved some deletion or join. `confirm-roster`
 /// would then declare their intact disks lost.
 fn has_unlisted_changes(cluster: &Cluster) -> bool {
@@ -210,8 +215,7 @@ impl Faults {
                 }
             }
             Action::Decommission => {
-                (cluster.ready_inputs)
-                    .extend(schedulers.map(|scheduler| (scheduler, Input::Decommission(node))));
+                request_decommission(cluster, node);
                 self.schedule_end(cluster, FaultEnd::Restart(node));
             }
             // An operator changes the list only while every scheduler has the log.
@@ -368,10 +372,65 @@ impl Faults {
         });
     }
 
-    /// Makes the only backup, and restarts the workers, so that the backup lacks their joins.
-    pub fn prepare_rollback(&mut self, cluster: &mut Cluster, checker: &Checker) {
+    pub fn replace_backups(&mut self, cluster: &Cluster, checker: &Checker) {
         self.copies.clear();
         self.copy_disks(cluster, checker);
+    }
+
+    /// Returns the workers whose disks have a block that the last backup lacks.
+    pub fn list_diverged_workers(&self, cluster: &Cluster) -> Vec<NodeIndex> {
+        let has_diverged = |&node: &NodeIndex| {
+            self.copies.last().is_some_and(|backup| {
+                !list_content_ids(&cluster.get_node(node).disk)
+                    .is_subset(&list_content_ids(&backup.disks[node].0))
+            })
+        };
+        self.topology.get_workers().filter(has_diverged).collect()
+    }
+
+    /// Kills a worker, and restarts it on its disk's copy in the last backup.
+    pub fn start_last_copy(&mut self, cluster: &mut Cluster, checker: &mut Checker) {
+        let (node, backup) = (
+            self.random.random_range(self.topology.get_workers()),
+            self.copies.pop(),
+        );
+        self.replace_worker_disk(cluster, checker, node, backup.as_ref());
+        self.kill_node(cluster, node);
+    }
+
+    /// Has a worker leave the roster, and returns it.
+    pub fn decommission_worker(&mut self, cluster: &mut Cluster) -> NodeIndex {
+        let node = self.random.random_range(self.topology.get_workers());
+        request_decommission(cluster, node);
+        node
+    }
+
+    /// Restarts a worker, on an empty disk if `is_new`, while it reaches no other node.
+    pub fn start_isolated_worker(
+        &mut self,
+        cluster: &mut Cluster,
+        checker: &mut Checker,
+        node: NodeIndex,
+        is_new: bool,
+    ) {
+        cluster.stop_node(node);
+        if is_new {
+            self.replace_worker_disk(cluster, checker, node, None);
+        }
+        checker.counts.fault_count += 1;
+        let inside = Vec::from_iter((0..self.topology.get_node_count()).map(|other| other == node));
+        self.separate_nodes(
+            cluster,
+            checker.counts.fault_count as usize,
+            Action::Disconnect,
+            inside,
+        );
+        cluster.restart_node(node);
+    }
+
+    /// Makes the only backup, and restarts the workers, so that the backup lacks their joins.
+    pub fn prepare_rollback(&mut self, cluster: &mut Cluster, checker: &Checker) {
+        self.replace_backups(cluster, checker);
         (self.topology.get_workers()).for_each(|node| cluster.restart_node(node));
     }
 
@@ -464,7 +523,18 @@ impl Faults {
 
     fn split_nodes(&mut self, cluster: &mut Cluster, fault_index: usize, action: Action) {
         let all_nodes = 0..self.topology.get_node_count();
-        let inside = Vec::from_iter(all_nodes.clone().map(|_| self.random.random_bool(0.3)));
+        let inside = Vec::from_iter(all_nodes.map(|_| self.random.random_bool(0.3)));
+        self.separate_nodes(cluster, fault_index, action, inside);
+    }
+
+    fn separate_nodes(
+        &mut self,
+        cluster: &mut Cluster,
+        fault_index: usize,
+        action: Action,
+        inside: Vec<bool>,
+    ) {
+        let all_nodes = 0..self.topology.get_node_count();
         let outside = Vec::from_iter(inside.iter().map(|is_inside| !is_inside));
         tracing::debug!(?inside);
         for node in all_nodes.clone().filter(|_| action == Action::Disconnect) {

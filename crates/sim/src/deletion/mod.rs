@@ -46,6 +46,8 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long documents are stored before the last rollback, and deleted after it.
 const ROLLBACK_PHASE: Duration = Duration::from_secs(2);
+/// The documented 6 s in which the schedulers record a worker's SSD write, and the seeds' longest delays.
+const WRITE_RECORDING_TIME: Duration = Duration::from_secs(7);
 const MAX_STEP: Duration = Duration::from_millis(60);
 const TENANTS: [&str; 2] = ["a", "b"];
 const SALTS: std::ops::Range<u64> = 0..6;
@@ -92,6 +94,8 @@ fn run_seed_with_actions(
     let result = run.inject_faults().and_then(|()| run.recover());
     let result = result.and_then(|()| run.roll_back_healed_cluster());
     let result = result.and_then(|()| run.check_caching());
+    let result = result.and_then(|()| run.replace_running_worker());
+    let result = result.and_then(|()| run.add_isolated_worker());
     result.with_context(|| format!("at {:.3} s", run.cluster.now.as_secs_f64()))?;
     Ok(run.checker.counts)
 }
@@ -169,6 +173,50 @@ impl DeletionRun {
         (self.faults).roll_back_majority(&mut self.cluster, &mut self.checker);
         self.repeat_operation(Self::request_deletion)?;
         self.recover()
+    }
+
+    /// Among other faults, a worker rarely runs long enough after a copy for its writes to be recorded.
+    fn replace_running_worker(&mut self) -> anyhow::Result<()> {
+        if !self.random.random_bool(0.1) {
+            return Ok(());
+        }
+        self.faults.replace_backups(&self.cluster, &self.checker);
+        self.repeat_operation(Self::store_document)?;
+        let diverged_workers = self.faults.list_diverged_workers(&self.cluster);
+        self.run_steps(WRITE_RECORDING_TIME)?;
+        (diverged_workers.into_iter()).for_each(|node| self.checker.record_divergence(node));
+        (self.faults).start_last_copy(&mut self.cluster, &mut self.checker);
+        self.repeat_operation(Self::request_deletion)?;
+        self.recover()
+    }
+
+    /// Among other faults, some node is usually absent while a worker is on no roster.
+    fn add_isolated_worker(&mut self) -> anyhow::Result<()> {
+        if !self.random.random_bool(0.1) {
+            return Ok(());
+        }
+        let (node, is_new) = (
+            self.faults.decommission_worker(&mut self.cluster),
+            self.random.random(),
+        );
+        self.run_steps(2 * ROLLBACK_PHASE)?;
+        (self.faults).start_isolated_worker(&mut self.cluster, &mut self.checker, node, is_new);
+        while self.faults.is_any_active() {
+            self.store_document();
+            if self.random.random_bool(0.1) {
+                self.request_deletion();
+            }
+            self.run_step()?;
+        }
+        self.recover()
+    }
+
+    fn run_steps(&mut self, duration: Duration) -> anyhow::Result<()> {
+        let end = self.cluster.now + duration;
+        while self.cluster.now < end {
+            self.run_step()?;
+        }
+        Ok(())
     }
 
     fn repeat_operation(&mut self, operation: fn(&mut Self)) -> anyhow::Result<()> {

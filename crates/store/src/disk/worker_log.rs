@@ -30,6 +30,9 @@ pub struct LogIdentity {
     /// The oldest first, and the running process last. See [`super::starts`].
     #[serde(default)]
     pub starts: Vec<DirectoryStart>,
+    /// The directory was erased in order to leave the roster, and has not been verified since.
+    #[serde(default)]
+    pub is_decommissioned: bool,
 }
 
 impl LogMetadata for LogIdentity {

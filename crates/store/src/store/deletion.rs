@@ -144,7 +144,7 @@ impl<P: Payload> Store<P> {
             // An invalidated extent keeps its keys, so new requests may pin it without a gap. The
             // spans that are not hidden were inserted after the invalidation.
             let has_hidden_span = (self.table.get(id).spans.iter()).any(|span| span.is_unverified);
-            if !has_hidden_span && self.coverage.revalidate_extent(id) {
+            if !has_hidden_span && self.can_cache() && self.coverage.revalidate_extent(id) {
                 self.update_coverage(id);
             }
             self.normalize_extent(id);
@@ -171,6 +171,17 @@ impl<P: Payload> Store<P> {
         self.is_verified
     }
 
+    /// Returns whether blocks may outlive their pins, which requires that deletions wait for this
+    /// worker. It learns the cluster's id only once a majority has it on the roster, and that entry
+    /// stays until a later start replaces it.
+    pub fn can_cache(&self) -> bool {
+        let identity = &self.coverage.identity;
+        // The roster is unconfirmed until the directories of release 0.2.0 have joined.
+        self.is_verified
+            || identity.is_converted
+            || (identity.cluster.is_some() && !identity.is_decommissioned)
+    }
+
     /// For a log that may lack deletions: the present blocks are misses for new readers, and
     /// nothing is written to the disk, until [`Self::mark_verified`]. New blocks are served from DRAM.
     ///
@@ -186,6 +197,7 @@ impl<P: Payload> Store<P> {
             self.update_coverage(id);
         }
         self.is_verified = true;
+        self.coverage.identity.is_decommissioned = self.emptying_round.is_some();
         self.set_span_verification();
         self.apply_deletions();
     }
@@ -280,7 +292,7 @@ impl<P: Payload> Store<P> {
     }
 
     /// Compares the extent's owner with the log. `normalize_extent` must follow.
-    fn update_coverage(&mut self, id: ExtentId) {
+    pub(super) fn update_coverage(&mut self, id: ExtentId) {
         let extent = self.table.get_mut(id);
         let is_covered_by_log = self.coverage.log.is_covered(extent.owner);
         extent.is_covered = self.coverage.set_covered(id, is_covered_by_log);

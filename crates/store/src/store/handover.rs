@@ -99,6 +99,7 @@ impl<P: Payload> Store<P> {
     /// Removes every unpinned block, and returns whether none is left, on the disk either.
     /// Every later insertion fails.
     pub fn erase_all_blocks(&mut self) -> bool {
+        self.coverage.identity.is_decommissioned = true;
         let ids = self.list_extent_ids();
         if !ids.is_empty() || self.emptying_round.is_none() {
             self.emptying_round = Some(self.purge.request_round());

@@ -112,6 +112,10 @@ impl<P: Payload> Store<P> {
                 ) {
                     self.set_owner(extent_range.id, owner);
                 }
+                if !self.can_cache() {
+                    self.coverage.invalidate_extent(extent_range.id);
+                    self.update_coverage(extent_range.id);
+                }
                 self.fill_extent_range(
                     now,
                     &extent_range,

@@ -363,6 +363,7 @@ fn an_unverified_store_serves_only_new_blocks_and_writes_none() {
     chains[..2]
         .iter()
         .for_each(|chain| tiers.write_chain(chain));
+    send_log(&mut tiers, &DeletionLog::default(), 1);
     tiers.store.mark_unverified();
     chains[1..]
         .iter()

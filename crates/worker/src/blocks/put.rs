@@ -78,6 +78,7 @@ impl Put {
         if view.log.is_covered(Some(self.owner))
             || self.position.as_ref().is_some_and(may_be_deleted)
             || store.has_covered_blocks(chain)
+            || !store.can_cache()
         {
             return Err(PutError::Deleted);
         }

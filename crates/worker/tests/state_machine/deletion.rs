@@ -146,13 +146,14 @@ fn a_prefill_that_outlives_its_deletion_record_returns_to_its_gateway() {
 }
 
 #[test]
-fn a_worker_drops_what_it_cached_before_it_joined_a_cluster() {
+fn a_worker_caches_nothing_before_it_has_joined_a_cluster() {
     let mut cluster = Cluster::new(Config::default(), 1, 1);
     (0..2).for_each(|worker| reconnect_unverified(&mut cluster, worker));
     cluster.complete_request(Request::new(create_tokens(1, 2000), 0, &[], 1));
-    assert!(count_stored_extents(&mut cluster) > 0);
-    send_log(&mut cluster, SCHEDULER, &DeletionLog::default());
     assert_eq!(count_stored_extents(&mut cluster), 0);
+    send_log(&mut cluster, SCHEDULER, &DeletionLog::default());
+    cluster.complete_request(Request::new(create_tokens(1, 2000), 0, &[], 1));
+    assert!(count_stored_extents(&mut cluster) > 0);
 }
 
 #[test]
