@@ -28,7 +28,8 @@ pub struct Args {
     config: ConfigArgs,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(mut args: Args) -> anyhow::Result<()> {
+    args.worker.describe_deployment = Some(kvfleet_gateway::describe_deployment);
     let config = args.config.load_config()?;
     wipe_freed_memory();
     let runtime = tokio::runtime::Builder::new_current_thread()

@@ -17,7 +17,6 @@ from vllm.utils.argparse_utils import FlexibleArgumentParser
     "flags",
     [
         "--response-role bot",
-        "--lora-modules name=path",
         "--enable-force-include-usage",
         "--middleware a.First --middleware b.Second",
     ],

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfleet_model::{HardwareProfile, MAX_CONTEXT_TOKENS, ModelConfig};
+use kvfleet_model::{EngineKind, HardwareProfile, MAX_CONTEXT_TOKENS, ModelConfig};
 
 use crate::require;
 
@@ -24,6 +24,14 @@ pub(crate) fn validate_model(model: &ModelConfig) -> Result<(), String> {
             "model.aliases",
             alias,
             "distinct names of 1 to 255 bytes, other than model.name",
+        )?;
+    }
+    for name in model.adapters.keys() {
+        require(
+            model.engine != EngineKind::Simulated && !model.has_served_name(name),
+            "model.adapters",
+            name,
+            "adapters of a real engine, whose names differ from model.name and model.aliases",
         )?;
     }
     if let Some(version) = &model.version {

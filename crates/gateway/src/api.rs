@@ -2,8 +2,6 @@
 //! and `answer` writes the same events in the format of each.
 
 use http::StatusCode;
-use kvfleet_config::Config;
-use kvfleet_model::ModelConfig;
 use serde_json::{Value, json};
 
 use crate::error::{ApiError, CONTEXT_LENGTH_CODE, ErrorKind};
@@ -27,25 +25,6 @@ pub(crate) enum Operation {
     /// The body is that of a chat if it has `messages`, and else that of a completion.
     Tokenize,
     Detokenize,
-}
-
-/// Returns the model that serves `name`. Every model name of a client is resolved here.
-pub(crate) fn resolve_model<'a>(
-    config: &'a Config,
-    name: Option<&str>,
-) -> Result<&'a ModelConfig, ApiError> {
-    let model = &config.model;
-    match name {
-        Some(name) if !model.has_served_name(name) => Err(ApiError::reject(
-            StatusCode::NOT_FOUND,
-            "model_not_found",
-            format!(
-                "model {name:?} does not exist; this cluster serves {:?}",
-                model.name
-            ),
-        )),
-        _ => Ok(model),
-    }
 }
 
 impl Api {

@@ -7,22 +7,22 @@ use std::time::{Duration, Instant};
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    Clock, DeletionRequest, FinishReason, Message, NetworkEvent, OutputLimits, Prompt, RequestId,
-    TenantId, Timestamp,
+    Clock, DeletionRequest, DeploymentId, FinishReason, Message, NetworkEvent, OutputLimits,
+    Prompt, RequestId, TenantId, Timestamp,
 };
 use kvfleet_transport::Endpoint;
 use parking_lot::{Mutex, MutexGuard};
 use slab::Slab;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::answer::{AnswerText, Completion, DeltaQueue};
 use crate::error::ApiError;
 use crate::mailbox::MailboxAddress;
+use crate::models::{ModelCatalog, ModelDiscovery, Tokenizers};
 use crate::monitoring::{GatewayStatus, REPORT_INTERVAL, Reporter};
 use crate::requests::{
     DeletedScopes, DeletionOutcome, Failure, Output, RequestEvent, RequestManager, Submission,
 };
-use crate::tokenizer::Tokenizer;
 
 /// The most inputs of one kind that are handled before the other kinds get a turn.
 const BATCH_SIZE: usize = 256;
@@ -36,6 +36,8 @@ pub(crate) type Outcome = Result<Completion, ApiError>;
 #[derive(Default)]
 pub(crate) struct Progress {
     pub admitted_after: Option<Duration>,
+    /// The deployment that answers, once the request is admitted.
+    pub deployment: DeploymentId,
     /// See [`RequestManager::get_fencing_token`].
     pub fencing_token: Option<u64>,
     pub first_token_at: Option<Timestamp>,
@@ -93,6 +95,7 @@ enum Command {
         OutputLimits,
         Duration,
         Option<Box<StopFilter>>,
+        Option<Arc<DeltaQueue>>,
     ),
     Cancel(RequestId),
     Delete(TenantId, DeletionRequest, oneshot::Sender<DeletionOutcome>),
@@ -104,6 +107,8 @@ pub(crate) struct Submitter {
     commands: mpsc::UnboundedSender<Command>,
     pub clock: Clock,
     pub status: Arc<GatewayStatus>,
+    pub catalog: watch::Receiver<Arc<ModelCatalog>>,
+    pub tokenizers: Arc<Tokenizers>,
 }
 
 impl Submitter {
@@ -165,14 +170,17 @@ impl OpenRequest {
         let _ = self.commands.send(command);
     }
 
-    /// `stop_text` replaces that of the estimate, which lacks the end of the prompt.
+    /// `stop_text` and `deltas` replace those of the estimate, which lacks the end of the prompt and may
+    /// be another version's.
     pub fn provide_prompt(
-        &self,
+        &mut self,
         prompt: Arc<Prompt>,
         limits: OutputLimits,
         timeout: Duration,
         stop_text: Option<AnswerText>,
+        deltas: Option<Arc<DeltaQueue>>,
     ) {
+        self.deltas.clone_from(&deltas);
         let stop_filter = stop_text.map(StopFilter::new);
         self.send(Command::ProvidePrompt(
             self.id,
@@ -180,6 +188,7 @@ impl OpenRequest {
             limits,
             timeout,
             stop_filter,
+            deltas,
         ));
     }
 
@@ -350,19 +359,15 @@ impl Destination {
     }
 }
 
-/// Removes idle token ids from the cache, until the tokenizer is dropped.
-async fn expire_token_cache(tokenizer: Weak<Tokenizer>, max_idle_age: Duration) {
+/// Removes idle token ids from the caches, until `tokenizers` is dropped.
+async fn expire_token_cache(tokenizers: Weak<Tokenizers>, max_idle_age: Duration) {
     let scan_interval = (max_idle_age / TOKEN_CACHE_SCAN_COUNT).max(Duration::from_millis(1));
     loop {
         tokio::time::sleep(scan_interval).await;
-        let Some(tokenizer) = tokenizer.upgrade() else {
+        let Some(tokenizers) = tokenizers.upgrade() else {
             return;
         };
-        tokio::task::spawn_blocking(move || {
-            tokenizer
-                .prompt_builder
-                .expire_segments(TOKEN_CACHE_SCAN_COUNT)
-        });
+        tokio::task::spawn_blocking(move || tokenizers.expire_segments(TOKEN_CACHE_SCAN_COUNT));
     }
 }
 
@@ -374,7 +379,9 @@ pub(crate) struct Driver {
     status: Arc<GatewayStatus>,
     reporter: Reporter,
     deletions: Slab<oneshot::Sender<DeletionOutcome>>,
-    tokenizer: Arc<Tokenizer>,
+    models: ModelDiscovery,
+    /// The gateway has been ready with every deployment loaded. Later ones do not affect its health.
+    has_started: bool,
 }
 
 impl Driver {
@@ -383,10 +390,11 @@ impl Driver {
         endpoint: Endpoint,
         status: Arc<GatewayStatus>,
         reporter: Reporter,
-        tokenizer: Arc<Tokenizer>,
+        models: ModelDiscovery,
     ) -> (Self, Submitter) {
+        let (catalog, tokenizers) = (models.watch_catalog(), models.tokenizers.clone());
         tokio::spawn(expire_token_cache(
-            Arc::downgrade(&tokenizer),
+            Arc::downgrade(&tokenizers),
             config.pool.max_idle_age,
         ));
         let (sender, commands) = mpsc::unbounded_channel();
@@ -401,12 +409,15 @@ impl Driver {
                 status: status.clone(),
                 reporter,
                 deletions: Slab::new(),
-                tokenizer,
+                models,
+                has_started: false,
             },
             Submitter {
                 commands: sender,
                 clock,
                 status,
+                catalog,
+                tokenizers,
             },
         )
     }
@@ -429,7 +440,13 @@ impl Driver {
                     self.handle_network_event(self.clock.now(), event);
                 }
                 () = &mut timer, if timer_at.is_some() => timer_at = None,
-                _ = report_timer.tick() => self.reporter.end_interval(self.clock.now(), &mut self.endpoint),
+                Some((id, result)) = self.models.wait_for_load() => {
+                    self.models.finish_load(self.clock.now(), id, result);
+                }
+                _ = report_timer.tick() => {
+                    self.reporter.end_interval(self.clock.now(), &mut self.endpoint);
+                    self.models.handle_tick(self.clock.now(), &mut self.endpoint);
+                }
             }
             for command in commands.drain(..) {
                 self.handle_command(command);
@@ -450,7 +467,10 @@ impl Driver {
                 self.manager.handle_timeout(now);
             }
             self.dispatch_outputs(now);
-            *self.status.manager.lock() = self.manager.get_status(now);
+            let mut status = self.manager.get_status(now);
+            self.has_started = self.has_started || (status.is_ready && !self.models.is_loading());
+            status.is_ready &= self.has_started;
+            *self.status.manager.lock() = status;
             // An early wake-up is harmless, so the timer is only reset to an earlier time.
             if let Some(timeout_at) = self.manager.poll_timeout()
                 && timer_at.is_none_or(|timer_at| timeout_at < timer_at)
@@ -475,6 +495,7 @@ impl Driver {
             return;
         }
         self.reporter.observe_event(now, &event, &mut self.endpoint);
+        self.models.observe_event(now, &event, &mut self.endpoint);
         self.manager.handle_network_event(now, event);
     }
 
@@ -493,9 +514,9 @@ impl Driver {
                 self.manager
                     .submit_estimate(now, submission, token_count, context);
             }
-            Command::ProvidePrompt(id, prompt, limits, timeout, stop_filter) => {
+            Command::ProvidePrompt(id, prompt, limits, timeout, stop_filter, deltas) => {
                 if let Some(context) = self.manager.find_context_mut(id) {
-                    context.stop_filter = stop_filter;
+                    (context.stop_filter, context.deltas) = (stop_filter, deltas);
                 }
                 self.manager
                     .provide_prompt(now, id, prompt, limits, timeout);
@@ -514,11 +535,8 @@ impl Driver {
         }
         let deleted = self.manager.take_deleted_scopes();
         if deleted != DeletedScopes::default() {
-            let tokenizer = self.tokenizer.clone();
-            tokio::task::spawn_blocking(move || match deleted.has_unknown_scopes {
-                true => tokenizer.prompt_builder.forget_all_scopes(),
-                false => tokenizer.prompt_builder.forget_scopes(deleted.scopes),
-            });
+            let tokenizers = self.models.tokenizers.clone();
+            tokio::task::spawn_blocking(move || tokenizers.forget_scopes(&deleted));
         }
         while let Some(output) = self.manager.poll_output() {
             match output {

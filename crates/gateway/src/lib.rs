@@ -2,7 +2,7 @@
 //!
 //! A request passes through `http` (limits and authentication), `preparation` (parsing, tokenizing
 //! and hashing, on `cpu_pool`) and `driver`, which runs the state machine in [`requests`]. `answer`
-//! writes its tokens in the format of its `api`.
+//! writes its tokens in the format of its `api`. `models` knows which deployments serve its name.
 
 mod answer;
 mod api;
@@ -15,6 +15,7 @@ mod http;
 mod json;
 mod mailbox;
 mod metrics;
+mod models;
 mod monitoring;
 mod node;
 mod parsing;
@@ -24,5 +25,6 @@ pub mod requests;
 mod storage;
 mod tokenizer;
 
+pub use models::describe_deployment;
 pub use node::run_gateway;
 pub use preparation::tokenize_requests;

@@ -32,7 +32,6 @@ pub(crate) struct Metrics {
     pub first_token_seconds: Histogram,
     prompt_tokens: Counter,
     prompt_kv_bytes: Counter,
-    bytes_per_token: u64,
     pub cached_tokens: Counter,
     pub output_tokens: Counter,
     pub estimated_requests: Counter,
@@ -40,7 +39,7 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub fn new(registry: &mut Registry, status: Arc<GatewayStatus>, bytes_per_token: u32) -> Self {
+    pub fn new(registry: &mut Registry, status: Arc<GatewayStatus>) -> Self {
         let registry = registry.sub_registry_with_prefix("kvfleet_gateway");
         registry.register_collector(Box::new(StatusCollector(status)));
         let mut add_histogram = |name, help, buckets: &[f64]| {
@@ -79,7 +78,6 @@ impl Metrics {
                 "prompt_kv_bytes",
                 "KV bytes of the prompts of completed requests",
             ),
-            bytes_per_token: bytes_per_token.into(),
             cached_tokens: add_metric(
                 registry,
                 "cached_tokens",
@@ -104,9 +102,9 @@ impl Metrics {
         metrics
     }
 
-    pub fn record_prompt(&self, token_count: u32) {
+    pub fn record_prompt(&self, token_count: u32, bytes_per_token: u32) {
         self.prompt_tokens.inc_by(token_count.into());
-        (self.prompt_kv_bytes).inc_by(u64::from(token_count) * self.bytes_per_token);
+        (self.prompt_kv_bytes).inc_by(u64::from(token_count) * u64::from(bytes_per_token));
     }
 
     pub fn record_outcome(&self, outcome: &'static str, reason: &'static str) {

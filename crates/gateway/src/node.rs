@@ -18,10 +18,10 @@ use crate::credentials::watch_credentials;
 use crate::driver::Driver;
 use crate::http::{CompletionHandler, HttpThreads, Router, grow_receive_buffer, serve_connections};
 use crate::metrics::Metrics;
+use crate::models::ModelDiscovery;
 use crate::monitoring::{GatewayStatus, Reporter, RequestLog};
 use crate::priority::raise_thread_priority;
 use crate::storage::ResponseStore;
-use crate::tokenizer::Tokenizer;
 
 /// The most threads for HTTP, and for preparing prompts.
 const MAX_THREAD_COUNT: usize = 8;
@@ -43,7 +43,7 @@ pub async fn run_gateway(
     check_exposure(http_address, security)?;
     let credentials = watch_credentials(security, &options.reloader)?;
     // Loading blocks, so it precedes everything that peers or clients could wait for.
-    let tokenizer = Arc::new(Tokenizer::load(&config)?);
+    let models = ModelDiscovery::new(&config)?;
     let store = ResponseStore::open(&config.gateway)?.map(Arc::new);
     let listener = bind_listener(http_address)
         .with_context(|| format!("cannot listen on --http-listen {http_address}"))?
@@ -63,20 +63,10 @@ pub async fn run_gateway(
     let mut registry = Registry::default();
     endpoint.register_metrics(&mut registry);
     let status = GatewayStatus::new(shutdown.clone());
-    let metrics = Arc::new(Metrics::new(
-        &mut registry,
-        status.clone(),
-        config.model.bytes_per_token,
-    ));
+    let metrics = Arc::new(Metrics::new(&mut registry, status.clone()));
     let log = Arc::new(RequestLog::new(config.scheduler.decision_history));
     let reporter = Reporter::new(status.clone(), log.clone());
-    let (driver, submitter) = Driver::new(
-        &config,
-        endpoint,
-        status.clone(),
-        reporter,
-        tokenizer.clone(),
-    );
+    let (driver, submitter) = Driver::new(&config, endpoint, status.clone(), reporter, models);
     let driver = tokio::spawn(driver.run());
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     // One thread stays free of long prompts. An extra thread for that adds no CPU time.
@@ -94,14 +84,8 @@ pub async fn run_gateway(
         thread_count => thread_count,
     })?;
     let config = Arc::new(config);
-    let completions = CompletionHandler::new(
-        config.clone(),
-        tokenizer,
-        cpu_pool,
-        submitter,
-        store,
-        metrics.clone(),
-    );
+    let completions =
+        CompletionHandler::new(config.clone(), cpu_pool, submitter, store, metrics.clone());
     let router = Router::new(
         config.clone(),
         credentials.clone(),

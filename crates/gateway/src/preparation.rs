@@ -204,6 +204,8 @@ pub(crate) struct Preparer<'a> {
     pub operation: Operation,
     pub tenant: &'a str,
     pub config: &'a Config,
+    /// `config.model` is a LoRA adapter.
+    pub is_adapter: bool,
     /// The most tokens in a prompt and its answer.
     pub context_limit: u32,
     pub tokenizer: &'a Tokenizer,
@@ -214,7 +216,10 @@ pub(crate) struct Preparer<'a> {
 impl Preparer<'_> {
     pub fn run_step(&self, stage: Stage) -> Step {
         match stage {
-            Stage::Parse(body) => {
+            Stage::Parse(mut body) => {
+                if let Some(token_ids) = &mut body.token_ids {
+                    token_ids.adapt_to_model(&self.config.model, &self.tokenizer.decoder);
+                }
                 let request = parse_request(
                     body,
                     self.api,
@@ -373,6 +378,7 @@ impl Preparer<'_> {
                 prompt_token_count: token_count - options.continued_tokens,
                 sampling: options.sampling.clone(),
                 answer_format: options.answer_format.clone(),
+                adapter: self.is_adapter.then(|| self.config.model.name.clone()),
             }));
         }
         Ok(ControlFlow::Break(PreparedRequest {
@@ -407,6 +413,7 @@ pub(crate) fn run_steps_while(
     is_running: impl Fn(&Stage) -> bool,
 ) -> Step {
     let preparer = Preparer {
+        is_adapter: false,
         deletion_batch_count: tokenizer.prompt_builder.count_deletion_batches(),
         api: if body["prompt"].is_null() {
             Api::Chat

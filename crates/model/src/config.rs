@@ -1,5 +1,7 @@
 //! The model's name and geometry.
 
+use std::collections::BTreeMap;
+
 use kvfleet_protocol::{DEFAULT_MODEL_NAME, Deployment};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -41,6 +43,9 @@ pub struct ModelConfig {
     /// settings that the fingerprint lacks. Keys cover it too.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub weights_digest: Option<String>,
+    /// A real engine's [LoRA adapters](vllm.md#lora-adapters): each name, with a digest of its files.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub adapters: BTreeMap<String, String>,
 }
 
 #[derive(
@@ -67,6 +72,7 @@ impl Default for ModelConfig {
             engine: EngineKind::Simulated,
             fingerprint: String::new(),
             weights_digest: None,
+            adapters: BTreeMap::new(),
         }
     }
 }
@@ -87,6 +93,17 @@ impl ModelConfig {
     pub fn has_served_name(&self, name: &str) -> bool {
         self.iter_served_names()
             .any(|served_name| served_name == name)
+    }
+
+    /// Yields each adapter as a model of its own, whose keys cover the base weights and its digest.
+    pub fn iter_adapter_models(&self) -> impl Iterator<Item = Self> {
+        self.adapters.iter().map(|(name, digest)| Self {
+            name: name.clone(),
+            aliases: Vec::new(),
+            fingerprint: format!("{}+{digest}", self.fingerprint),
+            adapters: BTreeMap::new(),
+            ..self.clone()
+        })
     }
 
     /// Returns the simulated weights. They change each block's bytes and each token, so that a

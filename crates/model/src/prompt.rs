@@ -84,7 +84,7 @@ pub fn split_blocks(
 }
 
 /// Hashes tokens as they arrive. Prefix hashes do not depend on the namespace, so it can be given last.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PrefixHasher {
     block_tokens: usize,
     /// The prefix hash that precedes the first block.
@@ -110,6 +110,10 @@ impl PrefixHasher {
             tail: prompt.tail.clone(),
             ..Self::new(block_tokens)
         }
+    }
+
+    pub fn get_block_tokens(&self) -> u32 {
+        self.block_tokens as u32
     }
 
     pub fn get_token_count(&self) -> usize {

@@ -6,9 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbortReason, AdmissionCredit, AnswerDeltas, AttemptId, DeletionMessage, GatewayReport,
-    HandoverMessage, LeaseMessage, LookupMessage, MembershipUpdate, NodeId, Plan, PlanReply,
-    PlanRequest, PoolOrder, RejectionReason, Reservation, RoleAuthority, RoleProposal,
+    AbortReason, AdmissionCredit, AnswerDeltas, AttemptId, DeletionMessage, DescriptionPart,
+    GatewayReport, HandoverMessage, LeaseMessage, LookupMessage, MembershipUpdate, NodeId, Plan,
+    PlanReply, PlanRequest, PoolOrder, RejectionReason, Reservation, RoleAuthority, RoleProposal,
     SchedulerHeartbeat, TokenBatch, TrafficSummary, WorkerReport,
 };
 
@@ -62,6 +62,10 @@ pub enum Message {
     /// To the decode worker, ahead of `Release`: the answer has met a stop string. The worker reports
     /// that as an end of sequence, from which schedulers learn the lengths of answers.
     StopMatched(AttemptId),
+    /// Asks for a `DescriptionPart`.
+    DescriptionRequest {
+        offset: usize,
+    },
 
     // Worker to gateway.
     ReserveReply(AttemptId, Result<(), RejectionReason>),
@@ -79,6 +83,7 @@ pub enum Message {
         attempt: AttemptId,
         cause: Box<str>,
     },
+    DescriptionPart(Box<DescriptionPart>),
 
     /// Between a gateway and a worker that share attempts, when nothing else was sent.
     Heartbeat,

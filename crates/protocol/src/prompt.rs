@@ -50,6 +50,8 @@ pub struct EngineInput {
     /// A JSON object with further fields of the request, such as its tools. With it, the engine formats
     /// the answer, and the worker sends [`crate::AnswerDeltas`].
     pub answer_format: Option<String>,
+    /// The name of the LoRA adapter that computes the blocks and the answer. The keys cover its contents.
+    pub adapter: Option<String>,
 }
 
 /// The request fields of these names, validated by the gateway. `None` selects the model's default.

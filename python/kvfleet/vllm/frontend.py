@@ -26,8 +26,10 @@ from vllm.utils import random_uuid
 from vllm.utils.async_utils import make_async
 
 from kvfleet.vllm.continuation import ANSWER_TOKENS_KEY
+from kvfleet.vllm.frontend_adapters import describe_adapters, get_adapters
 from kvfleet.vllm.frontend_format import create_formatter
 from kvfleet.vllm.frontend_settings import describe_settings
+from kvfleet.vllm.frontend_tokenizer import find_tokenizer_file
 from kvfleet.vllm.grammar import INVALID_CONTINUATION
 
 # Validating a schema can take seconds, in which the event loop must answer /health. It can also
@@ -65,7 +67,12 @@ async def _get_description(state: State) -> dict[str, Any]:
 
 
 async def _describe_server(state: State) -> dict[str, Any]:
-    description: dict[str, Any] = {"settings": describe_settings(state)}
+    tokenizer_file = find_tokenizer_file(state.vllm_config.model_config)
+    description: dict[str, Any] = {
+        "settings": describe_settings(state),
+        "adapters": await asyncio.to_thread(describe_adapters, state),
+        "tokenizer_file": tokenizer_file and str(tokenizer_file),
+    }
     parameters = SamplingParams(
         max_tokens=1, extra_args={"kv_transfer_params": {"kvfleet": "describe"}}
     )
@@ -149,6 +156,7 @@ async def _generate_steps(
     fields: dict[str, Any],
     answer_length: int = 0,
     answer_format: str | None = None,
+    adapter: str | None = None,
 ) -> AsyncGenerator[dict[str, Any], None]:
     """Continue `token_ids`, of which the last `answer_length` are the answer so far.
 
@@ -184,15 +192,24 @@ async def _generate_steps(
     }
     prompt = tokens_input(prompt_ids, cache_salt=cache_salt)
     engine, request_id = state.engine_client, f"kvfleet-{random_uuid()}"
+    lora_request = get_adapters(state)[adapter] if adapter else None
     if parameters.structured_outputs is not None:
         # `generate` would do this on the event loop.
         process_inputs = make_async(
             engine.input_processor.process_inputs, _VALIDATION_EXECUTOR
         )
         tasks = await engine.get_supported_tasks()
-        prompt = await process_inputs(request_id, prompt, parameters, tasks)
+        prompt = await process_inputs(
+            request_id, prompt, parameters, tasks, lora_request=lora_request
+        )
     async with aclosing(
-        engine.generate(prompt, parameters, request_id, **reasoning_options)
+        engine.generate(
+            prompt,
+            parameters,
+            request_id,
+            lora_request=lora_request,
+            **reasoning_options,
+        )
     ) as results:
         async for result in results:
             (output,) = result.outputs

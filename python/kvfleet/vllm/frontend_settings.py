@@ -23,6 +23,7 @@ _SUPPORTED_FLAGS = {
     "default_chat_template_kwargs",
     "enable_auto_tool_choice",
     "exclude_tools_when_tool_choice_none",
+    "lora_modules",
     "reasoning_effort_map",
     "return_tokens_as_token_ids",
     "tool_call_parser",

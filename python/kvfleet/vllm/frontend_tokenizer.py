@@ -19,13 +19,17 @@ Json = dict[str, Any]
 _CALL_OPTIONS = ("truncation", "padding")
 
 
-def describe_tokenizer(tokenizer: Any, model: Any) -> Json:
-    """Return the tokenizer's keys of the `[api]` section."""
+def find_tokenizer_file(model: Any) -> Path | None:
     path = try_get_local_file(
         model.tokenizer, "tokenizer.json", model.tokenizer_revision
     )
+    return path.absolute() if isinstance(path, Path) else None
+
+
+def describe_tokenizer(tokenizer: Any, model: Any) -> Json:
+    """Return the tokenizer's keys of the `[api]` section."""
     checksum, file_sections = None, {}
-    if isinstance(path, Path):
+    if path := find_tokenizer_file(model):
         content = path.read_bytes()
         checksum = hashlib.sha256(content).hexdigest()
         file_sections = _list_sections(Tokenizer.from_buffer(content))

@@ -19,6 +19,8 @@ pub(super) struct RequestRecord {
     /// The time of the last byte, or of the headers until then.
     pub arrived_at: Instant,
     pub admitted_after: Option<Duration>,
+    /// That of the model that answers.
+    pub bytes_per_token: u32,
     /// Counts the request against `gateway.max_connections`.
     pub permit: Option<QuotaCharge>,
     /// They count the request as open, in the gateway and in its connection.
@@ -48,6 +50,7 @@ impl RequestRecord {
             id,
             arrived_at: Instant::now(),
             admitted_after: None,
+            bytes_per_token: 0,
             permit: None,
             _active_guards: active_guards,
             metrics,
@@ -76,7 +79,8 @@ impl RequestRecord {
             usage.cached_tokens,
             usage.completion_tokens,
         ]);
-        self.metrics.record_prompt(usage.prompt_tokens);
+        self.metrics
+            .record_prompt(usage.prompt_tokens, self.bytes_per_token);
         self.metrics
             .cached_tokens
             .inc_by(usage.cached_tokens.into());

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use http::{HeaderMap, HeaderValue};
-use kvfleet_model::ModelConfig;
 
 use crate::error::ApiError;
+use crate::models::{ServedModel, Versions};
 use crate::requests::{Refusal, Resumption};
 
 const EPOCH_HEADER: &str = "x-cache-epoch";
@@ -15,39 +15,53 @@ const DELETED_EPOCH: &str = "deleted";
 /// In [`EPOCH_HEADER`], it precedes the deployment of a model that has a version.
 const DEPLOYMENT_SEPARATOR: char = '@';
 
-fn format_deployment(model: &ModelConfig) -> Option<String> {
-    (model.version.is_some()).then(|| model.get_deployment().get_id().to_string())
+fn format_deployment(model: &ServedModel) -> Option<String> {
+    (model.config.model.version.is_some()).then(|| model.deployment.to_string())
 }
 
 fn reject_header(name: &str, value: &HeaderValue, expected: &str) -> ApiError {
     ApiError::reject_value(format!("`{name}` is {value:?}, but must be {expected}"))
 }
 
-/// Refuses to continue another deployment's answer, because no model would give the joined tokens.
-fn parse_epoch(value: &HeaderValue, model: &ModelConfig) -> Result<Resumption, ApiError> {
+/// The deployment that [`EPOCH_HEADER`] names. `None` is one without a version.
+#[derive(Clone)]
+pub(super) struct ResumedVersion(Option<String>);
+
+impl ResumedVersion {
+    /// Returns `None` for a request that continues no tokens, which any version may serve.
+    pub fn parse(headers: &HeaderMap) -> Option<Self> {
+        let text = headers.get(EPOCH_HEADER)?.to_str().unwrap_or_default();
+        let parts = text.split_once(DEPLOYMENT_SEPARATOR);
+        Some(Self(parts.map(|(_, deployment)| deployment.to_owned())))
+    }
+
+    /// Keeps only this version, because no other would give the joined tokens.
+    pub fn filter_versions(&self, versions: &mut Versions) -> Result<(), ApiError> {
+        versions.retain(|model| format_deployment(model) == self.0);
+        match versions.is_empty() {
+            false => Ok(()),
+            true => Err(ApiError {
+                message: "the request was refused: it continues an answer of another deployment \
+                          than those that now serve its model"
+                    .to_owned(),
+                ..Refusal::Unavailable.into()
+            }),
+        }
+    }
+}
+
+fn parse_epoch(value: &HeaderValue) -> Result<Resumption, ApiError> {
     let text = value.to_str().unwrap_or_default();
-    let (epoch, deployment) = text.split_once(DEPLOYMENT_SEPARATOR).unzip();
+    let (epoch, _) = text.split_once(DEPLOYMENT_SEPARATOR).unzip();
     let token = Some(epoch.unwrap_or(text)).filter(|&epoch| epoch != DELETED_EPOCH);
     let token = (token.map(str::parse).transpose())
         .map_err(|_| reject_header(EPOCH_HEADER, value, "the value from a response"))?;
-    if deployment != format_deployment(model).as_deref() {
-        return Err(ApiError {
-            message: format!(
-                "the request was refused: it continues an answer of another deployment than {}",
-                model.get_deployment()
-            ),
-            ..Refusal::Unavailable.into()
-        });
-    }
     Ok(Resumption::WithToken(token))
 }
 
-pub(super) fn parse_resumption(
-    headers: &HeaderMap,
-    model: &ModelConfig,
-) -> Result<Option<Resumption>, ApiError> {
+pub(super) fn parse_resumption(headers: &HeaderMap) -> Result<Option<Resumption>, ApiError> {
     match (headers.get(EPOCH_HEADER), headers.get(ELAPSED_HEADER)) {
-        (Some(epoch), _) => parse_epoch(epoch, model).map(Some),
+        (Some(epoch), _) => parse_epoch(epoch).map(Some),
         (None, Some(value)) => {
             let milliseconds = (value.to_str().unwrap_or_default().parse())
                 .map_err(|_| reject_header(ELAPSED_HEADER, value, "a non-negative integer"))?;
@@ -61,7 +75,7 @@ pub(super) fn parse_resumption(
 /// `max_tokens` is the limit that the gateway applies, which may be below the request's.
 pub(super) fn insert_resumption_headers(
     headers: &mut HeaderMap,
-    model: &ModelConfig,
+    model: &ServedModel,
     fencing_token: Option<u64>,
     max_tokens: u32,
 ) {

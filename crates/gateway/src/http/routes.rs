@@ -26,9 +26,9 @@ use super::descriptor_limit::limit_max_connections;
 use super::read_share::ReadShare;
 use super::record::RequestRecord;
 use super::response::{JsonResponse, build_error_response, build_json_response};
-use super::resumption::parse_resumption;
+use super::resumption::{ResumedVersion, parse_resumption};
 use super::socket::BUFFER_BYTES;
-use crate::api::{Api, Operation, resolve_model};
+use crate::api::{Api, Operation};
 use crate::clock::get_unix_time;
 use crate::credentials::CurrentCredentials;
 use crate::error::ApiError;
@@ -269,7 +269,7 @@ impl Router {
         let tenant_id = has_several_tenants.then(|| TenantId::from_name(&tenant));
         incoming.share = tenant_id.map(ReadShare::new);
         let timeout = headers.get(TIMEOUT_HEADER).map(parse_timeout).transpose()?;
-        let resumption = parse_resumption(&headers, &self.config.model)?;
+        let resumption = parse_resumption(&headers)?;
         incoming.select_decoder(&headers, self.config.gateway.max_body_size.as_u64())?;
         *permit = Some(self.acquire_request_permit(connection, &tenant)?);
         // This precedes the refusal for CPU time, which asks the client to send the body again.
@@ -286,9 +286,14 @@ impl Router {
             tenant,
             timeout,
             resumption,
+            resumed_version: ResumedVersion::parse(&headers),
             deletion_batch_count: match resumption {
                 Some(_) => 0,
-                None => self.completions.count_deletion_batches(),
+                None => self
+                    .completions
+                    .submitter
+                    .tokenizers
+                    .count_deletion_batches(),
             },
         })
     }
@@ -350,28 +355,27 @@ impl Router {
             let _permit = self.acquire_request_permit(connection, &tenant)?;
             return Box::pin(self.completions.serve_stored_response(tenant, id, head)).await;
         }
-        let name = match &route {
-            Route::Model(name) => Some(&**name),
-            _ => None,
-        };
-        let model = resolve_model(&self.config, name)?;
+        let catalog = self.completions.get_catalog();
         let describe_model = |name: &str| {
-            json!({
+            let versions = catalog.resolve_name(Some(name))?;
+            let limits = (versions.iter()).map(|model| self.completions.get_context_limit(model));
+            let sections = Vec::from_iter(versions.iter().map(|model| &model.config.model));
+            Ok::<_, ApiError>(json!({
                 "id": name,
                 "object": "model",
                 "created": self.started_at,
                 "owned_by": "kvfleet",
-                "max_model_len": self.completions.get_context_limit(),
-                "kvfleet": model,
-            })
+                "parent": versions[0].parent,
+                "max_model_len": limits.min(),
+                "kvfleet": sections[0],
+                "kvfleet_versions": sections,
+            }))
         };
-        match name {
-            Some(name) => respond(describe_model(name)),
-            None => {
-                let models = Vec::from_iter(model.iter_served_names().map(describe_model));
-                respond(json!({"object": "list", "data": models}))
-            }
+        if let Route::Model(name) = &route {
+            return respond(describe_model(name)?);
         }
+        let models = catalog.list_names().into_iter().map(describe_model);
+        respond(json!({"object": "list", "data": models.collect::<Result<Vec<_>, _>>()?}))
     }
 
     fn authenticate_tenant(&self, headers: &HeaderMap) -> Result<(String, KeyAccess), ApiError> {

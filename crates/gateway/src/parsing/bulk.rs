@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use crate::error::ApiError;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct BulkStrings {
     /// The JSON literals, with their quotes, one after another. Not yet validated.
     pub literals: Vec<u8>,

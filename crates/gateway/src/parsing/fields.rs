@@ -103,7 +103,9 @@ const OTHER_API_FIELDS: FieldTable = &[
 #[derive(Debug, Deserialize)]
 #[serde(expecting = "a JSON object")]
 pub(super) struct Fields {
-    pub model: Option<String>,
+    /// Checks the type of what [`super::ScannedBody::get_model_name`] has read.
+    #[serde(rename = "model")]
+    pub _model: Option<String>,
     pub prompt: Option<Value>,
     pub add_special_tokens: Option<bool>,
     pub cache_salt: Option<String>,

@@ -33,7 +33,7 @@ pub(crate) use self::options::{RequestOptions, check_token_ids};
 pub(crate) use self::scanner::{BodyScanner, ScannedBody};
 pub(crate) use self::stored_turn::reject_previous_response;
 use self::token_ids::{TokenIds, is_json_whitespace};
-use crate::api::{Api, Operation, resolve_model};
+use crate::api::{Api, Operation};
 use crate::error::ApiError;
 use crate::json::{serialize_with_literals, wrap_number_literals};
 use crate::storage::{History, ResponseId};
@@ -76,7 +76,6 @@ pub(crate) fn parse_request(
         }
     };
     let fields = &mut request.fields;
-    resolve_model(config, fields.model.as_deref())?;
     fields.check_support()?;
     if operation == Operation::Tokenize && fields.messages.is_some() {
         api = Api::Chat;
@@ -271,16 +270,16 @@ fn convert_chat_fields(
 /// Returns the ids of a body that was scanned [`BodyScanner::for_detokenizing`].
 pub(crate) fn parse_detokenize_request(
     body: ScannedBody,
-    config: &Config,
+    model: &ModelConfig,
 ) -> Result<Vec<u32>, ApiError> {
     #[derive(Deserialize)]
     struct Request {
-        model: Option<String>,
+        #[serde(rename = "model")]
+        _model: Option<String>,
         tokens: Vec<u32>,
     }
     check_object(&body.structure)?;
     let request: Request = parse_fields(&body.structure)?;
-    let model = resolve_model(config, request.model.as_deref())?;
     body.strings.check_unused_strings()?;
     let ids = body
         .token_ids

@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::mem::{replace, take};
 
 use kvfleet_model::ModelConfig;
+use serde::Deserialize;
 
 use super::bulk::BulkStrings;
 use super::token_ids::{TokenIdParser, TokenIds, is_json_whitespace};
@@ -56,6 +57,8 @@ enum State {
 #[derive(Clone, Copy, PartialEq)]
 enum Context {
     Other,
+    /// The top-level key `model`.
+    ModelKey,
     /// One of `BULK_KEYS`, or the key of the token ids.
     Key {
         allows_ids: bool,
@@ -68,8 +71,10 @@ enum Context {
 }
 
 /// A body after the first pass.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct ScannedBody {
+    /// The index in `structure` of the value of `model`.
+    model_offset: Option<usize>,
     /// The JSON without its bulk.
     pub(super) structure: Vec<u8>,
     /// The length of what [`Self::take_structure`] has removed.
@@ -80,6 +85,12 @@ pub(crate) struct ScannedBody {
 }
 
 impl ScannedBody {
+    /// Returns `None` unless `model` is a string. Parsing reports any other type.
+    pub fn get_model_name(&self) -> Option<String> {
+        let json = self.structure.get(self.model_offset?..)?;
+        String::deserialize(&mut serde_json::Deserializer::from_slice(json)).ok()
+    }
+
     pub fn get_structure_bytes(&self) -> usize {
         self.structure.len() + self.taken_bytes
     }
@@ -107,6 +118,7 @@ pub(crate) struct BodyScanner<'a> {
     value_count: usize,
     expected_bytes: usize,
     model: &'a ModelConfig,
+    context_limit: u32,
     decoder: Option<&'a Decoder>,
     /// The top-level key whose value can be token ids.
     ids_key: &'static str,
@@ -124,6 +136,7 @@ impl<'a> BodyScanner<'a> {
             value_count: 0,
             expected_bytes,
             model,
+            context_limit: model.context_limit,
             decoder: None,
             ids_key: "prompt",
             keeps_ids: false,
@@ -134,6 +147,12 @@ impl<'a> BodyScanner<'a> {
     pub fn with_decoder(mut self, decoder: &'a Decoder) -> Self {
         self.decoder = Some(decoder);
         self
+    }
+
+    /// Lets the body be for another model too. See [`TokenIds::adapt_to_model`].
+    pub fn add_model(&mut self, context_limit: u32, needs_ids: bool) {
+        self.context_limit = self.context_limit.max(context_limit);
+        self.keeps_ids |= needs_ids;
     }
 
     /// Takes the ids from `tokens` instead of `prompt`, and keeps them for any engine.
@@ -161,7 +180,7 @@ impl<'a> BodyScanner<'a> {
                     token_ids.keeps_ids |= self.keeps_ids;
                     let (ids, end) = parser.parse(batch)?;
                     token_ids.append_ids(ids, self.decoder);
-                    let context_limit = self.model.context_limit;
+                    let context_limit = self.context_limit;
                     if token_ids.hasher.get_token_count() > context_limit as usize {
                         let cause = format!("`{}` has more", self.ids_key);
                         return Err(ApiError::reject_context(context_limit, cause));
@@ -227,6 +246,10 @@ impl<'a> BodyScanner<'a> {
                     };
                     self.context = context;
                     break;
+                }
+                (b':', Context::ModelKey) => {
+                    self.body.model_offset = Some(self.body.structure.len() + index + 1);
+                    Context::Other
                 }
                 (b':', Context::Key { allows_ids }) => Context::Value {
                     allows_ids,
@@ -297,6 +320,7 @@ impl<'a> BodyScanner<'a> {
                     key if key == self.ids_key.as_bytes() => Context::Key {
                         allows_ids: self.depth == 1 && self.body.token_ids.is_none(),
                     },
+                    b"model" if self.depth == 1 => Context::ModelKey,
                     key if BULK_KEYS.contains(&key) => Context::Key { allows_ids: false },
                     _ => Context::Other,
                 };

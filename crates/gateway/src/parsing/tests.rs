@@ -319,7 +319,7 @@ fn errors_name_the_field_or_the_limit() {
             r#"{"prompt":"a","stream_options":{"include_usage":1}}"#,
             "`stream_options.include_usage`",
         ),
-        (r#"{"prompt":"a","model":"other"}"#, "\"other\""),
+        (r#"{"prompt":"a","model":7}"#, "`model`"),
         (&long_salt, "1025 characters"),
         (&long_value, "`max_tokens`"),
         (&nested, &format!("{MAX_DEPTH} levels")),

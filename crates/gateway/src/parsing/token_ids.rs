@@ -10,7 +10,7 @@ use crate::tokenizer::{Decoder, PROMPT_CONTEXT_TOKENS};
 const WORD_BYTES: usize = 8;
 
 /// A prompt of token ids, hashed as it arrives.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct TokenIds {
     pub hasher: PrefixHasher,
     /// Empty for the simulated engine, which needs only the hashes.
@@ -28,6 +28,18 @@ impl TokenIds {
             keeps_ids: model.engine != EngineKind::Simulated,
             last_ids: Vec::new(),
         }
+    }
+
+    /// Converts ids that were scanned for another model. If they were not kept, the two scan alike.
+    pub fn adapt_to_model(&mut self, model: &ModelConfig, decoder: &Decoder) {
+        if !self.keeps_ids {
+            return;
+        }
+        if self.hasher.get_block_tokens() != model.block_tokens {
+            self.hasher = PrefixHasher::new(model.block_tokens);
+            self.hasher.append_tokens(&self.ids);
+        }
+        self.last_ids = decoder.select_context(self.ids.iter().copied());
     }
 
     /// Without `decoder`, every id counts as an ordinary token.

@@ -52,7 +52,7 @@ pub(crate) struct StoredOutput {
 }
 
 /// A conversation up to and including one response.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct History {
     pub salt: u64,
     /// That response and its nearest ancestors, the newest first.

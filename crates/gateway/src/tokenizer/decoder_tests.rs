@@ -31,7 +31,8 @@ struct Fixture {
 
 impl Fixture {
     fn new(files: &TokenizerFiles, list_pieces: impl Fn(&Tokenizer) -> Vec<Vec<u32>>) -> Self {
-        let tokenizer = Tokenizer::from_files(files, &Config::default()).unwrap();
+        let tokenizer =
+            Tokenizer::from_files(files, &Config::default(), Default::default()).unwrap();
         let reference = tokenizers::from_str(&files.tokenizer).unwrap();
         Self {
             pieces: list_pieces(&tokenizer),

@@ -12,20 +12,22 @@ const BUCKET_COUNT: usize = 1 << 14;
 
 /// Numbers the batches of deletions from 1. The first stands for the deletions before the gateway's
 /// start, and covers all scopes.
-pub(super) struct DeletionHistory {
+pub(crate) struct DeletionHistory {
     batch_count: AtomicU64,
     /// For each bucket, the last batch that deleted one of its scopes.
     last_batches: Box<[AtomicU64]>,
 }
 
-impl DeletionHistory {
-    pub fn new() -> Self {
+impl Default for DeletionHistory {
+    fn default() -> Self {
         Self {
             batch_count: AtomicU64::new(1),
             last_batches: (0..BUCKET_COUNT).map(|_| AtomicU64::new(1)).collect(),
         }
     }
+}
 
+impl DeletionHistory {
     pub fn get_batch_count(&self) -> u64 {
         self.batch_count.load(SeqCst)
     }

@@ -6,7 +6,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use kvfleet_config::ApiConfig;
+use kvfleet_config::{ApiConfig, Config};
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use sha2::{Digest, Sha256};
 use ureq::tls::{RootCerts, TlsConfig};
@@ -16,8 +17,8 @@ const TOKENIZER_FILE: &str = "tokenizer.json";
 const CONFIG_FILE: &str = "tokenizer_config.json";
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 
-#[derive(Default)]
-pub(super) struct TokenizerFiles {
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct TokenizerFiles {
     /// `tokenizer.json`
     pub tokenizer: String,
     /// The text of `bos_token`, `eos_token` and their like, by name.
@@ -28,6 +29,17 @@ pub(super) struct TokenizerFiles {
 }
 
 impl TokenizerFiles {
+    /// Blocks while it reads or downloads `gateway.tokenizer`.
+    pub fn from_config(config: &Config) -> anyhow::Result<Self> {
+        let source = config.gateway.tokenizer.as_deref();
+        let mut files = Self::load(source, &config.api)
+            .with_context(|| super::describe_load_failure(config))?;
+        if let Some(template) = &config.api.chat_template {
+            (files.default_template, files.tool_template) = (Some(template.clone()), None);
+        }
+        Ok(files)
+    }
+
     /// `source` is a file, a directory or a model name. `None` selects the built-in tokenizer.
     pub fn load(source: Option<&str>, api: &ApiConfig) -> anyhow::Result<Self> {
         let Some(source) = source else {

@@ -17,6 +17,8 @@ mod text_estimate;
 mod text_options;
 mod text_prompt;
 
+use std::sync::Arc;
+
 use anyhow::{Context, anyhow};
 use kvfleet_config::Config;
 use serde_json::Value;
@@ -26,9 +28,10 @@ use self::chat::{ChatTemplate, RenderedChat};
 use self::control_tokens::ControlTokens;
 pub(crate) use self::conversation::{Conversation, Message, PartIndex};
 pub(crate) use self::decoder::{Decoder, DecoderState, PROMPT_CONTEXT_TOKENS};
+pub(crate) use self::deletion_history::DeletionHistory;
 use self::encoder::Encoder;
 pub(crate) use self::encoder::TextKind;
-use self::files::TokenizerFiles;
+pub(crate) use self::files::TokenizerFiles;
 use self::length_bound::LengthBound;
 use self::normal_form::NormalForm;
 pub(crate) use self::text_estimate::TYPICAL_BYTES_PER_TOKEN;
@@ -49,23 +52,26 @@ pub(crate) struct Tokenizer {
 impl Tokenizer {
     /// Blocks while it reads or downloads the files.
     pub fn load(config: &Config) -> anyhow::Result<Self> {
-        let source = config.gateway.tokenizer.as_deref();
-        TokenizerFiles::load(source, &config.api)
-            .and_then(|mut files| {
-                if let Some(template) = &config.api.chat_template {
-                    (files.default_template, files.tool_template) = (Some(template.clone()), None);
-                }
-                Self::from_files(&files, config)
-            })
-            .with_context(|| {
-                format!(
-                    "cannot load gateway.tokenizer {:?}",
-                    source.unwrap_or("built-in")
-                )
-            })
+        Self::from_files(
+            &TokenizerFiles::from_config(config)?,
+            config,
+            Arc::default(),
+        )
     }
 
-    fn from_files(files: &TokenizerFiles, config: &Config) -> anyhow::Result<Self> {
+    pub fn from_files(
+        files: &TokenizerFiles,
+        config: &Config,
+        deletions: Arc<DeletionHistory>,
+    ) -> anyhow::Result<Self> {
+        Self::build(files, config, deletions).with_context(|| describe_load_failure(config))
+    }
+
+    fn build(
+        files: &TokenizerFiles,
+        config: &Config,
+        deletions: Arc<DeletionHistory>,
+    ) -> anyhow::Result<Self> {
         let tokenizer = parse_tokenizer(&files.tokenizer)?;
         let templates: String = (files.default_template.iter().chain(&files.tool_template))
             .map(|source| chat::remove_comments(source))
@@ -100,6 +106,7 @@ impl Tokenizer {
                 encoder,
                 config.model.block_tokens,
                 config.gateway.tokenizer_cache_size.as_u64(),
+                deletions,
             ),
             decoder,
         })
@@ -118,6 +125,11 @@ impl Tokenizer {
     pub fn count_min_tokens(&self, text: &str, limit: usize) -> usize {
         (self.length_bound.as_ref()).map_or(0, |bound| bound.count_min_tokens(text, limit))
     }
+}
+
+fn describe_load_failure(config: &Config) -> String {
+    let source = config.gateway.tokenizer.as_deref().unwrap_or("built-in");
+    format!("cannot load gateway.tokenizer {source:?}")
 }
 
 fn parse_tokenizer(json: &str) -> anyhow::Result<tokenizers::Tokenizer> {

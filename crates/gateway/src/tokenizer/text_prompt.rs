@@ -197,12 +197,17 @@ pub(crate) struct TextPromptBuilder {
     encoder: Encoder,
     block_tokens: u32,
     cache: Cache<PrefixKey, Arc<Segment>, SegmentWeighter>,
-    deletions: DeletionHistory,
+    deletions: Arc<DeletionHistory>,
     hash_seed: u64,
 }
 
 impl TextPromptBuilder {
-    pub(super) fn new(encoder: Encoder, block_tokens: u32, cache_bytes: u64) -> Self {
+    pub(super) fn new(
+        encoder: Encoder,
+        block_tokens: u32,
+        cache_bytes: u64,
+        deletions: Arc<DeletionHistory>,
+    ) -> Self {
         let entry_count = (cache_bytes as usize / SEGMENT_BYTES).max(1);
         let options = OptionsBuilder::new()
             .estimated_items_capacity(entry_count)
@@ -220,7 +225,7 @@ impl TextPromptBuilder {
             encoder,
             block_tokens,
             cache,
-            deletions: DeletionHistory::new(),
+            deletions,
             hash_seed: rand::random(),
         }
     }

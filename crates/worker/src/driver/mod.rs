@@ -82,6 +82,10 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
         "--initial-role needs --role auto, but --role is {}",
         options.role.as_str()
     );
+    let description = options
+        .describe_deployment
+        .map(|describe| describe(&config));
+    let description = description.transpose()?.unwrap_or_default();
     let memory_limit = read_memory_limit()?;
     memory_limit::limit_dram_capacity(&mut config, memory_limit);
     let audit_log = options.audit_log.as_ref().map(|path| {
@@ -120,7 +124,7 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
     let node = Node::start(
         &config,
         &options,
-        endpoint,
+        (endpoint, description),
         (store, disk, clock),
         memory,
         audit_log,

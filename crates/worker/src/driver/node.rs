@@ -11,9 +11,11 @@ use std::sync::atomic::AtomicU64;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use bytes::Bytes;
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    Block, Clock, FetchReply, Message, NetworkEvent, RequestId, Role, Timestamp,
+    Block, Clock, DescriptionPart, FetchReply, Message, NetworkCommand, NetworkEvent, RequestId,
+    Role, Timestamp,
 };
 use kvfleet_store::{FileDisk, MAX_JOB_BYTES, SsdErasure, Store};
 use kvfleet_transport::{BlockMemory, DataClient, Endpoint, FetchMesh};
@@ -42,6 +44,7 @@ pub(super) struct Node<E: ProcessEngine> {
     disk: Option<FileDisk>,
     large_copy_lock: Mutex<()>,
     has_data_directory: bool,
+    description: Bytes,
     audit_log: Option<File>,
     pub executors: Arc<Executors>,
     pub memory: BlockMemory,
@@ -95,7 +98,7 @@ impl<E: ProcessEngine> Node<E> {
     pub fn start(
         config: &Config,
         options: &DriverOptions,
-        endpoint: Endpoint,
+        (endpoint, description): (Endpoint, Bytes),
         (store, disk, clock): (Store<Block>, Option<FileDisk>, Clock),
         memory: BlockMemory,
         audit_log: Option<File>,
@@ -164,6 +167,7 @@ impl<E: ProcessEngine> Node<E> {
                 disk,
                 large_copy_lock: Mutex::default(),
                 has_data_directory: options.data_dir.is_some(),
+                description,
                 audit_log,
                 executors,
                 memory,
@@ -291,6 +295,14 @@ impl<E: ProcessEngine> Node<E> {
                 (core.worker.get_role(), &event)
             {
                 self.append_audit_line(attempt.request);
+            }
+            if let NetworkEvent::Received(peer, Message::DescriptionRequest { offset }) = event {
+                let part = DescriptionPart::new(&self.description, offset);
+                endpoint.execute(NetworkCommand::Send(
+                    peer,
+                    Message::DescriptionPart(part.into()),
+                ));
+                continue;
             }
             if let NetworkEvent::Received(_, Message::Preconnect { workers }) = event {
                 self.mesh.preconnect_peers(workers);

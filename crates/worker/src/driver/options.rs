@@ -2,7 +2,9 @@
 
 use std::path::PathBuf;
 
+use bytes::Bytes;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use kvfleet_config::Config;
 use kvfleet_protocol::Role;
 
 use super::role_file::read_role;
@@ -32,6 +34,10 @@ pub struct DriverOptions {
     #[doc(hidden)]
     #[arg(skip)]
     pub ignores_checksums: bool,
+    /// Returns what a gateway needs to serve the deployment. Without it, only gateways that were
+    /// started with the same deployment can use the worker.
+    #[arg(skip)]
+    pub describe_deployment: Option<fn(&Config) -> anyhow::Result<Bytes>>,
 }
 
 fn create_role_parser(roles: &'static [Role]) -> impl TypedValueParser<Value = Role> {
@@ -59,6 +65,7 @@ impl DriverOptions {
             speed_factor: 1.0,
             audit_log: None,
             ignores_checksums: false,
+            describe_deployment: None,
         }
     }
 }

@@ -14,10 +14,12 @@ use kvfleet_model::build_prompt;
 use kvfleet_protocol::{Namespace, OutputLimits, Prompt, RequestId};
 use smallvec::SmallVec;
 
+use super::versions::PerVersion;
 use super::{CompletionHandler, RequestHead};
 use crate::answer::AnswerText;
 use crate::driver::OpenRequest;
 use crate::error::ApiError;
+use crate::models::ServedModel;
 use crate::parsing::RequestOptions;
 use crate::preparation::{Estimate, PreparedRequest};
 use crate::requests::{Submission, subtract_delivery_margin};
@@ -28,6 +30,8 @@ const CHOICE_INDEX_SHIFT: u32 = 56;
 #[derive(Default)]
 pub(super) struct Choices {
     pub requests: SmallVec<[OpenRequest; 1]>,
+    /// The version that answers all of them, once it is known.
+    pub model: Option<Arc<ServedModel>>,
 }
 
 impl Choices {
@@ -67,6 +71,16 @@ impl Choices {
     }
 }
 
+/// A request as one version would serve it.
+struct Candidate<'a> {
+    model: &'a Arc<ServedModel>,
+    options: &'a RequestOptions,
+    limits: OutputLimits,
+    prompt: Arc<Prompt>,
+    /// Present if `prompt` is a placeholder.
+    estimated_tokens: Option<u32>,
+}
+
 /// Submits the choices of one request.
 pub(super) struct ChoiceSubmitter<'a> {
     pub handler: &'a CompletionHandler,
@@ -81,42 +95,78 @@ pub(super) struct ChoiceSubmitter<'a> {
 }
 
 impl ChoiceSubmitter<'_> {
-    /// `prepared` must have one choice.
-    pub fn submit_prompt(&self, prepared: &PreparedRequest) -> Choices {
-        self.submit_choices(&prepared.options, prepared.limits, &prepared.prompt, None)
+    /// Returns the one of `versions` that answers.
+    pub async fn submit_versions(
+        &self,
+        mut versions: PerVersion<PreparedRequest>,
+        choices: &mut Choices,
+    ) -> Result<(Arc<ServedModel>, PreparedRequest), ApiError> {
+        let (model, first) = &versions[0];
+        let ends_like_first = |(other_model, other): &(Arc<ServedModel>, PreparedRequest)| {
+            other.limits == first.limits
+                && other_model.config.requests == model.config.requests
+                && other.options.is_engine_formatted == first.options.is_engine_formatted
+                && other.options.text == first.options.text
+                && Arc::ptr_eq(&other_model.tokenizer, &model.tokenizer)
+        };
+        if first.options.choice_count == 1 && versions[1..].iter().all(ends_like_first) {
+            let candidates: SmallVec<[_; 2]> = (versions.iter())
+                .map(|(model, prepared)| Candidate {
+                    model,
+                    options: &prepared.options,
+                    limits: prepared.limits,
+                    prompt: prepared.prompt.clone(),
+                    estimated_tokens: None,
+                })
+                .collect();
+            let index = self.submit_choices(&candidates, choices).await?;
+            drop(candidates);
+            return Ok(versions.swap_remove(index));
+        }
+        let estimates = PerVersion::from_iter(versions.iter().map(|(model, prepared)| {
+            (
+                model.clone(),
+                prepared.to_estimate(model.config.model.block_tokens),
+            )
+        }));
+        let (model, prepared) =
+            versions.swap_remove(self.submit_estimates(&estimates, choices).await?);
+        self.provide_prompt(choices, &model, &prepared).await?;
+        Ok((model, prepared))
     }
 
-    /// No work starts before [`Self::provide_prompt`].
-    pub fn submit_estimate(&self, estimate: Estimate) -> Choices {
-        let placeholder = Arc::new(Prompt {
-            chain: estimate.chain,
-            cache_policy: estimate.cache_policy,
-            request_nonce: self.request_nonce,
-            ..build_prompt(
-                Namespace::default(),
-                &[],
-                self.handler.config.model.block_tokens,
-            )
-        });
-        let (options, token_count) = (&estimate.options, estimate.prompt_tokens);
-        self.submit_choices(
-            options,
-            options.get_limits(token_count),
-            &placeholder,
-            Some(token_count),
-        )
+    /// Returns the index of the version that answers. No work starts before [`Self::provide_prompt`].
+    pub async fn submit_estimates(
+        &self,
+        estimates: &PerVersion<Estimate>,
+        choices: &mut Choices,
+    ) -> Result<usize, ApiError> {
+        let candidates = Vec::from_iter(estimates.iter().map(|(model, estimate)| Candidate {
+            model,
+            options: &estimate.options,
+            limits: estimate.options.get_limits(estimate.prompt_tokens),
+            prompt: Arc::new(Prompt {
+                chain: estimate.chain.clone(),
+                cache_policy: estimate.cache_policy,
+                request_nonce: self.request_nonce,
+                ..build_prompt(Namespace::default(), &[], model.config.model.block_tokens)
+            }),
+            estimated_tokens: Some(estimate.prompt_tokens),
+        }));
+        self.submit_choices(&candidates, choices).await
     }
 
     pub async fn provide_prompt(
         &self,
-        choices: &Choices,
+        choices: &mut Choices,
+        model: &ServedModel,
         prepared: &PreparedRequest,
     ) -> Result<(), ApiError> {
         if choices.requests.len() > 1 {
             choices.wait_for_admission().await?;
         }
-        let timeout = self.get_timeout(prepared.limits);
-        for (index, request) in choices.requests.iter().enumerate() {
+        let timeout = self.get_timeout(model, prepared.limits);
+        for (index, request) in choices.requests.iter_mut().enumerate() {
             let mut prompt = Prompt::clone(&prepared.prompt);
             prompt.request_nonce = self.request_nonce;
             // As in vLLM, so that seeded choices differ.
@@ -126,69 +176,81 @@ impl ChoiceSubmitter<'_> {
                     .seed
                     .map(|seed| seed.wrapping_add(index as i64));
             }
-            let stop_text = self.create_stop_text(&prepared.options);
-            request.provide_prompt(prompt.into(), prepared.limits, timeout, stop_text);
+            let stop_text = create_stop_text(model, &prepared.options);
+            let deltas = prepared.options.is_engine_formatted.then(Arc::default);
+            request.provide_prompt(prompt.into(), prepared.limits, timeout, stop_text, deltas);
         }
         Ok(())
     }
 
-    fn submit_choices(
+    /// Returns the index of the candidate that answers. The first choice selects it for all.
+    async fn submit_choices(
         &self,
-        options: &RequestOptions,
-        limits: OutputLimits,
-        prompt: &Arc<Prompt>,
-        estimated_tokens: Option<u32>,
-    ) -> Choices {
+        candidates: &[Candidate<'_>],
+        choices: &mut Choices,
+    ) -> Result<usize, ApiError> {
+        choices.requests.push(self.submit_choice(0, candidates));
+        let mut index = 0;
+        if candidates.len() > 1 {
+            choices.wait_for_admission().await?;
+            let deployment = choices.requests[0].read_progress(|progress| progress.deployment);
+            index = (candidates.iter())
+                .position(|candidate| candidate.model.deployment == deployment)
+                .expect("a request is admitted for one of its versions");
+        }
+        choices.model = Some(candidates[index].model.clone());
+        let submit_choice =
+            |choice_index| self.submit_choice(choice_index, &candidates[index..=index]);
+        (choices.requests).extend((1..candidates[index].options.choice_count).map(submit_choice));
+        Ok(index)
+    }
+
+    /// The first candidate's limits hold until [`Self::provide_prompt`].
+    fn submit_choice(&self, choice_index: u32, candidates: &[Candidate<'_>]) -> OpenRequest {
         let submitter = &self.handler.submitter;
+        let Candidate {
+            model,
+            options,
+            limits,
+            estimated_tokens,
+            ..
+        } = candidates[0];
         // An estimate that is too high shrinks a default `max_tokens`, but not the deadline.
         let longest_limits = estimated_tokens.map_or(limits, |_| options.get_limits(1));
-        let submit_choice = |index: u32| {
-            let submission = Submission {
-                id: RequestId(
-                    self.id
-                        .0
-                        .wrapping_add(u64::from(index) << CHOICE_INDEX_SHIFT),
-                ),
-                arrived_at: submitter.clock.to_timestamp(self.arrived_at),
-                prompt: prompt.clone(),
-                limits,
-                scope: options.get_scope(&self.head.tenant),
-                priority: options.priority,
-                has_stop_condition: options.text.has_stop_condition(),
-                is_streaming: options.is_streaming,
-                resumption: self.head.resumption,
-                lease: None,
-                timeout: self.get_timeout(longest_limits),
-            };
-            let deltas = options.is_engine_formatted.then(Arc::default);
-            submitter.submit(
-                submission,
-                estimated_tokens,
-                self.create_stop_text(options),
-                deltas,
-            )
+        let submission = Submission {
+            id: RequestId((self.id.0).wrapping_add(u64::from(choice_index) << CHOICE_INDEX_SHIFT)),
+            arrived_at: submitter.clock.to_timestamp(self.arrived_at),
+            prompt: candidates[0].prompt.clone(),
+            limits,
+            scope: options.get_scope(&self.head.tenant),
+            priority: options.priority,
+            has_stop_condition: options.text.has_stop_condition(),
+            is_streaming: options.is_streaming,
+            resumption: self.head.resumption,
+            lease: None,
+            timeout: self.get_timeout(model, longest_limits),
         };
-        Choices {
-            requests: (0..options.choice_count).map(submit_choice).collect(),
-        }
+        let deltas = options.is_engine_formatted.then(Arc::default);
+        submitter.submit(
+            submission,
+            estimated_tokens,
+            create_stop_text(model, options),
+            deltas,
+        )
     }
 
     /// Returns the latest time at which the request can fail.
-    pub fn get_failure_time(&self, limits: OutputLimits) -> Instant {
-        self.arrived_at + subtract_delivery_margin(self.get_timeout(limits))
+    pub fn get_failure_time(&self, model: &ServedModel, limits: OutputLimits) -> Instant {
+        self.arrived_at + subtract_delivery_margin(self.get_timeout(model, limits))
     }
 
-    fn get_timeout(&self, limits: OutputLimits) -> Duration {
-        let default_timeout = self
-            .handler
-            .config
-            .requests
-            .get_default_timeout(limits.max_tokens);
+    fn get_timeout(&self, model: &ServedModel, limits: OutputLimits) -> Duration {
+        let default_timeout = model.config.requests.get_default_timeout(limits.max_tokens);
         (self.head.timeout.unwrap_or(default_timeout)).saturating_sub(self.cutoff_extension)
     }
+}
 
-    fn create_stop_text(&self, options: &RequestOptions) -> Option<AnswerText> {
-        (options.text.has_stop_condition() && !options.is_engine_formatted)
-            .then(|| AnswerText::new(self.handler.tokenizer.clone(), options.text.clone()))
-    }
+fn create_stop_text(model: &ServedModel, options: &RequestOptions) -> Option<AnswerText> {
+    (options.text.has_stop_condition() && !options.is_engine_formatted)
+        .then(|| AnswerText::new(model.tokenizer.clone(), options.text.clone()))
 }

@@ -8,6 +8,7 @@ mod stored;
 mod stream;
 mod tokens;
 mod upload;
+mod versions;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -26,10 +27,11 @@ use self::stored::UnsavedResponse;
 pub(super) use self::stream::EventStream;
 use self::stream::build_stream_response;
 pub(super) use self::upload::check_body_size;
+use self::versions::{PerVersion, PreparedVersions, select_valid_versions};
 use super::body::RequestBody;
 use super::record::RequestRecord;
 use super::response::{ADMITTED_AFTER_HEADER, build_json_response, insert_duration_header};
-use super::resumption::insert_resumption_headers;
+use super::resumption::{ResumedVersion, insert_resumption_headers};
 use super::socket::SocketActivity;
 use crate::answer::AnswerWriter;
 use crate::api::{Api, Operation};
@@ -37,13 +39,15 @@ use crate::cpu_pool::CpuPool;
 use crate::driver::Submitter;
 use crate::error::{ApiError, ErrorKind};
 use crate::metrics::Metrics;
-use crate::preparation::{Estimate, PreparedRequest};
+use crate::models::{ModelCatalog, ServedModel};
+use crate::preparation::Estimate;
 use crate::requests::{REFUSAL_CUTOFF, Refusal, Resumption};
 use crate::storage::ResponseStore;
-use crate::tokenizer::Tokenizer;
 
 /// A request that is still being prepared at this age is submitted on an estimate.
 const ESTIMATE_AFTER: Duration = Duration::from_millis(20);
+/// Names the `model.version` that answers, in every API.
+const VERSION_HEADER: &str = "x-model-version";
 
 /// What the headers say about a request.
 #[derive(Clone)]
@@ -53,6 +57,7 @@ pub(super) struct RequestHead {
     pub tenant: String,
     pub timeout: Option<Duration>,
     pub resumption: Option<Resumption>,
+    pub resumed_version: Option<ResumedVersion>,
     /// The tokenizer's count when the headers arrived. 0 for a resumption, whose first request may
     /// have preceded any deletion.
     pub deletion_batch_count: u64,
@@ -69,7 +74,6 @@ struct Answer {
 /// Serves the completion requests whose headers were accepted.
 pub(crate) struct CompletionHandler {
     config: Arc<Config>,
-    tokenizer: Arc<Tokenizer>,
     cpu_pool: CpuPool,
     pub(super) body_memory: BodyMemory,
     pub(super) submitter: Submitter,
@@ -80,7 +84,6 @@ pub(crate) struct CompletionHandler {
 impl CompletionHandler {
     pub fn new(
         config: Arc<Config>,
-        tokenizer: Arc<Tokenizer>,
         cpu_pool: CpuPool,
         submitter: Submitter,
         store: Option<Arc<ResponseStore>>,
@@ -89,7 +92,6 @@ impl CompletionHandler {
         Arc::new(Self {
             body_memory: BodyMemory::new(&config, submitter.status.body_bytes.clone()),
             config,
-            tokenizer,
             cpu_pool,
             submitter,
             store,
@@ -163,7 +165,7 @@ impl CompletionHandler {
             arrived_at: upload.arrived_at,
             cutoff_extension: upload.arrived_at - record.arrived_at,
         };
-        let (model, read_at) = (&self.config.model, upload.read_at);
+        let read_at = upload.read_at;
         let (prepared, charge) = match self.start_preparation(head, upload)? {
             Progress::Finished(prepared, charge) => (prepared, charge),
             Progress::Queued(job) => {
@@ -171,22 +173,36 @@ impl CompletionHandler {
                     .await?
             }
         };
-        match (choices.requests.is_empty(), prepared.options.choice_count) {
-            (true, 1) => *choices = submitter.submit_prompt(&prepared),
-            (true, _) => {
-                *choices = submitter.submit_estimate(prepared.to_estimate(model.block_tokens));
-                submitter.provide_prompt(choices, &prepared).await?;
+        let (model, prepared) = match &choices.model {
+            None => {
+                submitter
+                    .submit_versions(select_valid_versions(prepared)?, choices)
+                    .await?
             }
-            (false, _) => submitter.provide_prompt(choices, &prepared).await?,
-        }
+            Some(model) => {
+                let (model, result) = (prepared.into_iter())
+                    .find(|(version, _)| Arc::ptr_eq(version, model))
+                    .expect("every version has a result");
+                let prepared = result?;
+                submitter.provide_prompt(choices, &model, &prepared).await?;
+                (model, prepared)
+            }
+        };
         let delta_queues = choices
             .requests
             .iter()
             .map(|request| request.deltas.clone());
-        let deadline = submitter.get_failure_time(prepared.limits);
-        let unsaved = self.create_unsaved_response(&head.tenant, &prepared, deadline);
+        let deadline = submitter.get_failure_time(&model, prepared.limits);
+        let ServedModel {
+            config: Config { model, .. },
+            tokenizer,
+            ..
+        } = &*model;
+        record.bytes_per_token = model.bytes_per_token;
+        let unsaved =
+            self.create_unsaved_response(&head.tenant, &prepared, model.block_tokens, deadline);
         let ids = (record.id, unsaved.as_ref().map(|unsaved| unsaved.id));
-        let writer = AnswerWriter::new(ids, &self.tokenizer, model, prepared, charge, delta_queues);
+        let writer = AnswerWriter::new(ids, tokenizer, model, prepared, charge, delta_queues);
         Ok(Answer { writer, unsaved })
     }
 
@@ -197,20 +213,20 @@ impl CompletionHandler {
         read_at: Instant,
         submitter: &ChoiceSubmitter<'_>,
         choices: &mut Choices,
-    ) -> Result<(PreparedRequest, MemoryCharge), ApiError> {
+    ) -> Result<(PreparedVersions, MemoryCharge), ApiError> {
         let mut cutoff = submitter.arrived_at + REFUSAL_CUTOFF;
         if self.submitter.status.get_manager_status().has_credit {
             // Credit can admit a request that a stall has made late, once it has an estimate.
             cutoff = cutoff.max(read_at + ESTIMATE_AFTER);
         }
-        let estimate = tokio::select! {
+        let estimates = tokio::select! {
             biased;
             result = &mut job.result => return unwrap_job_result(result).map_err(convert_to_refusal),
-            Some(estimate) = wait_for_estimate(job.estimates, submitter.arrived_at) => estimate,
+            Some(estimates) = wait_for_estimate(job.estimates, submitter.arrived_at) => estimates,
             () = sleep_until(cutoff.into()) => return Err(ApiError::refuse_for_cpu()),
         };
         // Its reservations would be useless, and would keep other requests out.
-        if estimate.needs_history
+        if estimates[0].1.needs_history
             && self
                 .store
                 .as_deref()
@@ -219,7 +235,7 @@ impl CompletionHandler {
             return Err(refuse_for_store());
         }
         self.metrics.estimated_requests.inc();
-        *choices = submitter.submit_estimate(estimate);
+        submitter.submit_estimates(&estimates, choices).await?;
         let result = tokio::select! {
             result = job.result => unwrap_job_result(result),
             // Without its prompt, a choice can only be refused or fail.
@@ -235,20 +251,21 @@ impl CompletionHandler {
     }
 
     /// Returns the most tokens of a prompt and its answer that both the model and the workers allow.
-    pub(super) fn get_context_limit(&self) -> u32 {
+    pub(super) fn get_context_limit(&self, model: &ServedModel) -> u32 {
+        let context_limit = model.config.model.context_limit;
         match self
             .submitter
             .status
             .get_manager_status()
             .max_context_tokens
         {
-            0 => self.config.model.context_limit,
-            max_tokens => self.config.model.context_limit.min(max_tokens),
+            0 => context_limit,
+            max_tokens => context_limit.min(max_tokens),
         }
     }
 
-    pub(super) fn count_deletion_batches(&self) -> u64 {
-        self.tokenizer.prompt_builder.count_deletion_batches()
+    pub(super) fn get_catalog(&self) -> Arc<ModelCatalog> {
+        self.submitter.catalog.borrow().clone()
     }
 
     /// Unless the response is a stream, every choice must be complete.
@@ -260,6 +277,7 @@ impl CompletionHandler {
         mut record: RequestRecord,
     ) -> Response {
         let max_tokens = answer.writer.max_tokens;
+        let model = choices.model.clone().expect("an answer has a model");
         let fencing_token = choices.requests[0].read_progress(|progress| progress.fencing_token);
         let mut response = if answer.writer.is_streaming {
             let client_timeout = self.config.gateway.client_timeout;
@@ -270,12 +288,13 @@ impl CompletionHandler {
                 Err(error) => return record.respond_with_error(api, &error).map(Either::Left),
             }
         };
-        insert_resumption_headers(
-            response.headers_mut(),
-            &self.config.model,
-            fencing_token,
-            max_tokens,
-        );
+        insert_resumption_headers(response.headers_mut(), &model, fencing_token, max_tokens);
+        if let Some(version) = &model.config.model.version {
+            let value = version
+                .try_into()
+                .expect("a valid version is visible ASCII");
+            response.headers_mut().insert(VERSION_HEADER, value);
+        }
         response
     }
 }
@@ -325,9 +344,9 @@ fn convert_to_refusal(error: ApiError) -> ApiError {
 
 /// Returns `None` if the job ends without an estimate.
 async fn wait_for_estimate(
-    mut estimates: watch::Receiver<Option<Estimate>>,
+    mut estimates: watch::Receiver<Option<PerVersion<Estimate>>>,
     arrived_at: Instant,
-) -> Option<Estimate> {
+) -> Option<PerVersion<Estimate>> {
     sleep_until((arrived_at + ESTIMATE_AFTER).into()).await;
     estimates.wait_for(Option::is_some).await.ok()?.clone()
 }

@@ -9,10 +9,12 @@ use tokio::sync::{oneshot, watch};
 
 use super::inline_budget::{has_inline_budget, record_inline_step};
 use super::upload::Upload;
+use super::versions::{PerVersion, PreparedVersions, VersionStages};
 use super::{CompletionHandler, MemoryCharge, RequestHead};
 use crate::api::{Api, Operation};
 use crate::cpu_pool::Job;
 use crate::error::ApiError;
+use crate::models::ServedModel;
 use crate::parsing::reject_previous_response;
 use crate::preparation::{Estimate, PreparedRequest, Preparer, Stage};
 use crate::storage::{ResponseId, ResponseStore};
@@ -29,16 +31,16 @@ const JSON_BYTES_PER_TEXT_BYTE: usize = 4;
 const MAX_COUNTED_TOKENS: u32 = 1 << 21;
 
 /// A prepared request, and the charge for the memory that it holds.
-type Preparation = Result<(PreparedRequest, MemoryCharge), ApiError>;
+type Preparation = Result<(PreparedVersions, MemoryCharge), ApiError>;
 
 pub(super) enum Progress {
-    Finished(PreparedRequest, MemoryCharge),
+    Finished(PreparedVersions, MemoryCharge),
     Queued(JobHandle),
 }
 
 pub(super) struct JobHandle {
     pub result: oneshot::Receiver<Preparation>,
-    pub estimates: watch::Receiver<Option<Estimate>>,
+    pub estimates: watch::Receiver<Option<PerVersion<Estimate>>>,
 }
 
 impl CompletionHandler {
@@ -48,30 +50,35 @@ impl CompletionHandler {
         upload: Upload,
     ) -> Result<Progress, ApiError> {
         let (tenant, mut charge) = (TenantId::from_name(&head.tenant), upload.charge);
-        let mut stage = Stage::Parse(upload.body);
+        if upload.versions.len() > 1 {
+            let byte_count = charge.get_amount() * upload.versions.len();
+            self.body_memory.grow_charge(&mut charge, byte_count)?;
+        }
+        let mut stages = VersionStages::new(upload.versions, upload.body);
         let is_busy = upload.arrived_at.elapsed() > BUSY_WAIT || self.cpu_pool.has_waiting_jobs();
-        while stage.is_short(is_busy) {
+        while stages.get_next_stage().is_short(is_busy) {
             let started_at = Instant::now();
-            if stage.get_remaining_bytes() > ALWAYS_INLINE_BYTES
+            if stages.get_remaining_bytes() > ALWAYS_INLINE_BYTES
                 && !has_inline_budget(started_at, tenant)
                 && self.body_memory.has_several_tenants()
             {
                 break;
             }
-            let progress = self.run_charged_step(head, stage, &mut charge);
+            let progress = stages
+                .advance(|model, stage| self.run_charged_step(head, model, stage, &mut charge));
             record_inline_step(started_at, tenant, started_at.elapsed());
-            match progress? {
+            match progress {
                 ControlFlow::Break(prepared) => return Ok(Progress::Finished(prepared, charge)),
-                ControlFlow::Continue(next_stage) => stage = next_stage,
+                ControlFlow::Continue(next_stages) => stages = next_stages,
             }
         }
         self.check_backlog(tenant)?;
         let (result_sender, result) = oneshot::channel();
-        let (estimate_sender, estimates) = watch::channel(stage.get_estimate());
+        let (estimate_sender, estimates) = watch::channel(stages.get_estimates());
         let job = PreparationJob {
             handler: self.clone(),
             head: head.clone(),
-            stage,
+            stages,
             charge,
             estimate_sender,
             result_sender,
@@ -96,10 +103,11 @@ impl CompletionHandler {
     fn run_charged_step(
         &self,
         head: &RequestHead,
+        model: &ServedModel,
         stage: Stage,
         charge: &mut MemoryCharge,
     ) -> Result<ControlFlow<PreparedRequest, Stage>, ApiError> {
-        let preparer = self.create_preparer(head);
+        let preparer = self.create_preparer(head, model);
         let progress = preparer.run_step(stage)?;
         match &progress {
             ControlFlow::Continue(Stage::Render(request)) => {
@@ -125,17 +133,18 @@ impl CompletionHandler {
         Ok(progress)
     }
 
-    fn create_preparer<'a>(&'a self, head: &'a RequestHead) -> Preparer<'a> {
+    fn create_preparer<'a>(&self, head: &'a RequestHead, model: &'a ServedModel) -> Preparer<'a> {
         Preparer {
             api: head.api,
             operation: head.operation,
             tenant: &head.tenant,
-            config: &self.config,
+            config: &model.config,
+            is_adapter: model.parent.is_some(),
             context_limit: match head.operation {
-                Operation::Generate => self.get_context_limit(),
-                _ => self.config.model.context_limit.max(MAX_COUNTED_TOKENS + 1),
+                Operation::Generate => self.get_context_limit(model),
+                _ => model.config.model.context_limit.max(MAX_COUNTED_TOKENS + 1),
             },
-            tokenizer: &self.tokenizer,
+            tokenizer: &model.tokenizer,
             deletion_batch_count: head.deletion_batch_count,
         }
     }
@@ -145,16 +154,16 @@ impl CompletionHandler {
 struct PreparationJob {
     handler: Arc<CompletionHandler>,
     head: RequestHead,
-    stage: Stage,
+    stages: VersionStages,
     charge: MemoryCharge,
-    estimate_sender: watch::Sender<Option<Estimate>>,
+    estimate_sender: watch::Sender<Option<PerVersion<Estimate>>>,
     result_sender: oneshot::Sender<Preparation>,
 }
 
 impl PreparationJob {
     /// Returns the job unless it needs a stored history. It then returns to the pool once it has that.
     fn start_loading(self: Box<Self>) -> Option<Box<dyn Job>> {
-        let Some(id) = self.stage.get_unloaded_response() else {
+        let Some(id) = self.stages.get_next_stage().get_unloaded_response() else {
             return Some(self);
         };
         let store = self
@@ -173,9 +182,7 @@ impl PreparationJob {
         };
         match result.and_then(|history| history.ok_or_else(reject_previous_response)) {
             Ok(history) => {
-                if let Stage::Render(request) = &mut self.stage {
-                    request.set_history(history);
-                }
+                self.stages.set_history(&history);
                 let (handler, tenant) =
                     (self.handler.clone(), TenantId::from_name(&self.head.tenant));
                 handler.cpu_pool.submit(tenant, self);
@@ -187,33 +194,35 @@ impl PreparationJob {
 
 impl Job for PreparationJob {
     fn get_remaining_bytes(&self) -> usize {
-        self.stage.get_remaining_bytes()
+        self.stages.get_remaining_bytes()
     }
 
     fn is_urgent(&self) -> bool {
-        self.stage.is_urgent()
+        self.stages.get_next_stage().is_urgent()
     }
 
     fn is_long(&self) -> bool {
-        self.stage.is_long() && !self.result_sender.is_closed()
+        self.stages.get_next_stage().is_long() && !self.result_sender.is_closed()
     }
 
     fn run_step(mut self: Box<Self>) -> Option<Box<dyn Job>> {
         if self.result_sender.is_closed() {
             return None;
         }
-        let result = match (self.handler).run_charged_step(&self.head, self.stage, &mut self.charge)
-        {
-            Ok(ControlFlow::Continue(stage)) => {
-                self.estimate_sender.send_replace(stage.get_estimate());
-                self.stage = stage;
-                return self.start_loading();
-            }
-            Ok(ControlFlow::Break(prepared)) => Ok((prepared, self.charge)),
-            Err(error) => Err(error),
+        let run_step = |model: &ServedModel, stage| {
+            (self.handler).run_charged_step(&self.head, model, stage, &mut self.charge)
         };
-        let _ = self.result_sender.send(result);
-        None
+        match self.stages.advance(run_step) {
+            ControlFlow::Continue(stages) => {
+                self.estimate_sender.send_replace(stages.get_estimates());
+                self.stages = stages;
+                self.start_loading()
+            }
+            ControlFlow::Break(prepared) => {
+                let _ = self.result_sender.send(Ok((prepared, self.charge)));
+                None
+            }
+        }
     }
 }
 

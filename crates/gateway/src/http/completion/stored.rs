@@ -42,12 +42,11 @@ impl CompletionHandler {
         &self,
         tenant: &str,
         request: &PreparedRequest,
+        block_tokens: u32,
         deadline: Instant,
     ) -> Option<Box<UnsavedResponse>> {
         let (input, store) = (request.options.stored_input.clone()?, self.store.clone()?);
-        let prompt_tokens = request
-            .prompt
-            .get_token_count(self.config.model.block_tokens);
+        let prompt_tokens = request.prompt.get_token_count(block_tokens);
         let byte_count = input.items.len() + request.options.echoed_fields.len();
         Some(Box::new(UnsavedResponse {
             id: store.create_id(&input, prompt_tokens, byte_count),

@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 
 use super::steps::{Progress, unwrap_job_result};
 use super::upload::Upload;
+use super::versions::select_valid_versions;
 use super::{CompletionHandler, MemoryCharge, RequestHead};
 use crate::answer::{AnswerText, charge_output};
 use crate::api::{Api, Operation};
@@ -19,6 +20,7 @@ use crate::http::body::RequestBody;
 use crate::http::response::{JsonResponse, build_json_response};
 use crate::http::socket::SocketActivity;
 use crate::json::write_value;
+use crate::models::ServedModel;
 use crate::parsing::{ScannedBody, parse_detokenize_request};
 use crate::tokenizer::{TYPICAL_BYTES_PER_TOKEN, TextOptions};
 
@@ -51,12 +53,13 @@ impl CompletionHandler {
             Progress::Finished(prepared, charge) => (prepared, charge),
             Progress::Queued(job) => unwrap_job_result(job.result.await)?,
         };
+        let (model, prepared) = select_valid_versions(prepared)?.remove(0);
         let count = prepared
             .prompt
-            .get_token_count(self.config.model.block_tokens);
+            .get_token_count(model.config.model.block_tokens);
         let body = match (head.api, prepared.prompt_token_ids) {
             (_, Some(ids)) => {
-                let limit = self.get_context_limit();
+                let limit = self.get_context_limit(&model);
                 let start = format!(r#"{{"count":{count},"max_model_len":{limit},"tokens":"#);
                 [start.as_bytes(), &ids, br#","token_strs":null}"#].concat()
             }
@@ -74,12 +77,14 @@ impl CompletionHandler {
         let tenant = TenantId::from_name(&head.tenant);
         self.check_backlog(tenant)?;
         let (result_sender, result) = oneshot::channel();
+        let model = upload.versions[0].clone();
         let job = DetokenizeJob {
             handler: self.clone(),
             body: Some(upload.body),
             ids: Vec::new(),
             decoded_count: 0,
-            decoder: AnswerText::new(self.tokenizer.clone(), TextOptions::default().into()),
+            decoder: AnswerText::new(model.tokenizer.clone(), TextOptions::default().into()),
+            model,
             text: String::new(),
             charge: upload.charge,
             result_sender,
@@ -91,6 +96,7 @@ impl CompletionHandler {
 
 struct DetokenizeJob {
     handler: Arc<CompletionHandler>,
+    model: Arc<ServedModel>,
     /// The first step parses it into `ids`.
     body: Option<ScannedBody>,
     ids: Vec<u32>,
@@ -106,7 +112,7 @@ impl DetokenizeJob {
     fn decode_next_ids(&mut self) -> Result<bool, ApiError> {
         let handler = &self.handler;
         if let Some(body) = self.body.take() {
-            self.ids = parse_detokenize_request(body, &handler.config)?;
+            self.ids = parse_detokenize_request(body, &self.model.config.model)?;
         }
         let end = self.ids.len().min(self.decoded_count + STEP_TOKENS);
         self.decoded_count += self

@@ -19,6 +19,7 @@ use crate::error::ApiError;
 use crate::http::body::{RequestBody, discard_body};
 use crate::http::pace::{MIN_BYTES_PER_SECOND, extend_deadline};
 use crate::http::socket::SocketActivity;
+use crate::models::Versions;
 use crate::parsing::{BodyScanner, ScannedBody};
 
 /// While its tenant has a backlog in the CPU pool, a longer text is refused without being decoded.
@@ -28,6 +29,8 @@ const MAX_DECODING_AGE: Duration = Duration::from_millis(15);
 
 pub(super) struct Upload {
     pub body: ScannedBody,
+    /// The models that may serve the request. Only one that generates has several.
+    pub versions: Versions,
     pub charge: MemoryCharge,
     /// The start of the time to the refusal cutoff.
     pub arrived_at: std::time::Instant,
@@ -53,10 +56,11 @@ impl CompletionHandler {
             false => Ok(()),
         };
         let expected_bytes = (incoming.size_hint().lower() as usize).min(LARGE_BODY_BYTES);
-        let scanner = BodyScanner::new(&self.config.model, expected_bytes);
+        let catalog = self.get_catalog();
+        let scanner = catalog.create_scanner(expected_bytes);
         let scanner = match head.operation {
             Operation::Detokenize => scanner.for_detokenizing(),
-            _ => scanner.with_decoder(&self.tokenizer.decoder),
+            _ => scanner,
         };
         let charged_tenant = incoming.share.as_ref().map(|share| share.tenant);
         let reading = read_body(
@@ -75,8 +79,17 @@ impl CompletionHandler {
         // Over HTTP/1.1, the socket's wait omits the time for decoding the last frame.
         let age = now - *last_byte_at;
         let wait = socket.get_wait(now).min(age);
+        let body = body?;
+        let mut versions = catalog.resolve_name(body.get_model_name().as_deref())?;
+        if let Some(resumed_version) = &head.resumed_version {
+            resumed_version.filter_versions(&mut versions)?;
+        }
+        if head.operation != Operation::Generate {
+            versions.truncate(1);
+        }
         Ok(Upload {
-            body: body?,
+            body,
+            versions,
             charge,
             arrived_at: now - wait + compute_cutoff_extension(wait, decoding_time),
             read_at: now,

@@ -25,9 +25,9 @@ use crate::http::connection_state::ConnectionState;
 use crate::http::socket::SocketActivity;
 use crate::http::{CompletionHandler, Router};
 use crate::metrics::Metrics;
+use crate::models::ModelDiscovery;
 use crate::monitoring::{GatewayStatus, Reporter, RequestLog};
 use crate::requests::REFUSAL_CUTOFF;
-use crate::tokenizer::Tokenizer;
 
 /// Returns the client's end of the connection.
 async fn start_server(cpu_pool: CpuPool) -> DuplexStream {
@@ -39,15 +39,15 @@ async fn start_configured_server(
     config: Config,
     socket: Arc<SocketActivity>,
 ) -> DuplexStream {
-    let tokenizer = Arc::new(Tokenizer::load(&config).unwrap());
-    start_server_with_tokenizer(cpu_pool, config, socket, tokenizer).await
+    let models = ModelDiscovery::new(&config).unwrap();
+    start_server_with_models(cpu_pool, config, socket, models).await
 }
 
-async fn start_server_with_tokenizer(
+async fn start_server_with_models(
     cpu_pool: CpuPool,
     config: Config,
     socket: Arc<SocketActivity>,
-    tokenizer: Arc<Tokenizer>,
+    models: ModelDiscovery,
 ) -> DuplexStream {
     let config = Arc::new(config);
     let options = NodeOptions {
@@ -62,25 +62,14 @@ async fn start_server_with_tokenizer(
     };
     let endpoint = Endpoint::bind(&config, &options, Role::Gateway).await;
     let status = GatewayStatus::new(Default::default());
-    let metrics = Arc::new(Metrics::new(&mut Registry::default(), status.clone(), 1));
+    let metrics = Arc::new(Metrics::new(&mut Registry::default(), status.clone()));
     let log = Arc::new(RequestLog::new(config.scheduler.decision_history));
     let reporter = Reporter::new(status.clone(), log.clone());
-    let (driver, submitter) = Driver::new(
-        &config,
-        endpoint.unwrap(),
-        status.clone(),
-        reporter,
-        tokenizer.clone(),
-    );
+    let (driver, submitter) =
+        Driver::new(&config, endpoint.unwrap(), status.clone(), reporter, models);
     tokio::spawn(driver.run());
-    let completions = CompletionHandler::new(
-        config.clone(),
-        tokenizer,
-        cpu_pool,
-        submitter,
-        None,
-        metrics.clone(),
-    );
+    let completions =
+        CompletionHandler::new(config.clone(), cpu_pool, submitter, None, metrics.clone());
     let credentials = watch_credentials(&config.security, &options.reloader).unwrap();
     let router = Arc::new(Router::new(
         config.clone(),
@@ -435,9 +424,10 @@ async fn a_resumption_that_no_deletion_covers_keeps_its_token_ids_for_a_retry() 
 async fn check_segment_counts(cases: &[(&str, &str, usize)]) {
     let mut config = Config::default();
     config.model.context_limit = 1024;
-    let tokenizer = Arc::new(Tokenizer::load(&config).unwrap());
-    let server =
-        start_server_with_tokenizer(start_pool(), config, Arc::default(), tokenizer.clone());
+    let models = ModelDiscovery::new(&config).unwrap();
+    let versions = models.watch_catalog().borrow().resolve_name(None).unwrap();
+    let tokenizer = &versions[0].tokenizer;
+    let server = start_server_with_models(start_pool(), config, Arc::default(), models);
     let (client, connection) = h2::client::handshake(server.await).await.unwrap();
     tokio::spawn(connection);
     // The chat proves too long only after it is tokenized. A busy gateway refuses it earlier.

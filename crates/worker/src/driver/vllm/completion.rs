@@ -108,6 +108,9 @@ impl CompletionRunner {
             ),
         };
         request["cache_salt"] = derive_cache_salt(prompt).into();
+        if let Some(adapter) = &input.adapter {
+            request["adapter"] = adapter.as_str().into();
+        }
         let saved = SavedBlocks {
             grant: self
                 .exchange

@@ -1,5 +1,7 @@
 //! The HTTP API of one vLLM server, with the routes of `python/kvfleet/vllm/frontend.py`.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -36,6 +38,11 @@ pub struct EngineDescription {
     pub aliases: Vec<String>,
     /// A hub name or a directory.
     pub tokenizer: String,
+    /// The path of the `tokenizer.json` that the server has read.
+    pub tokenizer_file: Option<String>,
+    /// See [`kvfleet_model::ModelConfig::adapters`].
+    #[serde(default)]
+    pub adapters: BTreeMap<String, String>,
     pub fingerprint: String,
     pub weights_digest: Option<String>,
     pub block_tokens: u32,

@@ -1,5 +1,6 @@
 //! Derives a cluster's configuration from a running engine.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -35,6 +36,7 @@ impl EngineDescription {
             engine: EngineKind::Vllm,
             fingerprint: self.fingerprint.clone(),
             weights_digest: self.weights_digest.clone(),
+            adapters: self.adapters.clone(),
             ..base.clone()
         }
     }
@@ -65,6 +67,12 @@ pub(super) fn adopt_engine(config: &mut Config, engine: &EngineDescription) -> R
             actual[key].to_string(),
             expected.to_string()
         );
+    }
+    // Gateways get the tokenizer from this worker, and then need no access to the hub.
+    if let Some(path) = &engine.tokenizer_file
+        && Path::new(path).is_file()
+    {
+        config.gateway.tokenizer = Some(path.clone());
     }
     config.hardware.decode_memory_tokens = engine.get_memory_tokens();
     config.worker.prefill_chunk_tokens = engine.settings.step_tokens;

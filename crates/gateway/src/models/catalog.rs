@@ -1,0 +1,109 @@
+//! Resolves the model names of clients.
+
+use std::sync::Arc;
+
+use http::StatusCode;
+use kvfleet_model::EngineKind;
+use smallvec::SmallVec;
+
+use super::ServedModel;
+use crate::error::ApiError;
+use crate::parsing::BodyScanner;
+use crate::requests::Refusal;
+
+/// The models that have one name. Never empty.
+pub(crate) type Versions = SmallVec<[Arc<ServedModel>; 2]>;
+
+/// A snapshot of the models. A request uses one snapshot from its first byte on.
+pub(crate) struct ModelCatalog {
+    /// Never empty. The first `live_count` have connected workers.
+    pub(super) models: Vec<Arc<ServedModel>>,
+    pub(super) live_count: usize,
+    /// The model of a request that names none. Without it, a cluster's only base model is.
+    pub(super) default_name: Option<String>,
+    /// A deployment with workers is being loaded, so any name may be about to appear.
+    pub is_loading: bool,
+}
+
+impl ModelCatalog {
+    /// Returns the models with workers, or all if none has any.
+    pub fn get_listed_models(&self) -> &[Arc<ServedModel>] {
+        match self.live_count {
+            0 => &self.models,
+            live_count => &self.models[..live_count],
+        }
+    }
+
+    /// Returns the names of [`Self::get_listed_models`], each once.
+    pub fn list_names(&self) -> Vec<&str> {
+        let mut names = Vec::new();
+        for model in self.get_listed_models() {
+            for name in model.config.model.iter_served_names() {
+                if !names.contains(&name) {
+                    names.push(name);
+                }
+            }
+        }
+        names
+    }
+
+    /// Returns the versions of `name` that have workers. If none has, it returns one that had, so that
+    /// the request is validated and then refused as unavailable.
+    pub fn resolve_name(&self, name: Option<&str>) -> Result<Versions, ApiError> {
+        let name = name.map_or_else(|| self.get_default_name(), Ok)?;
+        let has_name = |model: &&Arc<ServedModel>| model.config.model.has_served_name(name);
+        let (live_models, departed_models) = self.models.split_at(self.live_count);
+        let mut versions: Versions = live_models.iter().filter(has_name).cloned().collect();
+        if versions.is_empty() {
+            versions.extend(departed_models.iter().rfind(has_name).cloned());
+        }
+        match (versions.is_empty(), self.is_loading) {
+            (false, _) => Ok(versions),
+            (true, true) => Err(ApiError {
+                message: "the request was refused: the gateway is loading a new model".into(),
+                ..Refusal::Unavailable.into()
+            }),
+            (true, false) => Err(ApiError::reject(
+                StatusCode::NOT_FOUND,
+                "model_not_found",
+                format!(
+                    "model {name:?} does not exist; this cluster serves {:?}",
+                    self.list_names()
+                ),
+            )),
+        }
+    }
+
+    fn get_default_name(&self) -> Result<&str, ApiError> {
+        if let Some(name) = &self.default_name {
+            return Ok(name);
+        }
+        let models = self.get_listed_models();
+        let name = &models[0].config.model.name;
+        (models.iter())
+            .all(|model| model.parent.is_some() || model.config.model.name == *name)
+            .then_some(name.as_str())
+            .ok_or_else(|| {
+                ApiError::reject_value(format!(
+                    "`model` is missing, but this cluster serves several: {:?}",
+                    self.list_names()
+                ))
+            })
+    }
+
+    /// `model` may follow the prompt in a body. So the scanner hashes token ids for the first model,
+    /// and keeps them if another one would scan them differently.
+    pub fn create_scanner(&self, expected_bytes: usize) -> BodyScanner<'_> {
+        let first = &self.models[0];
+        let mut scanner = BodyScanner::new(&first.config.model, expected_bytes)
+            .with_decoder(&first.tokenizer.decoder);
+        for other in &self.models[1..] {
+            let model = &other.config.model;
+            let needs_ids = model.engine != EngineKind::Simulated
+                || model.block_tokens != first.config.model.block_tokens
+                || !Arc::ptr_eq(&other.tokenizer, &first.tokenizer);
+            scanner.add_model(model.context_limit, needs_ids);
+        }
+        scanner
+    }
+}

@@ -1,0 +1,74 @@
+//! What a worker tells a gateway about its deployment, as gzipped JSON.
+
+use std::io::read_to_string;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
+use kvfleet_config::{ApiConfig, Config, RequestsConfig};
+use kvfleet_model::ModelConfig;
+use kvfleet_protocol::DeploymentId;
+use serde::{Deserialize, Serialize};
+
+use super::{ServedModel, Tokenizers, list_served_models};
+use crate::tokenizer::TokenizerFiles;
+
+#[derive(Serialize, Deserialize)]
+struct Description {
+    model: ModelConfig,
+    api: ApiConfig,
+    requests: RequestsConfig,
+    /// The worker's `gateway.tokenizer`.
+    tokenizer_source: Option<String>,
+    /// Present if the source is on the worker's disk. Otherwise the gateway loads the source itself.
+    tokenizer_files: Option<TokenizerFiles>,
+}
+
+/// Returns what a worker with `config` sends to the gateways that do not know its deployment. Blocks
+/// while it reads the tokenizer's files.
+pub fn describe_deployment(config: &Config) -> anyhow::Result<Bytes> {
+    let source = &config.gateway.tokenizer;
+    let is_local = source.as_ref().is_some_and(|path| Path::new(path).exists());
+    let description = Description {
+        model: config.model.clone(),
+        api: config.api.clone(),
+        requests: config.requests.clone(),
+        tokenizer_source: source.clone(),
+        tokenizer_files: is_local
+            .then(|| TokenizerFiles::from_config(config))
+            .transpose()?,
+    };
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
+    std::io::Write::write_all(&mut encoder, &serde_json::to_vec(&description)?)?;
+    Ok(encoder.finish()?.into())
+}
+
+/// Returns the models in `bytes`, from a worker of `deployment`. `config` is the gateway's. Blocks while
+/// it builds the tokenizer.
+pub(super) fn load_models(
+    deployment: DeploymentId,
+    bytes: &[u8],
+    mut config: Config,
+    tokenizers: &Tokenizers,
+) -> anyhow::Result<Vec<Arc<ServedModel>>> {
+    let description: Description = serde_json::from_str(&read_to_string(GzDecoder::new(bytes))?)
+        .context("the worker's description is not valid")?;
+    config.model = description.model;
+    config.api = description.api;
+    config.requests = description.requests;
+    config.gateway.tokenizer = description.tokenizer_source;
+    config.validate().map_err(anyhow::Error::msg)?;
+    let described_deployment = config.model.get_deployment();
+    ensure!(
+        described_deployment.get_id() == deployment,
+        "the worker has described another deployment, {described_deployment}"
+    );
+    let files =
+        (description.tokenizer_files).map_or_else(|| TokenizerFiles::from_config(&config), Ok)?;
+    let tokenizer = tokenizers.get_or_build(&files, &config)?;
+    Ok(list_served_models(deployment, &config, &tokenizer))
+}

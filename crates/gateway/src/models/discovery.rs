@@ -1,0 +1,273 @@
+//! Keeps the catalog equal to the deployments of the connected workers. The description of a new
+//! deployment is pulled from one of its workers, a part at a time, so that it never delays their tokens.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfleet_config::Config;
+use kvfleet_protocol::NetworkCommand;
+use kvfleet_protocol::{
+    DEFAULT_MODEL_NAME, Deployment, DeploymentId, DescriptionPart, Message, NetworkEvent, NodeId,
+    Timestamp,
+};
+use kvfleet_transport::Endpoint;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use super::description::load_models;
+use super::{ModelCatalog, ServedModel, Tokenizers, list_served_models};
+use crate::tokenizer::TokenizerFiles;
+
+/// After this time without a part, or after a failed load, the download restarts at another worker.
+const RETRY_INTERVAL: Duration = Duration::from_secs(3);
+/// How long a deployment without workers stays loaded. Until then its names get 503 instead of 404.
+const DEPARTED_RETENTION: Duration = Duration::from_secs(3600);
+
+type LoadResult = anyhow::Result<Vec<Arc<ServedModel>>>;
+
+enum State {
+    Downloading { source: NodeId, bytes: Vec<u8> },
+    Loading,
+    Failed,
+    Loaded(Vec<Arc<ServedModel>>),
+}
+
+struct Entry {
+    deployment: Deployment,
+    id: DeploymentId,
+    workers: Vec<NodeId>,
+    state: State,
+    /// The last progress of the download or, once the entry is loaded, the last departure of a worker.
+    changed_at: Timestamp,
+    download_count: usize,
+}
+
+impl Entry {
+    fn start_download(&mut self, now: Timestamp, endpoint: &mut Endpoint) {
+        let Some(index) = self.download_count.checked_rem(self.workers.len()) else {
+            self.state = State::Failed;
+            return;
+        };
+        let (source, bytes) = (self.workers[index], Vec::new());
+        (self.state, self.changed_at) = (State::Downloading { source, bytes }, now);
+        self.download_count += 1;
+        request_part(endpoint, source, 0);
+    }
+
+    fn is_downloading_from(&self, worker: NodeId) -> bool {
+        matches!(self.state, State::Downloading { source, .. } if source == worker)
+    }
+
+    fn get_models(&self) -> &[Arc<ServedModel>] {
+        match &self.state {
+            State::Loaded(models) => models,
+            _ => &[],
+        }
+    }
+}
+
+fn request_part(endpoint: &mut Endpoint, source: NodeId, offset: usize) {
+    let message = Message::DescriptionRequest { offset };
+    endpoint.execute(NetworkCommand::Send(source, message));
+}
+
+pub(crate) struct ModelDiscovery {
+    config: Config,
+    /// The first is the deployment of `config`, which is never removed.
+    entries: Vec<Entry>,
+    /// `config` names a model, as opposed to having the default name of one that was never served.
+    has_default_name: bool,
+    loads: JoinSet<(DeploymentId, LoadResult)>,
+    catalog: watch::Sender<Arc<ModelCatalog>>,
+    pub tokenizers: Arc<Tokenizers>,
+}
+
+impl ModelDiscovery {
+    /// Blocks while it loads the tokenizer of `config`.
+    pub fn new(config: &Config) -> anyhow::Result<Self> {
+        let tokenizers = Arc::<Tokenizers>::default();
+        let tokenizer = tokenizers.get_or_build(&TokenizerFiles::from_config(config)?, config)?;
+        let deployment = config.model.get_deployment();
+        let id = deployment.get_id();
+        let entries = vec![Entry {
+            deployment,
+            id,
+            workers: Vec::new(),
+            state: State::Loaded(list_served_models(id, config, &tokenizer)),
+            changed_at: Timestamp::ZERO,
+            download_count: 0,
+        }];
+        let has_default_name = config.model.name != DEFAULT_MODEL_NAME;
+        Ok(Self {
+            config: config.clone(),
+            catalog: watch::Sender::new(build_catalog(&entries, has_default_name)),
+            entries,
+            has_default_name,
+            loads: JoinSet::new(),
+            tokenizers,
+        })
+    }
+
+    pub fn watch_catalog(&self) -> watch::Receiver<Arc<ModelCatalog>> {
+        self.catalog.subscribe()
+    }
+
+    pub fn is_loading(&self) -> bool {
+        self.catalog.borrow().is_loading
+    }
+
+    pub fn observe_event(&mut self, now: Timestamp, event: &NetworkEvent, endpoint: &mut Endpoint) {
+        match event {
+            NetworkEvent::Connected { peer, .. } if peer.role.is_worker() => {
+                self.add_worker(now, peer.id, &peer.deployment, endpoint);
+            }
+            NetworkEvent::Disconnected(peer) => self.remove_worker(now, *peer, endpoint),
+            NetworkEvent::Received(peer, Message::DescriptionPart(part)) => {
+                self.append_part(now, *peer, part, endpoint);
+            }
+            _ => {}
+        }
+    }
+
+    fn add_worker(
+        &mut self,
+        now: Timestamp,
+        worker: NodeId,
+        deployment: &Deployment,
+        endpoint: &mut Endpoint,
+    ) {
+        let id = deployment.get_id();
+        let index = (self.entries.iter().position(|entry| entry.id == id)).unwrap_or_else(|| {
+            self.entries.push(Entry {
+                deployment: deployment.clone(),
+                id,
+                workers: Vec::new(),
+                state: State::Failed,
+                changed_at: now,
+                download_count: 0,
+            });
+            self.entries.len() - 1
+        });
+        self.has_default_name |= deployment.name == self.config.model.name;
+        let entry = &mut self.entries[index];
+        entry.workers.push(worker);
+        if entry.workers.len() == 1 {
+            if let State::Failed = entry.state {
+                entry.start_download(now, endpoint);
+            }
+            self.publish_catalog();
+        }
+    }
+
+    fn remove_worker(&mut self, now: Timestamp, worker: NodeId, endpoint: &mut Endpoint) {
+        let Some(entry) = (self.entries.iter_mut()).find(|entry| entry.workers.contains(&worker))
+        else {
+            return;
+        };
+        entry.workers.retain(|&other| other != worker);
+        if entry.is_downloading_from(worker) {
+            entry.start_download(now, endpoint);
+        }
+        if entry.workers.is_empty() {
+            entry.changed_at = now;
+            self.publish_catalog();
+        }
+    }
+
+    fn append_part(
+        &mut self,
+        now: Timestamp,
+        worker: NodeId,
+        part: &DescriptionPart,
+        endpoint: &mut Endpoint,
+    ) {
+        let entry = (self.entries.iter_mut()).find(|entry| entry.is_downloading_from(worker));
+        // A part with another offset answers an earlier download from the same process.
+        if let Some(entry) = entry
+            && let State::Downloading { bytes, .. } = &mut entry.state
+            && bytes.len() == part.offset
+        {
+            bytes.extend_from_slice(&part.bytes);
+            entry.changed_at = now;
+            if !part.is_last {
+                return request_part(endpoint, worker, bytes.len());
+            }
+            let (id, bytes) = (entry.id, std::mem::take(bytes));
+            let (config, tokenizers) = (self.config.clone(), self.tokenizers.clone());
+            entry.state = State::Loading;
+            self.loads.spawn(async move {
+                let load = move || load_models(id, &bytes, config, &tokenizers);
+                let result = tokio::task::spawn_blocking(load).await;
+                (id, result.unwrap_or_else(|error| Err(error.into())))
+            });
+        }
+    }
+
+    /// Returns `None` at once if no deployment is being loaded. Cancel safe.
+    pub async fn wait_for_load(&mut self) -> Option<(DeploymentId, LoadResult)> {
+        self.loads.join_next().await?.ok()
+    }
+
+    pub fn finish_load(&mut self, now: Timestamp, id: DeploymentId, result: LoadResult) {
+        let Some(entry) = self.entries.iter_mut().find(|entry| entry.id == id) else {
+            return;
+        };
+        let deployment = &entry.deployment;
+        entry.changed_at = now;
+        entry.state = match result {
+            Ok(models) => {
+                tracing::info!(%deployment, "serving a new deployment");
+                State::Loaded(models)
+            }
+            Err(error) => {
+                tracing::error!(%deployment, "cannot serve a deployment: {error:#}");
+                State::Failed
+            }
+        };
+        self.publish_catalog();
+    }
+
+    /// Repeats stalled downloads, and unloads the deployments that have left.
+    pub fn handle_tick(&mut self, now: Timestamp, endpoint: &mut Endpoint) {
+        let is_expired = |entry: &mut Entry| {
+            entry.workers.is_empty() && now - entry.changed_at >= DEPARTED_RETENTION
+        };
+        let expired_entries = Vec::from_iter(self.entries.extract_if(1.., is_expired));
+        let mut has_changed = !expired_entries.is_empty();
+        for entry in &mut self.entries {
+            if matches!(entry.state, State::Downloading { .. } | State::Failed)
+                && !entry.workers.is_empty()
+                && now - entry.changed_at >= RETRY_INTERVAL
+            {
+                entry.start_download(now, endpoint);
+                has_changed = true;
+            }
+        }
+        if has_changed {
+            self.publish_catalog();
+            // Freeing a tokenizer and its cache takes too long for this thread.
+            tokio::task::spawn_blocking(|| drop(expired_entries));
+        }
+    }
+
+    fn publish_catalog(&self) {
+        (self.catalog).send_replace(build_catalog(&self.entries, self.has_default_name));
+    }
+}
+
+fn build_catalog(entries: &[Entry], has_default_name: bool) -> Arc<ModelCatalog> {
+    let (live_entries, departed_entries): (Vec<_>, Vec<_>) =
+        entries.iter().partition(|entry| !entry.workers.is_empty());
+    Arc::new(ModelCatalog {
+        models: (live_entries.iter().chain(&departed_entries))
+            .flat_map(|entry| entry.get_models().iter().cloned())
+            .collect(),
+        live_count: (live_entries.iter().map(|entry| entry.get_models().len())).sum(),
+        default_name: has_default_name.then(|| entries[0].deployment.name.clone()),
+        // Only a first attempt counts, or one broken deployment would keep the gateway unhealthy.
+        is_loading: live_entries.iter().any(|entry| {
+            entry.download_count == 1
+                && matches!(entry.state, State::Downloading { .. } | State::Loading)
+        }),
+    })
+}
