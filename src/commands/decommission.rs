@@ -180,40 +180,27 @@ impl NamedWorker<'_> {
         Ok(())
     }
 
-    /// Fails if the worker is the only available one of its role.
+    /// Fails if the worker is the only available one of its role and deployment.
     async fn require_other_worker(&self) -> anyhow::Result<()> {
         let (Schedulers { urls, client, .. }, name) = (&self.schedulers, self.name);
-        let mut statuses = (self.schedulers)
+        let statuses = (self.schedulers)
             .query::<SchedulerStatus>(Method::GET, "/status")
             .await?;
-        // Only the schedulers of its deployment know its role.
-        let mut is_available_elsewhere = false;
-        for status in statuses.iter_mut().flatten() {
-            if let Some(worker) = (status.workers.iter())
-                .find(|worker| &*worker.name == name && worker.other_deployment.is_some())
-            {
-                is_available_elsewhere |= worker.condition.is_available();
-                status.workers.clear();
-            }
-        }
         let workers = statuses.iter().flatten().flat_map(|status| &status.workers);
         let (own, others): (Vec<_>, Vec<_>) = workers
             .filter(|worker| worker.condition.is_available())
             .partition(|worker| &*worker.name == name);
-        let Some(role) = own.first().map(|worker| worker.role) else {
-            ensure!(
-                !is_available_elsewhere,
-                "worker {name:?} may be the last of its role in another deployment. Add the --url \
-                 of a scheduler of that deployment, or pass --force"
-            );
+        let Some((role, deployment)) = own.first().map(|worker| (worker.role, &worker.deployment))
+        else {
             return Ok(());
         };
-        let mut has_other =
-            (others.iter()).any(|other| other.can_take_requests() && other.role == role);
+        let mut has_other = (others.iter()).any(|other| {
+            other.can_take_requests() && other.role == role && other.deployment == *deployment
+        });
         // Concurrent commands choose the same scheduler. If it has just stopped, the statuses decide.
         let ready_schedulers = statuses.iter().zip(urls).filter_map(|(status, url)| {
             let status = status.as_ref().ok()?;
-            (status.overview.is_ready && !status.workers.is_empty()).then_some((&status.name, url))
+            status.overview.is_ready.then_some((&status.name, url))
         });
         if let Some((_, url)) = ready_schedulers.min().filter(|_| has_other) {
             has_other = client

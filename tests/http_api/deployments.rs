@@ -172,11 +172,10 @@ fn workers_that_crash_and_return_with_the_other_version_change_no_answer() {
 }
 
 #[test]
-fn a_worker_is_healthy_only_with_a_scheduler_of_its_version_and_weights() {
+fn a_worker_whose_weights_differ_from_those_of_its_label_waits_until_the_label_is_free() {
     let (cluster, _) = start_pairs();
-    let _prefill = switch_version(&cluster, "prefill-1", &[]);
-    let _decode = switch_version(&cluster, "decode-1", &["model.fingerprint=other"]);
-    wait_until("the status names the deployment of both workers", || {
+    let prefill = switch_version(&cluster, "prefill-1", &[]);
+    let list_new_workers = || {
         let status: Value =
             serde_json::from_str(&fetch_admin_page(&cluster, "scheduler-0", "/status")).unwrap();
         let workers = status["workers"]
@@ -184,24 +183,22 @@ fn a_worker_is_healthy_only_with_a_scheduler_of_its_version_and_weights() {
             .unwrap()
             .iter()
             .filter(|worker| {
-                worker["other_deployment"] == "kvfleet-sim@v2" && worker["condition"] == "active"
+                worker["deployment"] == "kvfleet-sim@v2" && worker["condition"] == "active"
             });
-        (workers.count() == 2).then_some(())
+        Vec::from_iter(workers.map(|worker| worker["name"].clone()))
+    };
+    wait_until("the first worker joins", || {
+        (list_new_workers() == ["prefill-1"]).then_some(())
     });
-    assert!(!is_node_healthy(&cluster, "prefill-1"));
-
-    let _scheduler = switch_version(&cluster, "scheduler-1", &[]);
-    wait_until("the worker is healthy", || {
-        is_node_healthy(&cluster, "prefill-1").then_some(())
-    });
-    wait_until("the scheduler refuses the other weights", || {
-        let metrics = fetch_admin_page(&cluster, "scheduler-1", "/metrics");
-        let mut counts = metrics
-            .lines()
-            .filter_map(|line| line.strip_prefix("kvfleet_handshake_failures_total "));
-        (counts.next().unwrap() != "0").then_some(())
-    });
+    let _decode = switch_version(&cluster, "decode-1", &["model.fingerprint=other"]);
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(list_new_workers(), ["prefill-1"]);
     assert!(!is_node_healthy(&cluster, "decode-1"));
+
+    drop(prefill);
+    wait_until("the second worker joins", || {
+        (list_new_workers() == ["decode-1"]).then_some(())
+    });
 }
 
 #[test]

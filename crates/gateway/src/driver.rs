@@ -274,7 +274,7 @@ impl RequestContext {
         cached_tokens: Option<u32>,
     ) -> bool {
         let (tokens, outcome) = match event {
-            RequestEvent::Admitted { after } => {
+            RequestEvent::Admitted { after, .. } => {
                 if let Destination::Progress(progress) = &self.destination {
                     let progress = &mut *progress.lock();
                     progress.admitted_after = Some(after);

@@ -82,7 +82,24 @@ impl ModelConfig {
         Deployment {
             name: self.name.clone(),
             version: self.version.clone(),
+            block_tokens: self.block_tokens,
+            bytes_per_token: self.bytes_per_token,
+            digest: self.hash_weights() ^ Self::default().hash_weights(),
+            targets: None,
         }
+    }
+
+    fn hash_weights(&self) -> u64 {
+        let numbers =
+            [self.vocab_size, self.mean_output_tokens, self.engine as u32].map(u32::to_le_bytes);
+        let weights_digest = self.weights_digest.as_deref().unwrap_or_default();
+        [
+            numbers.as_flattened(),
+            self.fingerprint.as_bytes(),
+            weights_digest.as_bytes(),
+        ]
+        .into_iter()
+        .fold(0, XxHash3_64::oneshot_with_seed)
     }
 
     /// Yields `name`, and then the aliases.

@@ -1,6 +1,8 @@
 //! Names of the model versions that a cluster serves. See `journal/deployments.md`.
 
+use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -9,23 +11,104 @@ pub const DEFAULT_MODEL_NAME: &str = "kvfleet-sim";
 
 /// One version of one model.
 ///
-/// Invariant: two nodes with a control connection and equal deployments compute equal blocks and
-/// answers. The handshake refuses any other pair.
+/// Invariant: nodes with equal [`DeploymentId`]s compute equal blocks and answers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deployment {
     pub name: String,
     pub version: Option<String>,
+    pub block_tokens: u32,
+    pub bytes_per_token: u32,
+    /// A hash of the other settings that change blocks or answers. It is 0 for the default settings.
+    pub digest: u64,
+    /// No part of its identity. With `None`, a scheduler uses its own.
+    pub targets: Option<LatencyTargets>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LatencyTargets {
+    pub first_token: Duration,
+    pub token_interval: Duration,
+}
+
+/// What a scheduler tells gateways of a deployment that has workers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeploymentState {
+    pub deployment: Deployment,
+    /// It has an active worker of each role.
+    pub is_ready: bool,
+    /// Its share of the new sessions of its model, from 0 to 1.
+    pub share: f32,
+    /// The most tokens of one request that a worker of each role can hold, or 0 if unknown.
+    pub max_context_tokens: u32,
+}
+
+/// An operator's choice for one version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TrafficRule {
+    /// The rule with the highest one applies.
+    pub revision: u64,
+    /// Its share of new sessions in millionths. `None` follows its capacity.
+    pub share_millionths: Option<u32>,
+}
+
+/// A last-writer-wins register for each label, which is the `Display` form of a [`Deployment`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrafficRules(pub BTreeMap<String, TrafficRule>);
+
+impl TrafficRules {
+    pub fn get_fixed_share(&self, label: &str) -> Option<f64> {
+        Some((f64::from(self.0.get(label)?.share_millionths?) / 1e6).min(1.0))
+    }
+
+    /// `min_revision` is the wall-clock time, so that the rule also replaces ones that this node has not seen.
+    pub fn set_fixed_share(&mut self, label: &str, share: Option<f64>, min_revision: u64) {
+        let next_revision = self
+            .0
+            .get(label)
+            .map_or(0, |rule| rule.revision.saturating_add(1));
+        let rule = TrafficRule {
+            revision: next_revision.max(min_revision),
+            share_millionths: share.map(|share| (share * 1e6).round() as u32),
+        };
+        self.0.insert(label.to_owned(), rule);
+    }
+
+    /// Returns whether `other` had a newer rule.
+    pub fn merge_rules(&mut self, other: &Self) -> bool {
+        let mut has_changed = false;
+        for (label, rule) in &other.0 {
+            if self.0.get(label) < Some(rule) {
+                self.0.insert(label.clone(), *rule);
+                has_changed = true;
+            }
+        }
+        has_changed
+    }
 }
 
 /// A hash of a [`Deployment`], for the messages of each request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DeploymentId(u64);
 
 impl Deployment {
     pub fn get_id(&self) -> DeploymentId {
         let version = self.version.as_deref().unwrap_or_default();
         let name_hash = XxHash3_64::oneshot(self.name.as_bytes());
-        DeploymentId(XxHash3_64::oneshot_with_seed(name_hash, version.as_bytes()))
+        let label_hash = XxHash3_64::oneshot_with_seed(name_hash, version.as_bytes());
+        let fields = [
+            self.block_tokens.into(),
+            self.bytes_per_token.into(),
+            self.digest,
+        ]
+        .map(u64::to_le_bytes);
+        DeploymentId(XxHash3_64::oneshot_with_seed(
+            label_hash,
+            fields.as_flattened(),
+        ))
+    }
+
+    pub fn get_block_bytes(&self) -> u64 {
+        u64::from(self.block_tokens) * u64::from(self.bytes_per_token)
     }
 }
 
@@ -34,6 +117,10 @@ impl Default for Deployment {
         Self {
             name: DEFAULT_MODEL_NAME.to_owned(),
             version: None,
+            block_tokens: 512,
+            bytes_per_token: 4,
+            digest: 0,
+            targets: None,
         }
     }
 }

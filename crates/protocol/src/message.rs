@@ -6,10 +6,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbortReason, AdmissionCredit, AnswerDeltas, AttemptId, DeletionMessage, DescriptionPart,
-    GatewayReport, HandoverMessage, LeaseMessage, LookupMessage, MembershipUpdate, NodeId, Plan,
-    PlanReply, PlanRequest, PoolOrder, RejectionReason, Reservation, RoleAuthority, RoleProposal,
-    SchedulerHeartbeat, TokenBatch, TrafficSummary, WorkerReport,
+    AbortReason, AdmissionCredit, AnswerDeltas, AttemptId, DeletionMessage, DeploymentState,
+    DescriptionPart, GatewayReport, HandoverMessage, LeaseMessage, LookupMessage, MembershipUpdate,
+    NodeId, Plan, PlanReply, PlanRequest, PoolOrder, RejectionReason, Reservation, RoleAuthority,
+    RoleProposal, SchedulerHeartbeat, TokenBatch, TrafficRules, TrafficSummary, WorkerReport,
 };
 
 /// The blocks of a snapshot that the first report of a stream carries.
@@ -37,6 +37,8 @@ pub enum Message {
     ObsoleteEpoch(AttemptId),
     SchedulerHeartbeat(SchedulerHeartbeat),
     Membership(MembershipUpdate),
+    /// Sent when it changes, ahead of the heartbeat.
+    Deployments(Arc<[DeploymentState]>),
     Credit(Box<AdmissionCredit>),
     /// A pool has no worker that serves, and one is switching to it. Sent each second, so that
     /// admitted requests wait for the switch.
@@ -48,6 +50,8 @@ pub enum Message {
 
     /// Between a gateway and a scheduler.
     Lookup(Box<LookupMessage>),
+    /// The same. Gateways relay the newest rules between the schedulers.
+    TrafficRules(Box<TrafficRules>),
 
     // Gateway to worker.
     Reserve(Box<Reservation>),
@@ -96,6 +100,8 @@ pub enum Message {
     // Scheduler to worker.
     /// A clock value for the worker to echo.
     Ping(u64),
+    /// The scheduler ignores the worker for this reason.
+    JoinRefused(Box<str>),
     /// The scheduler's active workers, for [`WorkerReport::peer_worker_count`]. Sent with each ping.
     FleetSize {
         worker_count: u32,

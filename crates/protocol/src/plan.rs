@@ -54,9 +54,34 @@ pub struct PlanRequest {
     pub new_excluded_workers: Option<Arc<[NodeId]>>,
     /// Workers that rejected or aborted an earlier attempt: sources, but not participants.
     pub busy_workers: Vec<NodeId>,
+    /// The other versions of the model, among which the scheduler chooses.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_versions: Vec<RequestVersion>,
+}
+
+/// The fields of a [`PlanRequest`] that differ between the versions of a model.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RequestVersion {
+    pub deployment: DeploymentId,
+    pub chain: Chain,
+    pub prompt_tokens: u32,
 }
 
 impl PlanRequest {
+    /// Yields the request for each version alone, beginning with that of `deployment`.
+    pub fn iter_versions(&self) -> impl Iterator<Item = Self> {
+        let first = Self {
+            other_versions: Vec::new(),
+            ..self.clone()
+        };
+        std::iter::once(first.clone()).chain(self.other_versions.iter().map(move |version| Self {
+            deployment: version.deployment,
+            chain: version.chain.clone(),
+            prompt_tokens: version.prompt_tokens,
+            ..first.clone()
+        }))
+    }
+
     /// Returns whether the request continues after the loss of an attempt that had started.
     pub fn is_resumed(&self) -> bool {
         self.is_admitted && !self.is_credited
@@ -176,6 +201,8 @@ impl RefusalReason {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PlanReply {
     pub attempt: AttemptId,
+    /// The version that `result` is for.
+    pub deployment: DeploymentId,
     pub result: Result<Arc<Plan>, RefusalReason>,
 }
 
@@ -189,15 +216,14 @@ pub struct SchedulerHeartbeat {
     pub is_index_complete: bool,
     /// Workers that it can plan with now.
     pub active_worker_count: u32,
-    /// The most tokens of one request that a worker of each role can hold, or 0 if unknown.
-    pub max_context_tokens: u32,
 }
 
-/// A gateway's share of the fleet's headroom, within which it admits requests whose plans are late.
-/// It replaces the gateway's earlier credit.
+/// A gateway's share of a deployment's headroom, within which it admits requests whose plans are late.
+/// It replaces the gateway's earlier credit for that deployment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct AdmissionCredit {
+    pub deployment: DeploymentId,
     /// Uncached tokens.
     pub prefill_tokens: u64,
     /// Context tokens.

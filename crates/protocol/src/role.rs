@@ -55,10 +55,8 @@ pub enum RoleAuthority {
     #[default]
     Standby,
     /// It is starting, or reaches no worker of one role.
-    Unready,
-    /// It plans another deployment than the worker's, and proposes no role.
     #[serde(other)]
-    OtherDeployment,
+    Unready,
 }
 
 /// A worker accepts a proposal only from the reachable scheduler with the first [`RoleAuthority`], for its current

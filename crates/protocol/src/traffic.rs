@@ -4,14 +4,19 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::DeploymentId;
+
 const BUCKET_COUNT: usize = 32;
 const FIRST_BUCKET_SECONDS: f64 = 0.01;
 const BUCKETS_PER_DOUBLING: f64 = 3.0;
 
-/// The completed requests of one gateway since its previous summary, or a sum of such summaries.
+/// The admitted requests of one gateway and deployment since its previous summary, or a sum of such summaries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct TrafficSummary {
+    pub deployment: DeploymentId,
+    /// Admitted requests that did not complete.
+    pub failed_count: u64,
     pub completed_count: u64,
     /// Completed within the latency targets.
     pub good_count: u64,
@@ -43,6 +48,7 @@ impl TrafficSummary {
 
     pub fn add_summary(&mut self, other: &Self) {
         self.completed_count = self.completed_count.saturating_add(other.completed_count);
+        self.failed_count = self.failed_count.saturating_add(other.failed_count);
         self.good_count = self.good_count.saturating_add(other.good_count);
         self.prompt_tokens = self.prompt_tokens.saturating_add(other.prompt_tokens);
         self.cached_tokens = self.cached_tokens.saturating_add(other.cached_tokens);

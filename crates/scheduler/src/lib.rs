@@ -15,6 +15,7 @@ pub mod status;
 mod table;
 pub mod telemetry;
 mod topology;
+mod versions;
 mod workers;
 
 pub use driver::run_scheduler;
@@ -22,3 +23,5 @@ pub use state_machine::Scheduler;
 
 /// A worker's position in the scheduler's tables. Indices are dense, and reused after removal.
 pub type WorkerIndex = u32;
+/// The same for a deployment.
+pub type DeploymentIndex = u16;

@@ -26,6 +26,8 @@ pub struct DevicePrices {
 /// The prices that a later request can expect: the means of recent ones.
 #[derive(Clone, Copy, Debug)]
 pub struct PriceForecast {
+    /// The size of the blocks that the prices are for.
+    pub block_bytes: f64,
     pub prefill: DevicePrices,
     pub decode: DevicePrices,
     /// The cost of one block on the shared links, if a later request of this session needs it from the

@@ -84,6 +84,22 @@ pub struct RoleSummary {
     pub switching_seconds: u64,
 }
 
+impl std::iter::Sum for RoleSummary {
+    fn sum<I: Iterator<Item = Self>>(summaries: I) -> Self {
+        summaries.fold(Self::default(), |total, next| Self {
+            elastic_worker_count: total.elastic_worker_count + next.elastic_worker_count,
+            switching_worker_count: total.switching_worker_count + next.switching_worker_count,
+            needed_prefill_workers: total.needed_prefill_workers + next.needed_prefill_workers,
+            needed_decode_workers: total.needed_decode_workers + next.needed_decode_workers,
+            recommended_prefill_workers: total.recommended_prefill_workers
+                + next.recommended_prefill_workers,
+            recommended_decode_workers: total.recommended_decode_workers
+                + next.recommended_decode_workers,
+            switching_seconds: total.switching_seconds + next.switching_seconds,
+        })
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RoleSwitchStatus {
     pub worker: Arc<str>,
@@ -291,9 +307,9 @@ pub struct WorkerStatus {
     #[serde(flatten)]
     pub location: Location,
     pub role: Role,
-    /// Its deployment, unless this scheduler plans that. `role` is then `auto`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub other_deployment: Option<String>,
+    /// `name@version`.
+    #[serde(default)]
+    pub deployment: String,
     /// The role that an elastic worker is switching to.
     #[serde(default)]
     pub next_role: Option<Role>,

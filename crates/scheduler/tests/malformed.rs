@@ -42,14 +42,16 @@ fn a_chain_that_exceeds_its_prompt_resets_the_gateway_and_books_nothing() {
 }
 
 #[test]
-fn a_request_of_another_deployment_resets_the_gateway_and_books_nothing() {
+fn a_request_of_an_unknown_deployment_is_refused_and_books_nothing() {
     let mut harness = Harness::new();
     start_workers(&mut harness);
     let mut request = harness.create_request(&extend_chain(&[], 1, 10));
     harness.config.model.version = Some("v2".to_owned());
     Arc::make_mut(&mut request).deployment = harness.config.model.get_deployment().get_id();
-    harness.receive_message(GATEWAY, Message::PlanRequest(request));
-    assert!(is_reset(&harness, GATEWAY));
+    assert_eq!(
+        harness.plan_request(request),
+        Err(kvfleet_protocol::RefusalReason::Unavailable)
+    );
     assert_eq!(harness.scheduler.get_overview().booking_count, 0);
 }
 

@@ -245,7 +245,7 @@ impl Clients {
             RequestEvent::Failed(Failure::EngineFailed | Failure::EngineRejected(_))
         );
         let error = match event {
-            RequestEvent::Admitted { after } => {
+            RequestEvent::Admitted { after, .. } => {
                 return client.record.record_response(Some(id), Some(after), false);
             }
             RequestEvent::Tokens(_) => return,
@@ -452,6 +452,9 @@ impl Clients {
         let submission = Box::new(Submission {
             id,
             arrived_at: now,
+            deployment: self.plan.model.get_deployment().get_id(),
+            block_tokens: self.plan.model.block_tokens,
+            other_versions: Vec::new(),
             prompt,
             limits: attempt.limits,
             scope: CacheScope::new(&tenant.name, None),

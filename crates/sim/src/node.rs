@@ -305,6 +305,7 @@ impl<E: PayloadMode> Shard<E> {
                 Message::PlanReply(PlanReply {
                     attempt,
                     result: Err(_),
+                    ..
                 }),
             ) = &command
             {

@@ -7,7 +7,7 @@ use kvfleet_config::Config;
 use kvfleet_protocol::{
     AbortReason, AttemptId, CacheScope, Chain, DataDirectory, DeletionMessage, FetchReply,
     FetchRequest, FlowMessage, HandoverMessage, Message, NetworkCommand, NetworkEvent, NodeId,
-    Role, RoleAuthority, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
+    Role, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
 };
 use kvfleet_store::{SsdErasure, SsdWrite, Store};
 
@@ -506,10 +506,7 @@ impl<E: Engine> Worker<E> {
             ..
         } = message
         {
-            // A worker that no scheduler plans with must not pass its health check.
-            if authority != RoleAuthority::OtherDeployment {
-                self.startup.record_gateway_count(now, gateway_count);
-            }
+            self.startup.record_gateway_count(now, gateway_count);
             self.role.set_scheduler_authority(scheduler, authority);
         }
         match message {

@@ -453,10 +453,9 @@ fn format_workers(workers: &[WorkerStatus], is_all: bool) -> String {
         let mut row = [
             format_node_name(&worker.name, &worker.location),
             worker.address.to_string(),
-            match (&worker.other_deployment, worker.next_role) {
-                (Some(deployment), _) => escape_controls(deployment),
-                (None, Some(next)) => format!("{} -> {}", worker.role.as_str(), next.as_str()),
-                (None, None) => worker.role.as_str().to_owned(),
+            match worker.next_role {
+                Some(next) => format!("{} -> {}", worker.role.as_str(), next.as_str()),
+                None => worker.role.as_str().to_owned(),
             },
             format_state(worker.condition, worker.absent_seconds),
             format_ratio(usage.load_ratio),

@@ -1,6 +1,6 @@
 //! Reports a gateway's state to the schedulers, and answers or relays their request lookups.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,8 +29,6 @@ pub(crate) struct Reporter {
     log: Arc<RequestLog>,
     overload: OverloadDetector,
     schedulers: BTreeMap<NodeId, SchedulerView>,
-    /// They send this gateway no heartbeats, but are not absent.
-    other_deployment_schedulers: BTreeSet<NodeId>,
 }
 
 impl Reporter {
@@ -40,18 +38,11 @@ impl Reporter {
             log,
             overload: OverloadDetector::default(),
             schedulers: BTreeMap::new(),
-            other_deployment_schedulers: BTreeSet::new(),
         }
     }
 
     pub fn observe_event(&mut self, now: Timestamp, event: &NetworkEvent, endpoint: &mut Endpoint) {
         match event {
-            NetworkEvent::Connected {
-                peer,
-                scheduler_rank: Some(_),
-            } if peer.deployment != endpoint.info().deployment => {
-                self.other_deployment_schedulers.insert(peer.id);
-            }
             NetworkEvent::Connected {
                 peer,
                 scheduler_rank: Some(_),
@@ -71,7 +62,6 @@ impl Reporter {
             }
             NetworkEvent::Disconnected(peer) => {
                 self.schedulers.remove(peer);
-                self.other_deployment_schedulers.remove(peer);
             }
             NetworkEvent::Received(peer, Message::SchedulerHeartbeat(heartbeat)) => {
                 if let Some(view) = self.schedulers.get_mut(peer) {
@@ -120,9 +110,7 @@ impl Reporter {
 
     fn send_reports(&self, now: Timestamp, endpoint: &mut Endpoint) {
         let manager = self.status.get_manager_status();
-        let mut listed = endpoint.list_schedulers();
-        listed
-            .retain(|(_, id)| id.is_none_or(|id| !self.other_deployment_schedulers.contains(&id)));
+        let listed = endpoint.list_schedulers();
         for &receiver in self.schedulers.keys() {
             let others = listed.iter().filter(|(_, id)| *id != Some(receiver));
             let describe_scheduler = |(address, id): &(String, Option<NodeId>)| ListedScheduler {

@@ -85,26 +85,35 @@ impl<C> RequestManager<C> {
     /// latency targets cover.
     pub(super) fn can_use_credit(&self, now: Timestamp, slot: usize) -> bool {
         let request = &self.requests[slot];
-        let (targets, submission) = (&self.config, &request.submission);
-        let decode_time =
-            (targets.token_interval_target).saturating_mul(submission.limits.max_tokens);
-        self.credit.can_admit(now, submission.scope.tenant)
-            && now + targets.first_token_target + decode_time <= request.get_failure_time()
+        let (targets, submission) = (self.get_targets(slot), &request.submission);
+        let decode_time = (targets.token_interval).saturating_mul(submission.limits.max_tokens);
+        self.credits
+            .get(&self.select_default_version(slot))
+            .is_some_and(|credit| credit.can_admit(now, submission.scope.tenant))
+            && now + targets.first_token + decode_time <= request.get_failure_time()
             && self.is_ready()
     }
 
     /// Returns the charged tokens.
     fn charge_credit(&mut self, now: Timestamp, slot: usize) -> u32 {
-        let prompt = &self.requests[slot].submission.prompt;
-        let token_count = prompt.get_token_count(self.block_tokens);
-        self.credit.charge_tokens(now, token_count);
+        let deployment = self.select_default_version(slot);
+        let submission = &mut self.requests[slot].submission;
+        submission.select_version(deployment);
+        let token_count = submission.count_prompt_tokens();
+        self.credits
+            .entry(deployment)
+            .or_default()
+            .charge_tokens(now, token_count);
         self.counters.credited_count += 1;
         token_count
     }
 
     pub(super) fn settle_credit(&mut self, slot: usize) {
-        if let Admission::Admitted { charged_tokens } = &mut self.requests[slot].admission {
-            self.credit.settle_charge(std::mem::take(charged_tokens));
+        let request = &mut self.requests[slot];
+        if let Admission::Admitted { charged_tokens } = &mut request.admission
+            && let Some(credit) = self.credits.get_mut(&request.submission.deployment)
+        {
+            credit.settle_charge(std::mem::take(charged_tokens));
         }
     }
 
@@ -114,6 +123,7 @@ impl<C> RequestManager<C> {
         request.history.unplaced_attempt_count = 0;
         if !request.is_admitted() {
             request.admission = Admission::Admitted { charged_tokens };
+            request.submission.other_versions = Vec::new();
             let after = now - request.submission.arrived_at;
             self.requests.push_event(slot, QueuedEvent::Admitted(after));
         }

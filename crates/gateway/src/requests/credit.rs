@@ -39,6 +39,10 @@ impl CreditAccount {
         now < self.expires_at && self.unplanned_tokens + self.planned_tokens < self.granted_tokens
     }
 
+    pub fn has_unsettled_charge(&self) -> bool {
+        self.unplanned_tokens > 0
+    }
+
     pub fn can_admit(&self, now: Timestamp, tenant: TenantId) -> bool {
         self.has_balance(now) && !self.shed_tenants.contains(&tenant)
     }

@@ -47,10 +47,16 @@ impl<C> RequestManager<C> {
             self.deletions.get_log_view(),
             &mut self.requests[slot].submission,
         );
-        let prompt = Arc::make_mut(&mut submission.prompt);
-        bind_cache_policy(prompt, &mut self.random, self.block_tokens);
-        prompt.set_owner(view.log.get_owner(submission.scope));
-        prompt.log_position = Some(view.get_position().into());
+        let (owner, position) = (
+            view.log.get_owner(submission.scope),
+            Arc::new(view.get_position()),
+        );
+        for (prompt, block_tokens) in submission.iter_prompts_mut() {
+            let prompt = Arc::make_mut(prompt);
+            bind_cache_policy(prompt, &mut self.random, block_tokens);
+            prompt.set_owner(owner);
+            prompt.log_position = Some(position.clone());
+        }
         if token.is_none() {
             self.assign_random_epoch(slot);
         }
@@ -70,12 +76,15 @@ impl<C> RequestManager<C> {
     }
 
     pub(super) fn assign_random_epoch(&mut self, slot: usize) {
-        let prompt = Arc::make_mut(&mut self.requests[slot].submission.prompt);
-        prompt.log_position = None;
-        prompt.set_owner(BlockOwner {
-            epoch: self.random.random(),
-            ..prompt.owner
-        });
+        let epoch = self.random.random();
+        for (prompt, _) in self.requests[slot].submission.iter_prompts_mut() {
+            let prompt = Arc::make_mut(prompt);
+            prompt.log_position = None;
+            prompt.set_owner(BlockOwner {
+                epoch,
+                ..prompt.owner
+            });
+        }
     }
 
     pub(super) fn handle_obsolete_epoch(&mut self, now: Timestamp, attempt: AttemptId) {

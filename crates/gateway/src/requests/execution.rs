@@ -32,7 +32,7 @@ impl<C> RequestManager<C> {
             return;
         };
         if std::mem::take(&mut request.attempt.participants[index].is_pending) {
-            request.count_reported_prefill(computed_tokens, self.block_tokens);
+            request.count_reported_prefill(computed_tokens);
             if !request.attempt.has_pending_participant() {
                 let decode_worker = request.attempt.participants[0].worker;
                 self.open_lease(now, slot, true);

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    CacheScope, FinishReason, GatewayState, LeaseTerms, NetworkCommand, OutputLimits, Prompt,
-    RefusalReason, RequestId, Timestamp,
+    CacheScope, DeploymentId, FinishReason, GatewayState, LeaseTerms, NetworkCommand, OutputLimits,
+    Prompt, RefusalReason, RequestId, Timestamp,
 };
 use strum::IntoEnumIterator;
 
@@ -29,7 +29,12 @@ pub struct Submission {
     pub id: RequestId,
     /// When the request's last byte arrived. The refusal cutoff and the deadline start here.
     pub arrived_at: Timestamp,
+    /// The version for which `prompt` is hashed, and its block size.
+    pub deployment: DeploymentId,
+    pub block_tokens: u32,
     pub prompt: Arc<Prompt>,
+    /// The scheduler chooses among these and `deployment`. Without any, that one serves at any share.
+    pub other_versions: Vec<PromptVersion>,
     pub limits: OutputLimits,
     /// A stop string or stop token can end the answer.
     pub has_stop_condition: bool,
@@ -44,6 +49,29 @@ pub struct Submission {
     pub resumption: Option<Resumption>,
     /// Present if another gateway may attach to the answer, or revoke it.
     pub lease: Option<LeaseTerms>,
+}
+
+/// The fields of a [`Submission`] that differ between the versions of a model.
+#[derive(Clone, Debug)]
+pub struct PromptVersion {
+    pub deployment: DeploymentId,
+    pub block_tokens: u32,
+    pub prompt: Arc<Prompt>,
+}
+
+impl Submission {
+    /// Yields each version's prompt and block size.
+    pub(super) fn iter_prompts_mut(&mut self) -> impl Iterator<Item = (&mut Arc<Prompt>, u32)> {
+        let others = self
+            .other_versions
+            .iter_mut()
+            .map(|other| (&mut other.prompt, other.block_tokens));
+        std::iter::once((&mut self.prompt, self.block_tokens)).chain(others)
+    }
+
+    pub(super) fn count_prompt_tokens(&self) -> u32 {
+        self.prompt.get_token_count(self.block_tokens)
+    }
 }
 
 /// What a client knows of the first attempt of a request.
@@ -141,6 +169,8 @@ pub enum RequestEvent<'a> {
     /// `after` runs from arrival.
     Admitted {
         after: Duration,
+        /// The version that computes the whole answer.
+        deployment: DeploymentId,
     },
     /// At least one token, and not the last.
     Tokens(&'a [u32]),

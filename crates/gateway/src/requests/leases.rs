@@ -159,7 +159,7 @@ impl<C> RequestManager<C> {
             fencing_token: request.lease.fencing_token,
             prompt: (!request.output.is_empty()).then(|| request.submission.prompt.clone()),
             limits: request.submission.limits,
-            cached_tokens: request.get_cached_tokens(self.block_tokens),
+            cached_tokens: request.get_cached_tokens(),
             tokens: request.output.clone(),
             deltas: Vec::new(),
         };

@@ -11,6 +11,7 @@ mod admission;
 mod attempt;
 mod credit;
 mod deletions;
+mod deployments;
 mod epochs;
 mod execution;
 mod interface;
@@ -31,15 +32,15 @@ mod table;
 mod tests;
 mod workers;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_config::{Config, RequestsConfig};
 use kvfleet_protocol::{
-    BlockKey, BlockOwner, CacheScope, DeletionRequest, DeploymentId, FinishReason, GatewayState,
-    Message, Namespace, NetworkCommand, NetworkEvent, NodeId, OutputLimits, Prompt, RequestId,
-    TenantId, Timestamp,
+    BlockKey, BlockOwner, CacheScope, DeletionRequest, DeploymentId, DeploymentState, FinishReason,
+    GatewayState, Message, Namespace, NetworkCommand, NetworkEvent, NodeId, OutputLimits, Prompt,
+    RequestId, TenantId, Timestamp, TrafficRules,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -70,20 +71,21 @@ type CommandQueue = VecDeque<NetworkCommand>;
 /// Owns every open request. `C` is the driver's per-request context.
 pub struct RequestManager<C> {
     config: RequestsConfig,
-    deployment: DeploymentId,
-    block_tokens: u32,
+    own_deployment: DeploymentId,
+    deployments: Arc<[DeploymentState]>,
+    /// Those of `deployments`.
+    deployment_ids: Vec<DeploymentId>,
+    traffic_rules: TrafficRules,
     progress_timeout: Duration,
     /// The least time for which the deletion log keeps a record.
     log_retention: Duration,
     random: Xoshiro256PlusPlus,
     requests: RequestTable<C>,
     schedulers: SchedulerSet,
-    /// They share only the deletion log with this gateway.
-    other_deployment_schedulers: BTreeSet<NodeId>,
     workers: WorkerLinks,
     readiness: Readiness,
     round_trip: RoundTripEstimate,
-    credit: CreditAccount,
+    credits: BTreeMap<DeploymentId, CreditAccount>,
     deletions: Deletions,
     retry_budget: RetryBudget,
     /// When a scheduler last said that a worker is switching to an empty pool.
@@ -101,8 +103,10 @@ impl<C> RequestManager<C> {
     pub fn new(config: &Config, seed: u64) -> Self {
         Self {
             config: config.requests.clone(),
-            deployment: config.model.get_deployment().get_id(),
-            block_tokens: config.model.block_tokens,
+            own_deployment: config.model.get_deployment().get_id(),
+            deployments: Arc::default(),
+            deployment_ids: Vec::new(),
+            traffic_rules: TrafficRules::default(),
             progress_timeout: config.worker.stream_interval
                 + MIN_PROGRESS_TIMEOUT
                     .max(config.requests.token_interval_target * PROGRESS_TIMEOUT_TOKENS),
@@ -110,11 +114,10 @@ impl<C> RequestManager<C> {
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             requests: RequestTable::new(),
             schedulers: SchedulerSet::default(),
-            other_deployment_schedulers: BTreeSet::new(),
             workers: WorkerLinks::default(),
             readiness: Readiness::default(),
             round_trip: RoundTripEstimate::default(),
-            credit: CreditAccount::default(),
+            credits: BTreeMap::new(),
             deletions: Deletions::default(),
             retry_budget: RetryBudget::default(),
             last_refill_notice_at: Timestamp::ZERO,
@@ -145,29 +148,32 @@ impl<C> RequestManager<C> {
         token_count: u32,
         context: C,
     ) {
-        let block_count = token_count / self.block_tokens;
-        // An estimate computes nothing. Its keys are inverted, so that no prompt waits for its blocks.
-        let keys = (submission.prompt.chain.iter())
-            .map(|key| !u128::from_le_bytes(key.0))
-            .chain(std::iter::repeat_with(|| self.random.random()))
-            .take(block_count as usize)
-            .map(BlockKey::from_bits);
-        submission.prompt = Arc::new(Prompt {
-            namespace: Namespace::default(),
-            cache_policy: submission.prompt.cache_policy,
-            request_nonce: submission.prompt.request_nonce,
-            owner: Default::default(),
-            log_position: None,
-            chain: keys.collect(),
-            block_seeds: vec![0; block_count as usize],
-            last_prefix_hash: [0; 32],
-            tail: vec![0; (token_count % self.block_tokens) as usize],
-            engine_input: None,
-        });
+        for (prompt, block_tokens) in submission.iter_prompts_mut() {
+            let block_count = token_count / block_tokens;
+            // An estimate computes nothing. Its keys are inverted, so that no prompt waits for its blocks.
+            let keys = (prompt.chain.iter())
+                .map(|key| !u128::from_le_bytes(key.0))
+                .chain(std::iter::repeat_with(|| self.random.random()))
+                .take(block_count as usize)
+                .map(BlockKey::from_bits);
+            *prompt = Arc::new(Prompt {
+                namespace: Namespace::default(),
+                cache_policy: prompt.cache_policy,
+                request_nonce: prompt.request_nonce,
+                owner: Default::default(),
+                log_position: None,
+                chain: keys.collect(),
+                block_seeds: vec![0; block_count as usize],
+                last_prefix_hash: [0; 32],
+                tail: vec![0; (token_count % block_tokens) as usize],
+                engine_input: None,
+            });
+        }
         self.open_request(now, submission, PromptState::Estimated, context);
     }
 
     /// Replaces the estimate of an open request by its prompt and the limits and timeout that fit it.
+    /// A request with several versions must have been admitted, and `prompt` is for the admitted one.
     pub fn provide_prompt(
         &mut self,
         now: Timestamp,
@@ -182,7 +188,7 @@ impl<C> RequestManager<C> {
         let request = &mut self.requests[slot];
         if request.is_estimate() {
             let (estimate, exact) = (&request.submission.prompt, Arc::make_mut(&mut prompt));
-            epochs::bind_cache_policy(exact, &mut self.random, self.block_tokens);
+            epochs::bind_cache_policy(exact, &mut self.random, request.submission.block_tokens);
             exact.set_owner(estimate.owner);
             exact.log_position.clone_from(&estimate.log_position);
             request.prompt_state = PromptState::Exact {
@@ -264,10 +270,6 @@ impl<C> RequestManager<C> {
             NetworkEvent::Received(peer, message) => {
                 if self.schedulers.record_message(now, peer, &message) {
                     self.handle_scheduler_message(now, peer, message);
-                } else if let Message::Deletion(message) = message
-                    && self.other_deployment_schedulers.contains(&peer)
-                {
-                    self.deletions.handle_message(now, peer, *message);
                 }
             }
             NetworkEvent::Connected {
@@ -275,10 +277,11 @@ impl<C> RequestManager<C> {
                 scheduler_rank,
             } => match scheduler_rank {
                 Some(rank) => {
-                    if peer.deployment.get_id() == self.deployment {
-                        self.schedulers.insert(now, peer.id, rank);
-                    } else {
-                        self.other_deployment_schedulers.insert(peer.id);
+                    self.schedulers.insert(now, peer.id, rank);
+                    if !self.traffic_rules.0.is_empty() {
+                        let message = Message::TrafficRules(self.traffic_rules.clone().into());
+                        self.commands
+                            .push_back(NetworkCommand::Send(peer.id, message));
                     }
                     self.deletions.add_scheduler(peer.id);
                 }
@@ -291,12 +294,11 @@ impl<C> RequestManager<C> {
                 self.schedulers.set_rank(peer, rank);
             }
             NetworkEvent::Disconnected(peer) if self.schedulers.remove(peer) => {
-                self.credit.revoke_grant(peer);
+                self.credits
+                    .values_mut()
+                    .for_each(|credit| credit.revoke_grant(peer));
                 self.deletions.remove_scheduler(now, peer);
                 self.workers.remove_scheduler(peer, &mut self.commands);
-            }
-            NetworkEvent::Disconnected(peer) if self.other_deployment_schedulers.remove(&peer) => {
-                self.deletions.remove_scheduler(now, peer);
             }
             NetworkEvent::Disconnected(peer) => self.handle_worker_lost(now, peer),
         }
@@ -350,7 +352,7 @@ impl<C> RequestManager<C> {
     pub fn poll_output(&mut self) -> Option<Output<'_, C>> {
         match (self.commands.pop_front()).or_else(|| self.deletions.poll_command()) {
             Some(command) => Some(Output::Network(command)),
-            None => self.requests.poll_event(self.block_tokens),
+            None => self.requests.poll_event(),
         }
     }
 
@@ -361,8 +363,11 @@ impl<C> RequestManager<C> {
     pub fn get_status(&self, now: Timestamp) -> ManagerStatus {
         ManagerStatus {
             is_ready: self.is_ready(),
-            has_credit: self.credit.has_balance(now) && self.is_ready(),
-            max_context_tokens: self.schedulers.max_context_tokens,
+            has_credit: self.credits.values().any(|credit| credit.has_balance(now))
+                && self.is_ready(),
+            max_context_tokens: self
+                .find_deployment(self.own_deployment)
+                .map_or(0, |state| state.max_context_tokens),
             state: self.get_state(),
             counters: self.counters,
         }
@@ -392,9 +397,14 @@ impl<C> RequestManager<C> {
             Message::Deletion(message) => self.deletions.handle_message(now, scheduler, *message),
             Message::PlanReply(reply) => self.handle_plan_reply(now, scheduler, reply),
             Message::ObsoleteEpoch(attempt) => self.handle_obsolete_epoch(now, attempt),
+            Message::Deployments(_) | Message::SchedulerHeartbeat(_) => self.update_deployments(),
+            Message::TrafficRules(rules) => self.relay_traffic_rules(&rules),
             Message::PoolRefilling => self.last_refill_notice_at = now,
             Message::Credit(credit) if self.schedulers.can_grant_credit(now, scheduler) => {
-                self.credit.accept_grant(now, scheduler, *credit);
+                self.credits
+                    .entry(credit.deployment)
+                    .or_default()
+                    .accept_grant(now, scheduler, *credit);
             }
             _ => {}
         }
@@ -473,8 +483,11 @@ impl<C> RequestManager<C> {
     /// The one terminal transition.
     fn finish_request(&mut self, now: Timestamp, slot: usize, event: QueuedEvent) {
         if let QueuedEvent::Completed(..) = event {
-            let request = &self.requests[slot];
-            (self.summary).record_completion(now, request, &self.config, self.block_tokens);
+            let targets = self.get_targets(slot);
+            (self.summary).record_completion(now, &self.requests[slot], targets);
+        } else if let QueuedEvent::Failed(_) = event {
+            self.summary
+                .record_failure(now, self.requests[slot].submission.deployment);
         }
         self.settle_credit(slot);
         self.abandon_attempt(now, slot);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kvfleet_model::extend_prompt;
 use kvfleet_protocol::{
     AttemptId, Message, NodeId, OutputLimits, Plan, PlanReply, PlanRequest, RefusalReason,
-    RejectionReason, Reservation, Timestamp,
+    RejectionReason, RequestVersion, Reservation, Timestamp,
 };
 use smallvec::SmallVec;
 
@@ -33,25 +33,27 @@ impl<C> RequestManager<C> {
     /// Starts the next attempt of a request that has no live one.
     pub(super) fn request_plan(&mut self, now: Timestamp, slot: usize) {
         self.check_epoch(slot);
+        let targets = self.get_targets(slot);
         let request = &mut self.requests[slot];
         let submission = &request.submission;
         let prompt = if request.output.is_empty() {
             submission.prompt.clone()
         } else {
-            let prompt = extend_prompt(&submission.prompt, &request.output, self.block_tokens);
+            let prompt =
+                extend_prompt(&submission.prompt, &request.output, submission.block_tokens);
             Arc::new(prompt)
         };
         request.attempt.id.number += 1;
         request.attempt.offset = request.output.len() as u32;
         request.history.unplaced_attempt_count += 1;
         request.attempt.asked_at = now;
-        let mut first_token_budget = (submission.arrived_at + self.config.first_token_target) - now;
+        let mut first_token_budget = (submission.arrived_at + targets.first_token) - now;
         if request.is_admitted() {
             first_token_budget = first_token_budget.max(RESUMED_FIRST_TOKEN_BUDGET);
         }
         let plan_request = PlanRequest {
             attempt: request.attempt.id,
-            deployment: self.deployment,
+            deployment: submission.deployment,
             tenant: submission.scope.tenant,
             salt: prompt.owner.scope.salt,
             deletion_epoch: prompt.owner.epoch,
@@ -62,7 +64,7 @@ impl<C> RequestManager<C> {
                 PromptState::Exact { estimate_chain } => estimate_chain.clone(),
                 PromptState::Estimated => None,
             },
-            prompt_tokens: prompt.get_token_count(self.block_tokens),
+            prompt_tokens: prompt.get_token_count(submission.block_tokens),
             limits: submission
                 .limits
                 .subtract_tokens(request.attempt.offset)
@@ -75,6 +77,13 @@ impl<C> RequestManager<C> {
             excluded_workers: self.workers.get_excluded_workers().clone(),
             new_excluded_workers: None,
             busy_workers: request.history.avoided_workers.to_vec(),
+            other_versions: Vec::from_iter(submission.other_versions.iter().map(|other| {
+                RequestVersion {
+                    deployment: other.deployment,
+                    chain: other.prompt.chain.clone(),
+                    prompt_tokens: other.prompt.get_token_count(other.block_tokens),
+                }
+            })),
         };
         request.attempt.placement = Some(Box::new(Placement {
             prompt,
@@ -177,8 +186,12 @@ impl<C> RequestManager<C> {
             Ok(plan) => {
                 self.schedulers
                     .cancel_bookings(placement, &mut self.commands);
+                placement.booking_schedulers.push(scheduler);
+                if !self.accept_version(slot, reply.deployment) {
+                    return self.retry_placement(now, slot);
+                }
                 self.settle_credit(slot);
-                self.reserve_workers(now, slot, scheduler, plan);
+                self.reserve_workers(now, slot, plan);
             }
             Err(RefusalReason::Unavailable) => {
                 let is_reply_expected = !placement.booking_schedulers.is_empty();
@@ -195,7 +208,7 @@ impl<C> RequestManager<C> {
         }
     }
 
-    fn reserve_workers(&mut self, now: Timestamp, slot: usize, scheduler: NodeId, plan: Arc<Plan>) {
+    fn reserve_workers(&mut self, now: Timestamp, slot: usize, plan: Arc<Plan>) {
         let assignments = std::iter::once(&plan.decode).chain(&plan.prefill);
         let workers = assignments.map(|assignment| assignment.worker);
         let is_usable = workers.clone().all(|worker| self.workers.is_usable(worker));
@@ -204,7 +217,6 @@ impl<C> RequestManager<C> {
         let Some(placement) = &mut request.attempt.placement else {
             return;
         };
-        placement.booking_schedulers.push(scheduler);
         if !is_usable {
             return self.retry_placement(now, slot);
         }
@@ -212,7 +224,7 @@ impl<C> RequestManager<C> {
         request.attempt.asked_at = now;
         let reservation = Reservation {
             attempt: request.attempt.id,
-            deployment: self.deployment,
+            deployment: placement.plan_request.deployment,
             tenant: placement.plan_request.tenant,
             prompt: placement.prompt.clone(),
             plan: plan.clone(),

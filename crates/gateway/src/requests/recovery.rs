@@ -120,7 +120,7 @@ impl<C> RequestManager<C> {
         };
         let is_pending = request.attempt.participants.remove(index).is_pending;
         if is_pending && request.phase == Phase::Prefilling {
-            request.count_unreported_prefill(self.block_tokens);
+            request.count_unreported_prefill();
         }
         let phase = request.phase;
         self.workers
@@ -137,7 +137,7 @@ impl<C> RequestManager<C> {
     /// Abandons a started attempt and continues from the prompt plus the tokens already relayed.
     pub(super) fn migrate_request(&mut self, now: Timestamp, slot: usize) {
         if self.requests[slot].attempt.has_pending_participant() {
-            self.requests[slot].count_unreported_prefill(self.block_tokens);
+            self.requests[slot].count_unreported_prefill();
         }
         self.abandon_attempt(now, slot);
         let request = &mut self.requests[slot];

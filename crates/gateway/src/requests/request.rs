@@ -167,11 +167,11 @@ impl<C> Request<C> {
             && (self.attempt.placement.as_ref()).is_some_and(|placement| placement.is_estimate)
     }
 
-    pub fn get_cached_tokens(&self, block_tokens: u32) -> u32 {
+    pub fn get_cached_tokens(&self) -> u32 {
         if let Some(cached_tokens) = self.history.leased_cached_tokens {
             return cached_tokens;
         }
-        let prompt_tokens = self.submission.prompt.get_token_count(block_tokens);
+        let prompt_tokens = self.submission.count_prompt_tokens();
         prompt_tokens.saturating_sub(
             self.history
                 .computed_tokens
@@ -180,12 +180,14 @@ impl<C> Request<C> {
     }
 
     /// Accounts for the `token_count` tokens that one prefill worker of the live attempt has computed.
-    pub fn count_reported_prefill(&mut self, token_count: u32, block_tokens: u32) {
+    pub fn count_reported_prefill(&mut self, token_count: u32) {
         let Some(placement) = &mut self.attempt.placement else {
             return;
         };
-        let planned_count = token_count
-            .min(placement.count_planned_tokens(block_tokens) - placement.reported_tokens);
+        let planned_count = token_count.min(
+            placement.count_planned_tokens(self.submission.block_tokens)
+                - placement.reported_tokens,
+        );
         placement.reported_tokens += planned_count;
         let suffix_tokens = placement.reported_tokens;
         self.history.unplanned_tokens =
@@ -202,9 +204,11 @@ impl<C> Request<C> {
     /// Accounts for a started attempt that ends before its prefill workers have all reported.
     /// The next attempt may find their blocks cached, although they were computed for this
     /// request, so every token that the plan did not find cached counts as computed.
-    pub fn count_unreported_prefill(&mut self, block_tokens: u32) {
+    pub fn count_unreported_prefill(&mut self) {
         if let Some(placement) = &self.attempt.placement {
-            self.count_computed_suffix(placement.count_planned_tokens(block_tokens));
+            self.count_computed_suffix(
+                placement.count_planned_tokens(self.submission.block_tokens),
+            );
         }
     }
 

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    AttemptId, Message, NetworkCommand, NodeId, Plan, PlanRequest, SchedulerHeartbeat, Timestamp,
+    AttemptId, DeploymentState, Message, NetworkCommand, NodeId, Plan, PlanRequest,
+    SchedulerHeartbeat, Timestamp,
 };
 
 use super::CommandQueue;
@@ -33,6 +34,7 @@ struct SchedulerLink {
     id: NodeId,
     rank: u32,
     heartbeat: SchedulerHeartbeat,
+    deployments: Arc<[DeploymentState]>,
     connected_at: Timestamp,
     last_received_at: Timestamp,
     /// When a plan request timed out, if no reply has come since. Heartbeats do not clear this,
@@ -93,8 +95,6 @@ pub(super) struct SchedulerSet {
     /// The earliest time of the next batch of shared plans.
     next_share_at: Timestamp,
     has_unsent_plans: bool,
-    /// The largest of the ready schedulers. It stays while none is ready.
-    pub max_context_tokens: u32,
 }
 
 impl SchedulerSet {
@@ -103,6 +103,7 @@ impl SchedulerSet {
             id,
             rank,
             heartbeat: SchedulerHeartbeat::default(),
+            deployments: Arc::default(),
             connected_at: now,
             last_received_at: now,
             reply_overdue_since: None,
@@ -144,13 +145,8 @@ impl SchedulerSet {
             link.round_trip.add_sample(now - asked_at);
         }
         match message {
-            Message::SchedulerHeartbeat(heartbeat) => {
-                link.heartbeat = *heartbeat;
-                let limits = self
-                    .iter_ready_heartbeats()
-                    .map(|ready| ready.max_context_tokens);
-                self.max_context_tokens = limits.max().unwrap_or(self.max_context_tokens);
-            }
+            Message::SchedulerHeartbeat(heartbeat) => link.heartbeat = *heartbeat,
+            Message::Deployments(states) => link.deployments = states.clone(),
             Message::PlanReply(_) | Message::ObsoleteEpoch(_) => link.reply_overdue_since = None,
             _ => {}
         }
@@ -181,6 +177,18 @@ impl SchedulerSet {
 
     fn iter_ready_heartbeats(&self) -> impl Iterator<Item = SchedulerHeartbeat> {
         (self.links.iter().map(|link| link.heartbeat)).filter(|heartbeat| heartbeat.is_ready)
+    }
+
+    pub fn iter_ids(&self) -> impl Iterator<Item = NodeId> {
+        self.links.iter().map(|link| link.id)
+    }
+
+    /// Yields the deployments of each ready scheduler.
+    pub fn iter_deployments(&self) -> impl Iterator<Item = &DeploymentState> {
+        self.links
+            .iter()
+            .filter(|link| link.heartbeat.is_ready)
+            .flat_map(|link| link.deployments.iter())
     }
 
     /// Returns the most workers that any ready scheduler can plan with.

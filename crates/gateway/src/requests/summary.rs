@@ -1,9 +1,9 @@
 //! The outcomes that a gateway reports to the schedulers, for their live page.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kvfleet_config::RequestsConfig;
-use kvfleet_protocol::{Timestamp, TrafficSummary};
+use kvfleet_protocol::{DeploymentId, LatencyTargets, Timestamp, TrafficSummary};
 
 use super::request::Request;
 
@@ -14,8 +14,8 @@ const MAX_GOOD_GAP: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct OutcomeSummary {
-    summary: TrafficSummary,
-    /// `None` while `summary` is empty.
+    summaries: BTreeMap<DeploymentId, TrafficSummary>,
+    /// `None` while `summaries` is empty.
     due_at: Option<Timestamp>,
 }
 
@@ -24,22 +24,32 @@ impl OutcomeSummary {
         &mut self,
         now: Timestamp,
         request: &Request<C>,
-        targets: &RequestsConfig,
-        block_tokens: u32,
+        targets: LatencyTargets,
     ) {
         let first_token_after = request.delivery.first_at - request.submission.arrived_at;
         let interval_count = request.output.len() as u32 - 1;
-        let is_good = first_token_after <= targets.first_token_target
+        let is_good = first_token_after <= targets.first_token
             && request.delivery.last_at - request.delivery.first_at
-                <= targets.token_interval_target * interval_count
+                <= targets.token_interval * interval_count
             && request.delivery.max_gap <= MAX_GOOD_GAP;
-        self.summary.record_first_token(first_token_after);
-        self.summary.record_completion(
-            request.submission.prompt.get_token_count(block_tokens),
-            request.get_cached_tokens(block_tokens),
+        let summary = self.get_summary_mut(now, request.submission.deployment);
+        summary.record_first_token(first_token_after);
+        summary.record_completion(
+            request.submission.count_prompt_tokens(),
+            request.get_cached_tokens(),
             is_good,
         );
+    }
+
+    pub fn record_failure(&mut self, now: Timestamp, deployment: DeploymentId) {
+        self.get_summary_mut(now, deployment).failed_count += 1;
+    }
+
+    fn get_summary_mut(&mut self, now: Timestamp, deployment: DeploymentId) -> &mut TrafficSummary {
         self.due_at.get_or_insert(now + SUMMARY_INTERVAL);
+        let summary = self.summaries.entry(deployment).or_default();
+        summary.deployment = deployment;
+        summary
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
@@ -47,7 +57,9 @@ impl OutcomeSummary {
     }
 
     pub fn take_due_summary(&mut self, now: Timestamp) -> Option<TrafficSummary> {
-        self.due_at.take_if(|due_at| *due_at <= now)?;
-        Some(std::mem::take(&mut self.summary))
+        self.due_at.filter(|&due_at| due_at <= now)?;
+        let (_, summary) = self.summaries.pop_first()?;
+        self.due_at.take_if(|_| self.summaries.is_empty());
+        Some(summary)
     }
 }

@@ -138,7 +138,7 @@ impl<C> RequestTable<C> {
     }
 
     #[inline]
-    pub fn poll_event(&mut self, block_tokens: u32) -> Option<Output<'_, C>> {
+    pub fn poll_event(&mut self) -> Option<Output<'_, C>> {
         if let Some(slot) = self.delivered_slot.take() {
             self.requests.remove(slot);
         }
@@ -151,12 +151,15 @@ impl<C> RequestTable<C> {
         };
         let request = &mut self.requests[slot];
         let event = match event {
-            QueuedEvent::Admitted(after) => RequestEvent::Admitted { after },
+            QueuedEvent::Admitted(after) => RequestEvent::Admitted {
+                after,
+                deployment: request.submission.deployment,
+            },
             QueuedEvent::Tokens(range) => RequestEvent::Tokens(&request.output[range]),
             QueuedEvent::Completed(start, finish_reason) => RequestEvent::Completed {
                 tokens: &request.output[start..],
                 finish_reason,
-                cached_tokens: request.get_cached_tokens(block_tokens),
+                cached_tokens: request.get_cached_tokens(),
                 started_attempt_count: request.history.started_attempt_count,
             },
             QueuedEvent::Refused(refusal) => RequestEvent::Refused(refusal),
@@ -167,7 +170,7 @@ impl<C> RequestTable<C> {
         Some(Output::Request {
             id: request.attempt.id.request,
             received_tokens: &request.output,
-            cached_tokens: (event.is_terminal()).then(|| request.get_cached_tokens(block_tokens)),
+            cached_tokens: (event.is_terminal()).then(|| request.get_cached_tokens()),
             context: &mut request.context,
             event,
         })

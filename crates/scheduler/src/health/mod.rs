@@ -310,7 +310,7 @@ impl HealthMonitor {
                 return;
             }
         }
-        let counts = workers.get_role_counts(workers[worker].role);
+        let counts = workers.get_role_counts(workers[worker].deployment, workers[worker].role);
         let max_share = match severity {
             Severity::Intermittent => MAX_INTERMITTENT_SHARE,
             Severity::Unusable => MAX_DEGRADED_SHARE,
@@ -345,7 +345,12 @@ impl HealthMonitor {
                 && recovery.marginal_count as f64 <= MAX_RECOVERY_MARGINAL_SHARE * fetch_count
                 && (recovery.fetch_counts.iter()).all(|count| *count >= MIN_RECOVERY_FETCHES);
             // With no healthy worker of its role left, it is better than nothing.
-            if has_recovered || workers.get_role_counts(workers[worker].role).healthy == 0 {
+            if has_recovered
+                || workers
+                    .get_role_counts(workers[worker].deployment, workers[worker].role)
+                    .healthy
+                    == 0
+            {
                 self.evidence[worker] = Evidence::default();
                 workers.restore_worker(now, worker);
                 self.reachability.remove_worker(worker);

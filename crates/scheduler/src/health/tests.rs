@@ -60,7 +60,7 @@ impl Fleet {
             location.domain = (worker / size).to_string().parse().unwrap();
         }
         self.workers
-            .insert(get_id(worker), get_role(worker), &location);
+            .insert(get_id(worker), 0, get_role(worker), &location);
         (self.workers).update_state(worker, |state| state.suspension = None);
         (self.monitor).add_worker(worker);
     }
@@ -268,14 +268,17 @@ fn a_partial_partition_leaves_each_request_a_group_that_it_can_use() {
     ] {
         let exclusions = BTreeSet::from_iter((0..64).map(|document| {
             let bits = u128::from(mix(document));
-            graph.list_excluded_workers(&PlanRequest {
-                chain: [BlockKey::from_bits(bits << 64 | bits)]
-                    .into_iter()
-                    .collect(),
-                excluded_workers: list_ids(unreachable).into(),
-                busy_workers: list_ids(busy),
-                ..PlanRequest::default()
-            })
+            graph.list_excluded_workers(
+                &PlanRequest {
+                    chain: [BlockKey::from_bits(bits << 64 | bits)]
+                        .into_iter()
+                        .collect(),
+                    excluded_workers: list_ids(unreachable).into(),
+                    busy_workers: list_ids(busy),
+                    ..PlanRequest::default()
+                },
+                0,
+            )
         }));
         let expected = BTreeSet::from_iter(expected_exclusions.iter().copied().map(list_ids));
         assert_eq!(exclusions, expected, "{unreachable:?}, {busy:?}");
@@ -289,8 +292,12 @@ impl Fleet {
             excluded_workers: (reachable_count..self.serving_count).map(get_id).collect(),
             ..PlanRequest::default()
         };
-        let excluded =
-            (self.monitor.reachability).exclude_workers(get_id(1000), &request, &mut self.workers);
+        let excluded = (self.monitor.reachability).exclude_workers(
+            get_id(1000),
+            &request,
+            0,
+            &mut self.workers,
+        );
         Vec::from_iter((0..reachable_count).filter(|&worker| {
             self.workers[worker].can_take_attempts() && !excluded.contains(get_id(worker))
         }))

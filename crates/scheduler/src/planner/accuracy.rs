@@ -37,7 +37,6 @@ impl PredictionErrors {
 pub struct Accuracy {
     first_token_target: f64,
     margin_share: f64,
-    pub errors: PredictionErrors,
 }
 
 impl Accuracy {
@@ -45,7 +44,6 @@ impl Accuracy {
         Self {
             first_token_target,
             margin_share: MARGIN_STEP_SHARE,
-            errors: PredictionErrors::default(),
         }
     }
 
@@ -54,11 +52,16 @@ impl Accuracy {
         self.margin_share * self.first_token_target
     }
 
-    pub fn record_first_token(&mut self, prediction: Prediction, time: f64) {
+    pub fn record_first_token(
+        &mut self,
+        prediction: Prediction,
+        time: f64,
+        errors: &mut PredictionErrors,
+    ) {
         let error = time - prediction.first_token_time;
         let bucket = PredictionErrors::UPPER_BOUNDS.partition_point(|&bound| bound < error);
-        self.errors.counts[bucket] += 1;
-        self.errors.sum_seconds += error;
+        errors.counts[bucket] += 1;
+        errors.sum_seconds += error;
         // A wider margin would not have prevented a larger error, which a fault causes.
         let is_missed = time > prediction.latest_time
             && error < self.first_token_target * MAX_MARGIN_SHARE * 2.0;

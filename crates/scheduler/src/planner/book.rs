@@ -6,11 +6,11 @@ use kvfleet_model::SPLIT_OVERHEAD;
 use kvfleet_protocol::{Assignment, FetchStep, Plan, PlanRequest, Tier};
 use smallvec::SmallVec;
 
-use super::Planner;
 use super::bookings::{Booking, Participant};
 use super::context::{ChainSources, Delays};
 use super::links::{LinkIndex, iter_path};
 use super::load::{BookedSequence, PrefillJob, Transfer};
+use super::{LocatedRequest, Planner};
 use crate::WorkerIndex;
 
 /// An admitted booking that no report ends expires this long after twice its predicted time.
@@ -38,6 +38,9 @@ struct PlanBooking<'a> {
     now: f64,
     request: &'a PlanRequest,
     plan: &'a Plan,
+    block_tokens: u32,
+    block_bytes: f64,
+    margin_seconds: f64,
     sources: &'a ChainSources<'a>,
     /// When the workers receive their reservations, from which the plan's times count.
     origin_time: f64,
@@ -79,7 +82,7 @@ impl PlanBooking<'_> {
     fn create_transfer(&self, assignment: &Assignment, block_count: u32) -> Transfer {
         Transfer {
             attempt: self.request.attempt,
-            block_count,
+            byte_count: f64::from(block_count) * self.block_bytes,
             release_time: self.start_time,
             supply_time: self.start_time,
             latest_end: self
@@ -94,22 +97,27 @@ impl Planner {
     pub(super) fn book_plan(
         &mut self,
         now: f64,
-        request: &PlanRequest,
+        located: &LocatedRequest,
         plan: &Plan,
         sources: &ChainSources,
         origin: PlanOrigin,
     ) -> Booking {
+        let (request, deployment) = (&*located.request, located.deployment);
+        let margin_seconds = self.deployments[deployment as usize]
+            .accuracy
+            .get_margin_seconds();
+        let load = self.fleet.get_view(deployment);
         let predicted_seconds = plan.predicted_first_token_after.as_secs_f64();
         let (is_admitted, lendable_seconds) = match origin {
             PlanOrigin::Shared => (true, 0.0),
             PlanOrigin::Own { .. } if request.is_resumed() => (false, 0.0),
             PlanOrigin::Own { mut budget_seconds } => {
                 // Workers see an extended budget only in a prediction beyond the target.
-                if predicted_seconds <= self.first_token_target {
-                    budget_seconds = budget_seconds.min(self.first_token_target);
+                if predicted_seconds <= load.targets.first_token_seconds {
+                    budget_seconds = budget_seconds.min(load.targets.first_token_seconds);
                 }
                 let spare_seconds = budget_seconds.min(plan.first_token_limit.as_secs_f64())
-                    - self.accuracy.get_margin_seconds()
+                    - margin_seconds
                     - predicted_seconds;
                 (false, spare_seconds * LENDABLE_SHARE)
             }
@@ -120,6 +128,9 @@ impl Planner {
             now,
             request,
             plan,
+            block_tokens: load.block_tokens,
+            block_bytes: load.block_bytes as f64,
+            margin_seconds,
             sources,
             origin_time: decision_time + delays.get_reservation_seconds(),
             start_time: decision_time + delays.get_start_seconds(),
@@ -172,6 +183,7 @@ impl Planner {
         }
         Booking {
             attempt: request.attempt,
+            deployment,
             chain: request.chain.clone(),
             estimate_chain: request.estimate_chain.clone(),
             participants: booking.participants,
@@ -196,8 +208,9 @@ impl Planner {
         let is_last = position + 1 == plan.prefill.len();
         let has_tail = is_last && !self.fleet[worker].decode.engine.decodes_tail;
         let tail_tokens =
-            f64::from(u32::from(has_tail) * (request.prompt_tokens % self.block_tokens));
-        let count_tokens = |blocks| f64::from(blocks) * f64::from(self.block_tokens) + tail_tokens;
+            f64::from(u32::from(has_tail) * (request.prompt_tokens % booking.block_tokens));
+        let count_tokens =
+            |blocks| f64::from(blocks) * f64::from(booking.block_tokens) + tail_tokens;
         let overhead = if plan.prefill.len() > 1 {
             SPLIT_OVERHEAD
         } else {
@@ -208,9 +221,8 @@ impl Planner {
         let compute_seconds =
             speed.predict_seconds(count_tokens(block_count), end_tokens) * overhead;
         let latency_seconds = plan.predicted_first_token_after.as_secs_f64();
-        let spare_seconds = request.first_token_budget.as_secs_f64()
-            - latency_seconds
-            - self.accuracy.get_margin_seconds();
+        let spare_seconds =
+            request.first_token_budget.as_secs_f64() - latency_seconds - booking.margin_seconds;
         let ready_time = booking.get_ready_time(assignment);
         let promised_time = booking.get_promised_time(assignment);
         let job = PrefillJob {
@@ -225,7 +237,9 @@ impl Planner {
             latency_seconds,
             finish_time: booking.start_time,
         };
-        (self.fleet.prefill_usage).add_amount(booking.now, compute_seconds);
+        let deployment = self.fleet[worker].state.deployment;
+        (self.fleet.deployments[deployment as usize].prefill_usage)
+            .add_amount(booking.now, compute_seconds);
         self.fleet.update_worker(booking.now, worker, |view, _| {
             view.prefill.book_job(booking.start_time, job);
         });
@@ -264,7 +278,7 @@ impl Planner {
             if block_count > 0 {
                 let end_time =
                     self.book_source(booking, assignment, step, [source, worker], block_count);
-                received.block_count += block_count;
+                received.byte_count += f64::from(block_count) * booking.block_bytes;
                 received.supply_time = received.supply_time.max(end_time);
             }
         }
@@ -309,7 +323,9 @@ impl Planner {
             booking.senders.push(source);
         }
         let mut transfer = booking.create_transfer(reader, block_count);
-        let block_seconds = self.fleet[source].egress.seconds_per_block;
+        let block_seconds = self.fleet[source]
+            .egress
+            .convert_to_seconds(booking.block_bytes);
         let mut in_flight = booking.sources.get_in_flight_sources().iter();
         let in_flight =
             in_flight.find(|other| other.worker == source && other.blocks.end >= step.blocks.end);
@@ -337,7 +353,7 @@ impl Planner {
                 (read_times.chain(arrival_time)).fold(stored.supply_time, f64::max);
             let stored_end = self.book_path(booking, ends, stored);
             let burst_seconds = f64::from(booking.last_computed_blocks) * block_seconds;
-            transfer.block_count = computed_blocks;
+            transfer.byte_count = f64::from(computed_blocks) * booking.block_bytes;
             transfer.supply_time =
                 (participant.ready_time + burst_seconds).min(booking.get_ready_time(reader));
             return self.book_path(booking, ends, transfer).max(stored_end);

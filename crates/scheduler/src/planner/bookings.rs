@@ -9,9 +9,9 @@ use smallvec::SmallVec;
 
 use super::accuracy::Prediction;
 use super::links::LinkIndex;
-use crate::WorkerIndex;
 use crate::chain::count_common_blocks;
 use crate::prefetch::prefetch_value;
+use crate::{DeploymentIndex, WorkerIndex};
 
 /// The time between checks of a booking. One that is not admitted at its first check expires.
 const CHECK_INTERVAL_SECONDS: f64 = 1.0;
@@ -32,6 +32,7 @@ pub struct Participant {
 #[derive(Clone, Debug)]
 pub struct Booking {
     pub attempt: AttemptId,
+    pub deployment: DeploymentIndex,
     pub chain: Chain,
     /// As in [`PlanRequest`].
     pub estimate_chain: Option<Chain>,
@@ -65,6 +66,8 @@ struct Bucket([(u32, DefaultKey); BOOKINGS_PER_BUCKET]);
 pub struct Bookings {
     entries: SlotMap<DefaultKey, Booking>,
     keys: FxHashMap<AttemptId, DefaultKey>,
+    /// Keyed by [`DeploymentIndex`].
+    counts: Vec<usize>,
     /// A lossy table of the keys of `iter_checkpoints`. Entries are overwritten, never removed:
     /// a lost one costs a computation that could have been shared.
     buckets: Vec<Bucket>,
@@ -76,6 +79,7 @@ impl Default for Bookings {
         Self {
             entries: SlotMap::new(),
             keys: FxHashMap::default(),
+            counts: Vec::new(),
             buckets: vec![Bucket::default(); BUCKET_COUNT],
             checks: VecDeque::new(),
         }
@@ -100,6 +104,10 @@ impl Bookings {
         self.entries.len()
     }
 
+    pub fn get_deployment_count(&self, deployment: DeploymentIndex) -> usize {
+        self.counts.get(deployment as usize).copied().unwrap_or(0)
+    }
+
     pub fn contains(&self, attempt: AttemptId) -> bool {
         self.keys.contains_key(&attempt)
     }
@@ -122,6 +130,9 @@ impl Bookings {
 
     /// The booking's attempt must not have another.
     pub fn insert(&mut self, now: f64, booking: Booking) {
+        let deployment = booking.deployment as usize;
+        self.counts.resize(self.counts.len().max(deployment + 1), 0);
+        self.counts[deployment] += 1;
         let key = self.entries.insert(booking);
         let chains = self.entries[key].iter_chains();
         for (bucket, fingerprint) in chains.flat_map(|chain| iter_checkpoints(chain)) {
@@ -150,7 +161,9 @@ impl Bookings {
     }
 
     pub fn remove(&mut self, attempt: AttemptId) -> Option<Booking> {
-        self.entries.remove(self.keys.remove(&attempt)?)
+        let booking = self.entries.remove(self.keys.remove(&attempt)?)?;
+        self.counts[booking.deployment as usize] -= 1;
+        Some(booking)
     }
 
     /// Visits the newest bookings that share the most blocks with `chain`, and that block count.

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::LocatedRequest;
 use super::bookings::Bookings;
 use super::links::SharedLinks;
-use super::load::{Fleet, get_certain_tokens};
+use super::load::{Fleet, FleetView, get_certain_tokens};
 use crate::WorkerIndex;
 use crate::index::{BlockIndex, SharedIndex};
 use crate::topology::{AreaIndex, LocationIndex};
@@ -207,15 +207,16 @@ pub struct PlanContext<'a> {
     pub now: f64,
     pub request: &'a PlanRequest,
     pub block_tokens: u32,
+    pub block_bytes: f64,
     pub first_token_target: f64,
     pub delays: Delays,
     /// The part of the first-token budget that a plan leaves for the error of its prediction.
     pub margin_seconds: f64,
-    /// The plans that have not started to decode.
+    /// The deployment's plans that have not started to decode.
     pub booking_count: usize,
     /// Requests are queueing for the planner.
     pub is_backlogged: bool,
-    pub fleet: &'a Fleet,
+    pub fleet: FleetView<'a>,
     pub links: &'a SharedLinks,
     pub sources: &'a ChainSources<'a>,
     pub sampled_workers: &'a [WorkerIndex],
@@ -226,6 +227,10 @@ pub struct PlanContext<'a> {
 impl PlanContext<'_> {
     pub fn get_block_count(&self) -> u32 {
         self.request.chain.len() as u32
+    }
+
+    pub fn count_bytes(&self, block_count: u32) -> f64 {
+        f64::from(block_count) * self.block_bytes
     }
 
     /// Returns the tokens to compute if `cached_blocks` blocks need not be.
@@ -283,6 +288,7 @@ impl PlanContext<'_> {
     pub fn is_candidate(&self, worker: WorkerIndex, role: Role) -> bool {
         let state = &self.fleet[worker].state;
         state.role == role
+            && state.deployment == self.sources.located.deployment
             && state.can_take_attempts()
             && state.get_weight(self.now) > self.min_weight
             && self.sources.is_usable(state)

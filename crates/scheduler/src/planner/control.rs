@@ -1,11 +1,12 @@
-//! What admission credit and role changes read from the planner.
+//! What admission credit, role changes and the choice of a version read from the planner.
+//! A caller on another thread can name a deployment that the planner has not added yet.
 
 use std::time::Duration;
 
-use kvfleet_protocol::{TenantId, Timestamp};
+use kvfleet_protocol::{BlockKey, Role, TenantId, Timestamp};
 
 use super::Planner;
-use crate::WorkerIndex;
+use crate::{DeploymentIndex, WorkerIndex};
 
 /// The share of the first-token target for which unplanned work may fill a prefill queue. The rest
 /// covers the stall that delays its plan, and its handoff.
@@ -49,7 +50,47 @@ pub struct DecodeOccupancy {
     pub deferred_slack_seconds: f64,
 }
 
+/// The capacity of one deployment's available workers, and its use.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DeploymentUsage {
+    /// Prefill tokens per second, and decode token steps per second.
+    pub capacities: [f64; 2],
+    /// The booked share of the prefill time within the first-token target.
+    pub prefill_queue_share: f64,
+    /// The share of the decode memory that a new sequence cannot have.
+    pub decode_memory_share: f64,
+}
+
 impl Planner {
+    /// Returns `None` unless `deployment` has an available worker of each role.
+    pub fn get_usage(
+        &self,
+        now: Timestamp,
+        deployment: DeploymentIndex,
+    ) -> Option<DeploymentUsage> {
+        let fleet = self.fleet.deployments.get(deployment as usize)?;
+        let (totals, seconds) = (&fleet.totals, fleet.targets.first_token_seconds);
+        let is_ready = fleet.count_workers(Role::Prefill) * fleet.count_workers(Role::Decode) > 0.0;
+        is_ready.then(|| DeploymentUsage {
+            capacities: [
+                totals.prefill_tokens_per_second,
+                totals.decode_token_steps_per_second,
+            ],
+            prefill_queue_share: 1.0
+                - fleet.predict_idle_prefill_tokens(now.as_secs_f64(), seconds)
+                    / (totals.prefill_tokens_per_second * seconds),
+            decode_memory_share: 1.0
+                - totals.decode_available_tokens / totals.decode_capacity_tokens,
+        })
+    }
+
+    /// Returns the longest prefix of `chain` that a booked plan brings to its workers.
+    pub fn count_booked_blocks(&self, chain: &[BlockKey]) -> u32 {
+        let mut max_count = 0;
+        (self.bookings).visit_overlapping(chain, |_, count| max_count = max_count.max(count));
+        max_count
+    }
+
     pub fn predict_decode_occupancy(
         &self,
         now: Timestamp,
@@ -69,18 +110,25 @@ impl Planner {
         occupancy.unwrap_or_default()
     }
 
-    pub fn get_headroom(&self, now: Timestamp) -> Headroom {
-        let (now, fleet) = (now.as_secs_f64(), &self.fleet);
-        let seconds = self.first_token_target * HEADROOM_TARGET_SHARE;
+    pub fn get_headroom(&self, now: Timestamp, deployment: DeploymentIndex) -> Headroom {
+        let Some(planner) = self.deployments.get(deployment as usize) else {
+            return Headroom::default();
+        };
+        let (now, fleet) = (now.as_secs_f64(), self.fleet.get_view(deployment));
+        let seconds = fleet.targets.first_token_seconds * HEADROOM_TARGET_SHARE;
         Headroom {
             prefill_tokens: fleet.predict_idle_prefill_tokens(now, seconds) as u64,
             decode_tokens: fleet.totals.decode_headroom_tokens as u64,
-            shed_tenants: self.policy.list_shed_tenants(now, fleet),
+            shed_tenants: planner.policy.list_shed_tenants(now, fleet),
         }
     }
 
     /// Only the `kvfleet` policy tracks demand.
-    pub fn get_demand_totals(&self) -> DemandTotals {
-        self.policy.get_demand_totals()
+    pub fn get_demand_totals(&self, deployment: DeploymentIndex) -> DemandTotals {
+        self.deployments
+            .get(deployment as usize)
+            .map_or_else(DemandTotals::default, |planner| {
+                planner.policy.get_demand_totals()
+            })
     }
 }

@@ -19,19 +19,20 @@ use std::time::Duration;
 
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
-    AttemptId, AttemptUpdate, Plan, PlanRequest, RefusalReason, RemoteSource, Role, TenantId,
-    Timestamp, WorkerProfile, WorkerReport,
+    AttemptId, AttemptUpdate, Deployment, LatencyTargets, Plan, RefusalReason, RemoteSource, Role,
+    TenantId, Timestamp, WorkerProfile, WorkerReport,
 };
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
 use smallvec::SmallVec;
 
-use crate::WorkerIndex;
 use crate::index::SharedIndex;
 use crate::prices::PriceForecast;
 use crate::status::LinkUsage;
 use crate::topology::AreaIndex;
+use crate::versions::VersionSelector;
 use crate::workers::WorkerState;
+use crate::{DeploymentIndex, WorkerIndex};
 pub use accuracy::PredictionErrors;
 use accuracy::{Accuracy, Prediction};
 use book::PlanOrigin;
@@ -40,8 +41,8 @@ use context::{ChainSources, Delays, PlanContext, SAMPLED_WORKERS_PER_ROLE};
 use control::DemandTotals;
 pub use control::Headroom;
 use links::{LinkIndex, SharedLinks, iter_path};
-use load::Fleet;
 pub(crate) use load::{DecayingRate, RecentSamples};
+use load::{DeploymentLoad, Fleet, FleetView, Targets};
 use policies::{CacheAwarePolicy, KvfleetPolicy, LeastLoadedPolicy};
 pub use task::{Decision, LocatedRequest, PlannerTask};
 
@@ -68,7 +69,7 @@ trait Policy: Send {
     }
 
     /// Returns the tenants whose demand exceeds their share of an overloaded resource.
-    fn list_shed_tenants(&self, _now: f64, _fleet: &Fleet) -> Vec<TenantId> {
+    fn list_shed_tenants(&self, _now: f64, _fleet: FleetView) -> Vec<TenantId> {
         Vec::new()
     }
 }
@@ -108,15 +109,23 @@ pub enum ShedCause {
     Cost,
 }
 
-pub struct Planner {
+/// What one deployment's requests have taught the planner. Its load is in [`Fleet::deployments`].
+struct DeploymentPlanner {
     policy: Box<dyn Policy>,
+    accuracy: Accuracy,
+}
+
+pub struct Planner {
+    config: Config,
+    /// Keyed by [`DeploymentIndex`].
+    deployments: Vec<DeploymentPlanner>,
+    pub versions: VersionSelector,
     /// The baselines do not know of blocks in flight.
     uses_in_flight_blocks: bool,
-    block_tokens: u32,
-    first_token_target: f64,
+
     /// The link time of one slice of a transfer.
     forwarding_seconds: f64,
-    accuracy: Accuracy,
+    prediction_errors: PredictionErrors,
     fleet: Fleet,
     links: SharedLinks,
     bookings: Bookings,
@@ -127,32 +136,58 @@ fn convert_to_duration(seconds: f64) -> Duration {
     Duration::from_nanos((seconds * 1e9) as u64)
 }
 
+fn create_policy(config: &Config) -> Box<dyn Policy> {
+    match config.policy.name {
+        PolicyName::Kvfleet => Box::new(KvfleetPolicy::new(config)),
+        PolicyName::Mooncake => Box::new(CacheAwarePolicy::new(
+            config.policy.balancing_threshold,
+            config.policy.deduplicate_ssd_writes,
+        )),
+        PolicyName::LocalCache => Box::new(CacheAwarePolicy::new(f64::INFINITY, false)),
+        PolicyName::LeastLoaded => Box::new(LeastLoadedPolicy),
+    }
+}
+
 impl Planner {
+    /// The deployment of `config` gets index 0.
     pub fn new(config: &Config, seed: u64) -> Self {
         let mut rng = PlannerRng::seed_from_u64(seed);
-        let policy: Box<dyn Policy> = match config.policy.name {
-            PolicyName::Kvfleet => Box::new(KvfleetPolicy::new(config)),
-            PolicyName::Mooncake => Box::new(CacheAwarePolicy::new(
-                config.policy.balancing_threshold,
-                config.policy.deduplicate_ssd_writes,
-            )),
-            PolicyName::LocalCache => Box::new(CacheAwarePolicy::new(f64::INFINITY, false)),
-            PolicyName::LeastLoaded => Box::new(LeastLoadedPolicy),
-        };
-        Self {
-            policy,
+        let mut planner = Self {
+            config: config.clone(),
+            deployments: Vec::new(),
+            versions: VersionSelector::default(),
             uses_in_flight_blocks: config.policy.name == PolicyName::Kvfleet,
-            block_tokens: config.model.block_tokens,
-            first_token_target: config.requests.first_token_target.as_secs_f64(),
             forwarding_seconds: config.worker.transfer_quantum.as_secs_f64(),
-            accuracy: Accuracy::new(config.requests.first_token_target.as_secs_f64()),
-            fleet: Fleet::new(config, rng.random()),
-            links: SharedLinks::new(
-                config.model.get_block_bytes(),
-                config.requests.first_token_target.as_secs_f64() / 2.0,
-            ),
+            prediction_errors: PredictionErrors::default(),
+            fleet: Fleet::new(config.policy.name == PolicyName::Kvfleet, rng.random()),
+            links: SharedLinks::new(config.requests.first_token_target.as_secs_f64() / 2.0),
             bookings: Bookings::default(),
             rng,
+        };
+        planner.add_deployment(0, &config.model.get_deployment());
+        planner
+    }
+
+    fn add_deployment(&mut self, index: DeploymentIndex, deployment: &Deployment) {
+        let targets = deployment.targets.unwrap_or(LatencyTargets {
+            first_token: self.config.requests.first_token_target,
+            token_interval: self.config.requests.token_interval_target,
+        });
+        let targets = Targets {
+            first_token_seconds: targets.first_token.as_secs_f64(),
+            token_interval_seconds: targets.token_interval.as_secs_f64(),
+        };
+        let is_replacement = (index as usize) < self.deployments.len();
+        self.deployments.push(DeploymentPlanner {
+            policy: create_policy(&self.config),
+            accuracy: Accuracy::new(targets.first_token_seconds),
+        });
+        self.fleet
+            .deployments
+            .push(DeploymentLoad::new(deployment, targets));
+        if is_replacement {
+            self.deployments.swap_remove(index as usize);
+            self.fleet.deployments.swap_remove(index as usize);
         }
     }
 
@@ -211,11 +246,14 @@ impl Planner {
                 };
                 let time = self.fleet[worker].decode.estimate_step_end_time(at_step);
                 if let Some(prediction) = booking.prediction {
-                    self.accuracy.record_first_token(prediction, time);
+                    self.deployments[booking.deployment as usize]
+                        .accuracy
+                        .record_first_token(prediction, time, &mut self.prediction_errors);
                 }
                 // Transfers that were booked at an obsolete rate have ended long before their bookings.
                 let ready_time = booking.participants.last().map(|entry| entry.ready_time);
-                if ready_time > Some(time + self.first_token_target / 2.0) {
+                let targets = self.fleet.get_view(booking.deployment).targets;
+                if ready_time > Some(time + targets.first_token_seconds / 2.0) {
                     self.cancel_transfers(&booking);
                 }
             }
@@ -230,34 +268,37 @@ impl Planner {
         index: &SharedIndex,
         explanation: &mut Explanation,
     ) -> Result<Plan, RefusalReason> {
-        let request = &*located.request;
-        let sampled_workers = self.sample_workers();
+        let (request, deployment) = (&*located.request, located.deployment);
+        let sampled_workers = self.sample_workers(deployment);
         let sources = self.prepare_attempt(now, located, index);
-        let min_weight = self.select_min_weight(now, request, &sources);
+        let min_weight = self.select_min_weight(now, located, &sources);
         let delays = Delays::new(request, self.forwarding_seconds);
+        let fleet = self.fleet.get_view(deployment);
+        let DeploymentPlanner { policy, accuracy } = &mut self.deployments[deployment as usize];
         let context = PlanContext {
             now: now.as_secs_f64(),
             request,
-            block_tokens: self.block_tokens,
-            first_token_target: self.first_token_target,
+            block_tokens: fleet.block_tokens,
+            block_bytes: fleet.block_bytes as f64,
+            first_token_target: fleet.targets.first_token_seconds,
             delays,
-            margin_seconds: self.accuracy.get_margin_seconds(),
-            booking_count: self.bookings.get_count(),
+            margin_seconds: accuracy.get_margin_seconds(),
+            booking_count: self.bookings.get_deployment_count(deployment),
             is_backlogged: now - located.received_at > BACKLOGGED_WAIT,
-            fleet: &self.fleet,
+            fleet,
             links: &self.links,
             sources: &sources,
             sampled_workers: &sampled_workers,
             min_weight: min_weight.ok_or(RefusalReason::Unavailable)?,
         };
-        let mut plan = self.policy.plan(&context, &mut self.rng, explanation)?;
+        let mut plan = policy.plan(&context, &mut self.rng, explanation)?;
         if !self.links.is_flat() {
             self.add_remote_sources(&mut plan, &sources);
         }
         let now = now.as_secs_f64();
         let budget_seconds = f64::from(explanation.first_token_budget_seconds);
         let origin = PlanOrigin::Own { budget_seconds };
-        let mut booking = self.book_plan(now, request, &plan, &sources, origin);
+        let mut booking = self.book_plan(now, located, &plan, &sources, origin);
         booking.prediction = (!request.is_admitted).then_some(Prediction {
             first_token_time: now + plan.predicted_first_token_after.as_secs_f64(),
             latest_time: now + budget_seconds,
@@ -305,7 +346,7 @@ impl Planner {
     ) {
         let sources = self.prepare_attempt(now, located, index);
         let now = now.as_secs_f64();
-        let booking = self.book_plan(now, &located.request, plan, &sources, PlanOrigin::Shared);
+        let booking = self.book_plan(now, located, plan, &sources, PlanOrigin::Shared);
         self.bookings.insert(now, booking);
     }
 
@@ -350,18 +391,26 @@ impl Planner {
     }
 
     pub fn get_prediction_errors(&self) -> PredictionErrors {
-        self.accuracy.errors
+        self.prediction_errors
     }
 
     pub fn get_booking_count(&self) -> u64 {
         self.bookings.get_count() as u64
     }
 
-    fn sample_workers(&mut self) -> SmallVec<[WorkerIndex; 2 * SAMPLED_WORKERS_PER_ROLE]> {
+    fn sample_workers(
+        &mut self,
+        deployment: DeploymentIndex,
+    ) -> SmallVec<[WorkerIndex; 2 * SAMPLED_WORKERS_PER_ROLE]> {
         let mut workers = SmallVec::new();
         for role in [Role::Prefill, Role::Decode] {
             for position in 0..SAMPLED_WORKERS_PER_ROLE {
-                if let Some(worker) = self.fleet.get_ranking(role).sample_worker(&mut self.rng) {
+                if let Some(worker) = self
+                    .fleet
+                    .get_view(deployment)
+                    .get_ranking(role)
+                    .sample_worker(&mut self.rng)
+                {
                     // Most decisions price only the first.
                     if position == 0 {
                         self.fleet.prefetch_worker(worker);
@@ -378,9 +427,10 @@ impl Planner {
     fn select_min_weight(
         &mut self,
         now: Timestamp,
-        request: &PlanRequest,
+        located: &LocatedRequest,
         sources: &ChainSources,
     ) -> Option<f64> {
+        let (request, fleet) = (&*located.request, self.fleet.get_view(located.deployment));
         [self.rng.random(), 0.0].into_iter().find(|&min_weight| {
             let is_usable = |worker| {
                 let state = &self.fleet[worker].state;
@@ -388,8 +438,8 @@ impl Planner {
                     && state.get_weight(now.as_secs_f64()) > min_weight
                     && self.fleet[worker].can_hold_request(request)
             };
-            self.fleet.prefill_ranking.iter().any(is_usable)
-                && self.fleet.decode_ranking.iter().any(is_usable)
+            fleet.prefill_ranking.iter().any(is_usable)
+                && fleet.decode_ranking.iter().any(is_usable)
         })
     }
 

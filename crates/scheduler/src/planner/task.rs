@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    AttemptId, AttemptUpdate, NodeId, Plan, PlanRequest, RefusalReason, Timestamp, WorkerProfile,
-    WorkerReport,
+    AttemptId, AttemptUpdate, Deployment, NodeId, Plan, PlanRequest, RefusalReason, Timestamp,
+    WorkerProfile, WorkerReport,
 };
 
 use super::{Explanation, Planner};
-use crate::WorkerIndex;
 use crate::health::ExcludedWorkers;
 use crate::index::{BlockIndex, ChainLookup, SharedIndex};
 use crate::prefetch::{PrefetchStage, prefetch_value};
@@ -18,8 +17,11 @@ use crate::prices::PriceForecast;
 use crate::table::hash_identifier;
 use crate::topology::AreaIndex;
 use crate::workers::WorkerState;
+use crate::{DeploymentIndex, WorkerIndex, versions};
 
 pub enum PlannerTask {
+    /// The index is the next one, or that of a deployment without workers, which it replaces.
+    AddDeployment(DeploymentIndex, Box<Deployment>),
     AddWorker(WorkerIndex, WorkerState, Box<WorkerProfile>),
     RemoveWorker(WorkerIndex),
     ApplyState(WorkerIndex, WorkerState),
@@ -37,14 +39,17 @@ pub enum PlannerTask {
 /// A request, and where its blocks are.
 pub struct LocatedRequest {
     pub request: Arc<PlanRequest>,
+    pub deployment: DeploymentIndex,
     pub received_at: Timestamp,
     pub excluded: ExcludedWorkers,
     pub lookup: ChainLookup,
 }
 
-/// The planner sets the fields after `located`.
+/// The planner sets the fields from `result` on.
 pub struct Decision {
     pub located: LocatedRequest,
+    /// The same request for the other versions of its model. The planner swaps the chosen one with `located`.
+    pub other_versions: Vec<LocatedRequest>,
     pub result: Result<Plan, RefusalReason>,
     pub explanation: Explanation,
     /// `None` under a policy that has no prices, and so leaves homes to its plans.
@@ -55,6 +60,7 @@ pub struct Decision {
 impl LocatedRequest {
     pub fn new(
         request: Arc<PlanRequest>,
+        deployment: DeploymentIndex,
         received_at: Timestamp,
         excluded: ExcludedWorkers,
         index: &BlockIndex,
@@ -67,6 +73,7 @@ impl LocatedRequest {
         );
         Self {
             request,
+            deployment,
             received_at,
             excluded,
             lookup,
@@ -78,6 +85,7 @@ impl Decision {
     pub fn new(located: LocatedRequest) -> Self {
         Self {
             located,
+            other_versions: Vec::new(),
             result: Err(RefusalReason::Unavailable),
             explanation: Explanation::default(),
             prices: None,
@@ -103,6 +111,9 @@ impl Planner {
             let now = get_time();
             let seconds = now.as_secs_f64();
             match task {
+                PlannerTask::AddDeployment(index, deployment) => {
+                    self.add_deployment(*index, deployment)
+                }
                 PlannerTask::AddWorker(worker, state, profile) => {
                     self.add_worker(seconds, *worker, *state, profile)
                 }
@@ -115,15 +126,10 @@ impl Planner {
                     self.handle_report(now, *worker, *written_at, report)
                 }
                 PlannerTask::Decide(_, decision) => {
-                    decision.result =
-                        self.plan(now, &decision.located, index, &mut decision.explanation);
-                    if matches!(decision.result, Err(RefusalReason::DeadlineTooShort))
-                        && self.fleet.reset_old_speeds(seconds)
-                    {
-                        decision.result =
-                            self.plan(now, &decision.located, index, &mut decision.explanation);
+                    match decision.other_versions.is_empty() {
+                        true => self.decide(now, decision, index),
+                        false => versions::decide_among_versions(self, now, decision, index),
                     }
-                    decision.prices = self.policy.forecast_prices();
                     decision.duration = get_time() - now;
                 }
                 PlannerTask::BookShared(located, plan) => {
@@ -133,6 +139,20 @@ impl Planner {
                 PlannerTask::Cancel(attempt) => self.release_booking(now, *attempt),
             }
         }
+    }
+
+    /// Decides on `decision.located` alone.
+    pub fn decide(&mut self, now: Timestamp, decision: &mut Decision, index: &SharedIndex) {
+        let deployment = decision.located.deployment;
+        decision.result = self.plan(now, &decision.located, index, &mut decision.explanation);
+        if matches!(decision.result, Err(RefusalReason::DeadlineTooShort))
+            && self.fleet.reset_old_speeds(now.as_secs_f64(), deployment)
+        {
+            decision.result = self.plan(now, &decision.located, index, &mut decision.explanation);
+        }
+        decision.prices = self.deployments[deployment as usize]
+            .policy
+            .forecast_prices();
     }
 
     /// Starts loading what `task` reads. In a large fleet, none of it is in the cache.

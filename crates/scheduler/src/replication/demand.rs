@@ -41,10 +41,10 @@ pub(super) struct Demand {
     pub is_refresh_due: bool,
 }
 
+#[derive(Default)]
 pub(super) struct DemandTracker {
     /// By the hash of the prefix's last key. A collision only adds two prefixes' counts.
     counts: ShardedTable<Counts, 10>,
-    block_bytes: u64,
     link_rates: RecentSamples,
 }
 
@@ -59,14 +59,6 @@ fn find_cached_prefix(chain: &[BlockKey], lookup: &ChainLookup) -> Option<(u32, 
 }
 
 impl DemandTracker {
-    pub fn new(block_bytes: u64) -> Self {
-        Self {
-            counts: ShardedTable::default(),
-            block_bytes,
-            link_rates: RecentSamples::default(),
-        }
-    }
-
     /// Forecasts assume the mean of the link rates that workers have recently reported.
     pub fn record_link_rate(&mut self, bytes_per_second: Option<f64>) {
         if let Some(rate) = bytes_per_second.filter(|&rate| rate >= 1.0) {
@@ -79,6 +71,7 @@ impl DemandTracker {
         now: Timestamp,
         chain: &[BlockKey],
         lookup: &ChainLookup,
+        block_bytes: f64,
     ) -> Demand {
         let Some((block_count, key)) = find_cached_prefix(chain, lookup) else {
             return Demand::default();
@@ -99,9 +92,8 @@ impl DemandTracker {
         // The fast count includes this request, which says nothing about the rate.
         let fast_rate = (counts.fast - 1.0) / FAST_TIME_CONSTANT;
         let forecast_rate = slow_rate.max(2.0 * fast_rate - slow_rate);
-        let transfer_seconds = (self.link_rates.get_mean()).map_or(0.0, |rate| {
-            f64::from(block_count) * self.block_bytes as f64 / rate
-        });
+        let transfer_seconds = (self.link_rates.get_mean())
+            .map_or(0.0, |rate| f64::from(block_count) * block_bytes / rate);
         Demand {
             block_count,
             recent_request_count: counts.slow,

@@ -51,6 +51,7 @@ const PREPARED_PLAN_TIMEOUT: Duration = Duration::from_secs(1);
 struct PreparedPlan {
     attempt: AttemptId,
     expires_at: Timestamp,
+    block_bytes: f64,
     chain: Chain,
     owner: BlockOwner,
     /// `None` under LRU, and for a resumed request, which is no further turn.
@@ -138,10 +139,10 @@ pub struct Pool {
 impl Pool {
     pub fn new(config: &Config, seed: u64) -> Self {
         Self {
-            placement: Placement::new(config.model.get_block_bytes()),
+            placement: Placement::new(),
             layouts: LayoutSelector::new(&config.pool),
             homes: HomeDirectory::new(config.pool.stripe_blocks),
-            demand: DemandTracker::new(config.model.get_block_bytes()),
+            demand: DemandTracker::default(),
             histories: HistoryTable::default(),
             has_learned_order: [config.get_eviction_order(), config.get_admission_order()]
                 .contains(&BlockOrder::Learned),
@@ -206,7 +207,9 @@ impl Pool {
             return;
         };
         let participants = [prefill, decode];
-        let demand = self.demand.record_request(now, &request.chain, lookup);
+        let demand = self
+            .demand
+            .record_request(now, &request.chain, lookup, prices.block_bytes);
         let is_hot = self.replicator.observe_demand(now, request, &demand, true);
         let keep_for = if is_hot {
             HOT_SURPLUS_KEEP_FOR
@@ -249,6 +252,7 @@ impl Pool {
         let prepared = Box::new(PreparedPlan {
             attempt: request.attempt,
             expires_at: now + PREPARED_PLAN_TIMEOUT,
+            block_bytes: prices.block_bytes,
             chain: request.chain.clone(),
             owner: request.get_owner(),
             history: self.find_history(now, request),
@@ -278,8 +282,11 @@ impl Pool {
         let (placement, seconds) = (&self.placement, now.as_secs_f64());
         let select_layout = |block_count| {
             let quotes = participants.map(|worker| {
-                (placement.accepts_copies(worker))
-                    .then(|| placement.storage.quote_worker(seconds, worker))
+                (placement.accepts_copies(worker)).then(|| {
+                    placement
+                        .storage
+                        .quote_worker(seconds, worker, prices.block_bytes)
+                })
             });
             let predict_losses =
                 |kept_blocks| quotes.map(|quote| Some(quote?.predict_loss(kept_blocks)));
@@ -294,7 +301,7 @@ impl Pool {
         if let Some(worker) = placement.select_worker(request.attempt.request.0, domain, |_| true) {
             let loss = placement
                 .storage
-                .quote_worker(seconds, worker)
+                .quote_worker(seconds, worker, prices.block_bytes)
                 .predict_loss(0);
             self.layouts.record_request(prices, &stripes, loss);
         }
@@ -343,12 +350,8 @@ impl Pool {
                 (self.homes).record_order(now, prepared.first_token_after, &prepared.chain, stripe);
             }
             if matches!(stripe.state, StripeState::New | StripeState::Duplicate) {
-                let block_count = stripe.blocks.len() as u32;
-                (self.placement.storage).record_homes(
-                    now.as_secs_f64(),
-                    stripe.worker,
-                    block_count,
-                );
+                let byte_count = stripe.blocks.len() as f64 * prepared.block_bytes;
+                (self.placement.storage).record_homes(now.as_secs_f64(), stripe.worker, byte_count);
             }
         }
         self.repair
@@ -361,12 +364,20 @@ impl Pool {
 
     /// Another scheduler's plan. That scheduler orders its copies; this one only follows the
     /// demand, so that it can take over and can drop cold copies.
-    pub fn handle_shared(&mut self, now: Timestamp, request: &PlanRequest, lookup: &ChainLookup) {
+    pub fn handle_shared(
+        &mut self,
+        now: Timestamp,
+        request: &PlanRequest,
+        lookup: &ChainLookup,
+        block_bytes: f64,
+    ) {
         if let Some(history) = self.find_history(now, request) {
             self.histories.record_request(now, &request.chain, history);
         }
         if self.take_prepared_plan(request.attempt).is_none() {
-            let demand = self.demand.record_request(now, &request.chain, lookup);
+            let demand = self
+                .demand
+                .record_request(now, &request.chain, lookup, block_bytes);
             self.replicator.observe_demand(now, request, &demand, false);
         }
     }

@@ -25,13 +25,13 @@ pub(super) struct Placement {
 }
 
 impl Placement {
-    pub fn new(block_bytes: u64) -> Self {
+    pub fn new() -> Self {
         Self {
             weights: WorkerMap::default(),
             max_weight: 0,
             locations: WorkerMap::default(),
             members: Vec::new(),
-            storage: StorageLoad::new(block_bytes),
+            storage: StorageLoad::new(),
         }
     }
 

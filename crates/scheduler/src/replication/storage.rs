@@ -32,7 +32,6 @@ struct WorkerStorage {
 }
 
 pub(super) struct StorageLoad {
-    block_bytes: f64,
     workers: WorkerMap<WorkerStorage>,
     new_home_bytes: DecayingRate,
     marginal_hit_bytes: DecayingRate,
@@ -69,9 +68,8 @@ impl WorkerStorage {
 }
 
 impl StorageLoad {
-    pub fn new(block_bytes: u64) -> Self {
+    pub fn new() -> Self {
         Self {
-            block_bytes: block_bytes as f64,
             workers: WorkerMap::default(),
             new_home_bytes: DecayingRate::new(POOL_WINDOW_SECONDS),
             marginal_hit_bytes: DecayingRate::new(POOL_WINDOW_SECONDS),
@@ -118,19 +116,18 @@ impl StorageLoad {
         }
     }
 
-    pub fn record_homes(&mut self, now: f64, worker: WorkerIndex, block_count: u32) {
-        let byte_count = f64::from(block_count) * self.block_bytes;
+    pub fn record_homes(&mut self, now: f64, worker: WorkerIndex, byte_count: f64) {
         self.new_home_bytes.add_amount(now, byte_count);
         (self.workers[worker].new_home_bytes).add_amount(now, byte_count);
     }
 
-    pub fn quote_worker(&self, now: f64, worker: WorkerIndex) -> StorageQuote {
+    pub fn quote_worker(&self, now: f64, worker: WorkerIndex, block_bytes: f64) -> StorageQuote {
         let storage = &self.workers[worker];
         let home_rate = storage.new_home_bytes.predict_rate(now, 0.0);
         // One percent more homes shorten retention by one percent, and lose the hits of those ages.
         let displaced_hits = self.marginal_hit_bytes.predict_rate(now, 0.0)
             / -MARGINAL_AGE_SHARE.ln()
-            / self.new_home_bytes.predict_rate(now, self.block_bytes);
+            / self.new_home_bytes.predict_rate(now, block_bytes);
         let turnover_rate = home_rate / (storage.dram_bytes + storage.ssd_bytes);
         let mean_turnover_rate = self.turnover_rates.get_mean().filter(|&rate| rate > 0.0);
         let relative_turnover = mean_turnover_rate.map_or(1.0, |mean| turnover_rate / mean);
@@ -139,7 +136,7 @@ impl StorageLoad {
             // Younger blocks have more hits, so displacing them costs more.
             displaced_hits: displaced_hits.max(MIN_DISPLACED_HITS) * relative_turnover.powi(2),
             write_utilization: home_rate * write_seconds,
-            utilization_per_block: self.block_bytes * write_seconds / WORKER_WINDOW_SECONDS,
+            utilization_per_block: block_bytes * write_seconds / WORKER_WINDOW_SECONDS,
             saturation: storage.measure_saturation(now, home_rate),
         }
     }

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use kvfleet_protocol::{AdmissionCredit, Message, NetworkCommand, NodeId};
+use kvfleet_protocol::{AdmissionCredit, DeploymentId, Message, NetworkCommand, NodeId};
 
+use super::Outputs;
 use crate::planner::Headroom;
 
 #[derive(Default)]
 pub(super) struct GatewayTable {
     /// Whether each has been granted its share of the current headroom.
     gateways: BTreeMap<NodeId, bool>,
-    headroom: Headroom,
+    headrooms: Vec<(DeploymentId, Headroom)>,
 }
 
 impl GatewayTable {
@@ -35,29 +36,37 @@ impl GatewayTable {
         (self.gateways.keys()).map(move |&id| NetworkCommand::Send(id, message.clone()))
     }
 
-    pub fn set_headroom(&mut self, headroom: Headroom) {
-        self.headroom = headroom;
+    pub fn set_headroom(&mut self, headrooms: Vec<(DeploymentId, Headroom)>) {
+        self.headrooms = headrooms;
         (self.gateways.values_mut()).for_each(|has_share| *has_share = false);
     }
 
     /// Grants the gateway its share of the headroom, unless it has it. Shares are equal and each
     /// grant replaces the gateway's last, so no part of the headroom is granted twice.
-    pub fn grant_credit(&mut self, id: NodeId) -> Option<NetworkCommand> {
+    pub fn grant_credit(&mut self, id: NodeId, outputs: &mut Outputs) {
         let gateway_count = self.gateways.len() as u64;
-        if std::mem::replace(self.gateways.get_mut(&id)?, true) {
-            return None;
+        if self
+            .gateways
+            .get_mut(&id)
+            .is_none_or(|has_share| std::mem::replace(has_share, true))
+        {
+            return;
         }
-        let credit = AdmissionCredit {
-            prefill_tokens: self.headroom.prefill_tokens / gateway_count,
-            decode_tokens: self.headroom.decode_tokens / gateway_count,
-            shed_tenants: self.headroom.shed_tenants.clone(),
-            valid_for: AdmissionCredit::LIFETIME,
-        };
-        Some(NetworkCommand::Send(id, Message::Credit(Box::new(credit))))
+        for &(deployment, ref headroom) in &self.headrooms {
+            let credit = AdmissionCredit {
+                deployment,
+                prefill_tokens: headroom.prefill_tokens / gateway_count,
+                decode_tokens: headroom.decode_tokens / gateway_count,
+                shed_tenants: headroom.shed_tenants.clone(),
+                valid_for: AdmissionCredit::LIFETIME,
+            };
+            outputs.push_back(NetworkCommand::Send(id, Message::Credit(Box::new(credit))));
+        }
     }
 
-    pub fn grant_all_credits(&mut self) -> impl Iterator<Item = NetworkCommand> {
+    pub fn grant_all_credits(&mut self, outputs: &mut Outputs) {
         let ids: Vec<_> = self.gateways.keys().copied().collect();
-        ids.into_iter().filter_map(|id| self.grant_credit(id))
+        ids.into_iter()
+            .for_each(|id| self.grant_credit(id, outputs));
     }
 }

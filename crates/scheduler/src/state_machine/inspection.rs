@@ -16,7 +16,7 @@ use crate::status::{
     Totals, Verdict, WorkerCondition, WorkerCounts, WorkerStatus, WorkerUsage,
 };
 use crate::telemetry::{DecisionRecord, LookupReply, compute_verdict, summarize_areas};
-use crate::workers::{RoleCounts, Suspension, WorkerState};
+use crate::workers::{Suspension, WorkerState};
 
 /// The share of requests that must be good.
 const TARGET_GOOD_RATIO: f32 = 0.99;
@@ -49,7 +49,7 @@ pub(super) fn get_worker_status(
         address: state.id.to_address(),
         location: session.location.clone(),
         role: state.role,
-        other_deployment: session.other_deployment.as_ref().map(ToString::to_string),
+        deployment: fleet.get_deployments()[state.deployment].label.clone(),
         next_role: (session.role_status.switch.as_ref()).map(|switch| switch.target),
         condition: get_condition(state, degradation.is_some()),
         degradation: (state.suspension == Some(Suspension::Unreachable))
@@ -63,10 +63,6 @@ pub(super) fn get_worker_status(
         status.degradation = degradation;
         status.report_age_seconds = session.stream.get_report_age().as_secs_f32();
         status.usage = (session.meter.as_ref()).map_or(status.usage, |meter| meter.usage);
-        if session.other_deployment.is_some() {
-            // It depends on the role.
-            status.usage.load_ratio = 0.0;
-        }
     } else {
         // `metered_at` is at most a second before the last report.
         status.absent_seconds = Some((now - session.metered_at).as_secs_f64());
@@ -135,11 +131,13 @@ impl Scheduler {
 
     pub fn get_overview(&self) -> Overview {
         let (fleet, planner) = (&self.fleet, self.planner.lock());
-        let count_workers = |role| {
-            let RoleCounts {
-                active, suspended, ..
-            } = fleet.get_workers().get_role_counts(role);
-            WorkerCounts { active, suspended }
+        let count_workers = |role| WorkerCounts {
+            active: fleet
+                .get_workers()
+                .sum_role_counts(role, |counts| counts.active),
+            suspended: fleet
+                .get_workers()
+                .sum_role_counts(role, |counts| counts.suspended),
         };
         Overview {
             prediction_errors: planner.get_prediction_errors(),
@@ -154,7 +152,11 @@ impl Scheduler {
             booking_count: planner.get_booking_count(),
             queued_event_count: fleet.get_queued_event_count() as u64,
             index: self.get_index().read().get_size(),
-            roles: self.roles.manager.summary,
+            roles: self
+                .controls
+                .values()
+                .map(|control| control.roles.manager.summary)
+                .sum(),
             role_switch_count: self.telemetry.switch_log.switch_count,
             totals: Totals {
                 suspension_count: fleet.get_workers().suspension_count,

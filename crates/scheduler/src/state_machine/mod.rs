@@ -4,6 +4,7 @@
 //! those, and `complete_tasks` applies them to the pool and replies. [`Scheduler::handle_network_event`]
 //! runs all three at once. A driver can instead run the second on another thread.
 
+mod deployments;
 mod gateways;
 mod handover;
 mod index_feed;
@@ -19,15 +20,16 @@ mod silence;
 mod tracker;
 mod validation;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
-    CacheScope, DeploymentId, MembershipUpdate, Message, NetworkCommand, NetworkEvent, NodeId,
-    NodeInfo, Plan, PlanReply, PlanRequest, PoolAnswer, PoolQuery, PoolScope, RefusalReason, Role,
-    ScopeAnswer, TenantId, Timestamp, WorkerReport,
+    CacheScope, DeploymentId, DeploymentState, MembershipUpdate, Message, NetworkCommand,
+    NetworkEvent, NodeId, NodeInfo, Plan, PlanReply, PlanRequest, PoolAnswer, PoolQuery, PoolScope,
+    RefusalReason, Role, RoleAuthority, ScopeAnswer, TenantId, Timestamp, TrafficRules,
+    WorkerReport,
 };
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -38,6 +40,7 @@ use crate::index::{SharedIndex, StreamEvents};
 use crate::planner::{Decision, Explanation, Headroom, Planner, PlannerTask};
 use crate::prefetch::PrefetchStage;
 use crate::replication::Pool;
+use deployments::DeploymentControl;
 use gateways::GatewayTable;
 use handover::HandoverRelay;
 use monitoring::Telemetry;
@@ -45,7 +48,6 @@ pub(crate) use plan_queue::Disposition;
 use plan_queue::{PlanQueue, QueuedRequest};
 use readiness::Readiness;
 use report_stream::{StreamSettings, select_report_interval};
-use roles::RoleObserver;
 use tracker::FleetTracker;
 
 /// The time between checks of workers' silence and of readiness.
@@ -59,17 +61,20 @@ type Outputs = VecDeque<NetworkCommand>;
 
 pub struct Scheduler {
     config: Config,
-    /// The one that this scheduler plans. Nodes of others share its pool and its deletion log.
-    deployment: DeploymentId,
     fleet: FleetTracker,
     /// A driver may execute tasks on another thread, so only ticks and inspections lock it here.
     planner: Arc<Mutex<Planner>>,
     pool: Pool,
     gateways: GatewayTable,
+    /// When each was refused. It is disconnected later, so that it tries again.
+    refused_workers: BTreeMap<NodeId, Timestamp>,
     plan_queue: PlanQueue,
     deletions: DeletionService,
     handovers: HandoverRelay,
-    roles: RoleObserver,
+    controls: BTreeMap<DeploymentId, DeploymentControl>,
+    /// As last sent to the gateways.
+    deployment_states: Arc<[DeploymentState]>,
+    traffic_rules: TrafficRules,
     readiness: Readiness,
     stream_settings: StreamSettings,
     telemetry: Telemetry,
@@ -84,15 +89,17 @@ impl Scheduler {
     pub fn new(config: &Config, seed: u64, now: Timestamp, log: Option<DurableLog>) -> Self {
         Self {
             config: config.clone(),
-            deployment: config.model.get_deployment().get_id(),
             planner: Arc::new(Planner::new(config, seed).into()),
             fleet: FleetTracker::new(config, seed, now),
             pool: Pool::new(config, !seed),
             gateways: GatewayTable::default(),
+            refused_workers: BTreeMap::new(),
             plan_queue: PlanQueue::default(),
             deletions: DeletionService::new(config, seed, now, log),
             handovers: HandoverRelay::default(),
-            roles: RoleObserver::new(config, now),
+            controls: BTreeMap::new(),
+            deployment_states: Arc::default(),
+            traffic_rules: TrafficRules::default(),
             readiness: Readiness::default(),
             stream_settings: StreamSettings::default(),
             telemetry: Telemetry::new(config, now),
@@ -151,23 +158,26 @@ impl Scheduler {
         let (gateway, request) = (queued.gateway, queued.request);
         // A prompt without a full block needs no transfer between the pools. An admitted request
         // goes on, so that its prefill does not compete with new requests when the partition ends.
-        let lacks_handoff = self.fleet.are_pools_partitioned()
-            && !request.is_admitted
-            && request.prompt_tokens >= self.config.model.block_tokens;
+        let lacks_handoff =
+            self.fleet.are_pools_partitioned() && !request.is_admitted && !request.chain.is_empty();
         if disposition == Disposition::Decide
             && (!self.readiness.heartbeat.is_ready || lacks_handoff)
         {
             disposition = Disposition::Refuse(RefusalReason::Unavailable);
         }
-        match disposition {
-            Disposition::Decide => {
-                let decision = Decision::new(self.fleet.locate_request(
-                    queued.received_at,
-                    gateway,
-                    request,
-                ));
-                (self.fleet).queue_task(PlannerTask::Decide(gateway, decision.into()));
+        if disposition == Disposition::Decide {
+            match self
+                .fleet
+                .create_decision(queued.received_at, gateway, &request)
+            {
+                Some(decision) => {
+                    (self.fleet).queue_task(PlannerTask::Decide(gateway, decision.into()))
+                }
+                None => disposition = Disposition::Refuse(RefusalReason::Unavailable),
             }
+        }
+        match disposition {
+            Disposition::Decide => {}
             Disposition::Refuse(reason) => {
                 self.record_decision(now, &request, Err(reason), None);
                 self.send_reply(gateway, &request, Err(reason));
@@ -202,11 +212,23 @@ impl Scheduler {
                 PlannerTask::BookShared(located, _)
                     if self.config.policy.name == PolicyName::Kvfleet =>
                 {
-                    pool.handle_shared(now, &located.request, &located.lookup)
+                    if let Some(deployment) = self
+                        .fleet
+                        .get_deployments()
+                        .find_deployment(located.request.deployment)
+                    {
+                        pool.handle_shared(
+                            now,
+                            &located.request,
+                            &located.lookup,
+                            deployment.get_block_bytes() as f64,
+                        )
+                    }
                 }
                 PlannerTask::Admit(attempt) => pool.handle_admitted(now, attempt),
                 PlannerTask::Cancel(attempt) => pool.handle_cancelled(attempt),
-                PlannerTask::RemoveWorker(_)
+                PlannerTask::AddDeployment(..)
+                | PlannerTask::RemoveWorker(_)
                 | PlannerTask::SetAreaCut(..)
                 | PlannerTask::ApplyState(..)
                 | PlannerTask::BookShared(..) => {}
@@ -233,7 +255,10 @@ impl Scheduler {
     ) {
         self.last_planned_at = now;
         (self.telemetry).record_decision(now, request, plan, explanation);
-        self.roles.manager.record_decision(request, plan.err());
+        if let Some(control) = self.controls.get_mut(&request.deployment) {
+            control.last_planned_at = now;
+            control.roles.manager.record_decision(request, plan.err());
+        }
     }
 
     fn send_reply(
@@ -242,9 +267,16 @@ impl Scheduler {
         request: &PlanRequest,
         result: Result<Arc<Plan>, RefusalReason>,
     ) {
-        let attempt = request.attempt;
-        self.send(gateway, Message::PlanReply(PlanReply { attempt, result }));
-        self.outputs.extend(self.gateways.grant_credit(gateway));
+        let (attempt, deployment) = (request.attempt, request.deployment);
+        self.send(
+            gateway,
+            Message::PlanReply(PlanReply {
+                attempt,
+                deployment,
+                result,
+            }),
+        );
+        self.gateways.grant_credit(gateway, &mut self.outputs);
     }
 
     /// Returns the scope of a pool client's request that starts now.
@@ -352,14 +384,12 @@ impl Scheduler {
 
     pub(crate) fn start_event(&mut self, now: Timestamp, event: NetworkEvent) {
         if let NetworkEvent::Received(peer, message) = &event
-            && let Err(error) =
-                validation::validate_message(message, self.deployment, &self.config.model)
+            && let Err(error) = validation::validate_message(message, self.fleet.get_deployments())
         {
             tracing::warn!(%peer, error, "closing the connection of a peer with an invalid message");
             return self.outputs.push_back(NetworkCommand::Reset(*peer));
         }
-        self.telemetry
-            .observe_connection(now, &event, self.deployment);
+        self.telemetry.observe_connection(now, &event);
         self.deletions.handle_event(now, &event);
         match event {
             NetworkEvent::Connected { peer, .. } => self.handle_connection(now, &peer),
@@ -404,9 +434,9 @@ impl Scheduler {
             None => {}
         }
         match peer.role {
-            Role::Gateway if peer.deployment.get_id() == self.deployment => self.add_gateway(peer),
+            Role::Gateway => self.add_gateway(peer),
             Role::Prefill | Role::Decode | Role::Auto => self.add_worker(now, peer, first_seen_at),
-            Role::Gateway | Role::Scheduler => {}
+            Role::Scheduler => {}
         }
     }
 
@@ -447,6 +477,7 @@ impl Scheduler {
 
     fn handle_disconnection(&mut self, peer: NodeId) {
         self.gateways.remove(peer);
+        self.refused_workers.remove(&peer);
         self.fleet.get_gateway_exclusions_mut().remove_gateway(peer);
         if let Some(worker) = self.fleet.get_workers().find_index(peer) {
             self.fleet.handle_disconnection(worker);
@@ -464,17 +495,33 @@ impl Scheduler {
                 .fleet
                 .get_workers()
                 .iter()
-                .filter(|entry| self.fleet.get_session(entry.0).other_deployment.is_none())
                 .map(|entry| entry.1.id)
                 .collect(),
             removed: Vec::new(),
         };
         self.send(peer.id, Message::Membership(update));
+        self.send(
+            peer.id,
+            Message::Deployments(self.deployment_states.clone()),
+        );
+        if !self.traffic_rules.0.is_empty() {
+            self.send(
+                peer.id,
+                Message::TrafficRules(self.traffic_rules.clone().into()),
+            );
+        }
         let heartbeat = self.readiness.heartbeat;
         self.send(peer.id, Message::SchedulerHeartbeat(heartbeat));
     }
 
     fn add_worker(&mut self, now: Timestamp, peer: &NodeInfo, first_seen_at: Option<Timestamp>) {
+        if let Err(reason) =
+            validation::validate_deployment(&peer.deployment).and_then(|()| self.check_label(peer))
+        {
+            tracing::warn!(worker = ?peer.name, reason, "refusing a worker");
+            self.refused_workers.insert(peer.id, now);
+            return self.send(peer.id, Message::JoinRefused(reason.into()));
+        }
         // Without TLS, a handshake shares its round trip with the first fetch.
         if self.config.security.certificate_directory.is_some() {
             let neighbors = (self.fleet.get_workers().iter())
@@ -484,12 +531,10 @@ impl Scheduler {
             self.send(peer.id, Message::Preconnect { workers });
         }
         self.fleet.add_worker(now, peer, first_seen_at);
-        // Gateways may know the address from an earlier process of this deployment.
-        let (added, removed) = match peer.deployment.get_id() == self.deployment {
-            true => (vec![peer.id], Vec::new()),
-            false => (Vec::new(), vec![peer.id]),
-        };
-        self.send_to_gateways(Message::Membership(MembershipUpdate { added, removed }));
+        self.send_to_gateways(Message::Membership(MembershipUpdate {
+            added: vec![peer.id],
+            removed: Vec::new(),
+        }));
     }
 
     fn remove_worker(&mut self, worker: WorkerIndex) {
@@ -500,17 +545,23 @@ impl Scheduler {
         self.fleet.remove_worker(worker, &mut self.telemetry);
     }
 
-    fn handle_report(&mut self, now: Timestamp, peer: NodeId, mut report: Box<WorkerReport>) {
+    fn handle_report(&mut self, now: Timestamp, peer: NodeId, report: Box<WorkerReport>) {
         let (fleet, telemetry) = (&mut self.fleet, &mut self.telemetry);
         if let Some(worker) = fleet.get_workers().find_index(peer)
             && fleet.get_workers()[worker].is_connected()
         {
-            fleet.get_session(worker).filter_report(&mut report);
             if report.profile.is_some() && fleet.get_session(worker).meter.is_none() {
                 self.readiness.record_join(now);
             }
             (self.readiness).record_peer_worker_count(report.peer_worker_count);
-            let settings = self.stream_settings;
+            let deployment = fleet.get_deployments()[fleet.get_workers()[worker].deployment].id;
+            let settings = StreamSettings {
+                authority: self
+                    .controls
+                    .get(&deployment)
+                    .map_or_else(RoleAuthority::default, |control| control.authority),
+                ..self.stream_settings
+            };
             fleet.handle_report(now, worker, report, settings, telemetry, &mut self.outputs);
         }
     }
@@ -532,11 +583,15 @@ impl Scheduler {
             }
             Message::PlanAdmitted(attempt) => fleet.queue_task(PlannerTask::Admit(attempt)),
             Message::PlanShared(request, plan) => {
-                self.roles.manager.record_shared_plan();
+                if let Some(control) = self.controls.get_mut(&request.deployment) {
+                    control.roles.manager.record_shared_plan();
+                }
                 let request = fleet.receive_request(now, gateway, request);
-                let located = fleet.locate_request(now, gateway, request);
-                fleet.queue_task(PlannerTask::BookShared(located.into(), plan));
+                if let Some(located) = fleet.locate_request(now, gateway, request) {
+                    fleet.queue_task(PlannerTask::BookShared(located.into(), plan));
+                }
             }
+            Message::TrafficRules(rules) => self.merge_traffic_rules(&rules),
             Message::PlanCancelled(attempt) => {
                 self.plan_queue.cancel_attempt(attempt);
                 fleet.queue_task(PlannerTask::Cancel(attempt));
@@ -549,6 +604,11 @@ impl Scheduler {
         let tick_gap = now - std::mem::replace(&mut self.last_tick_at, now);
         self.telemetry.traffic.handle_tick(now);
         self.deletions.handle_tick(now);
+        let expired = self.refused_workers.extract_if(.., |_, refused_at| {
+            now - *refused_at > self.config.scheduler.worker_timeout
+        });
+        self.outputs
+            .extend(expired.map(|entry| NetworkCommand::Reset(entry.0)));
         let quiet_count = self.fleet.handle_tick(now, tick_gap, &mut self.outputs);
         while let Some(worker) = self.fleet.poll_lost_worker() {
             let status = inspection::get_worker_status(now, &self.fleet, worker);
@@ -563,21 +623,13 @@ impl Scheduler {
             }
         }
         (self.handovers).decline_lost_offers(self.fleet.get_workers(), &mut self.outputs);
-        let (fleet, readiness) = (&self.fleet, &mut self.readiness);
-        let mut planner = self.planner.lock();
-        planner.handle_tick(now);
-        let headroom = planner.get_headroom(now);
-        drop(planner);
-        (self.roles).handle_tick(
-            now,
-            self.last_planned_at,
-            &self.planner,
-            fleet,
-            &self.gateways,
-            &mut self.outputs,
-        );
         let has_readiness_changed =
-            readiness.update_heartbeat(now, fleet.get_workers(), quiet_count);
+            self.readiness
+                .update_heartbeat(now, self.fleet.get_workers(), quiet_count);
+        self.planner.lock().handle_tick(now);
+        self.update_roles(now);
+        self.update_shares(now);
+        let (fleet, readiness) = (&self.fleet, &self.readiness);
         self.stream_settings = StreamSettings {
             report_interval: select_report_interval(
                 fleet.get_workers().get_count(),
@@ -586,25 +638,26 @@ impl Scheduler {
             ),
             active_worker_count: readiness.heartbeat.active_worker_count,
             gateway_count: self.gateways.get_count(),
-            authority: (self.roles).get_authority(
-                now,
-                self.last_planned_at,
-                readiness.heartbeat.is_ready,
-            ),
+            ..StreamSettings::default()
         };
         // A saturated scheduler could not place the requests that its credit admits.
         let can_grant_credit = readiness.heartbeat.is_ready
             && !fleet.are_pools_partitioned()
             && quiet_count == 0
             && !self.plan_queue.is_shedding(now);
-        self.gateways.set_headroom(match can_grant_credit {
-            true => headroom,
-            false => Headroom::default(),
+        let planner = self.planner.lock();
+        let headrooms = fleet.get_deployments().iter().map(|(index, entry)| {
+            match can_grant_credit && self.is_deployment_ready(index) {
+                true => (entry.id, planner.get_headroom(now, index)),
+                false => (entry.id, Headroom::default()),
+            }
         });
+        self.gateways.set_headroom(headrooms.collect());
+        drop(planner);
         if has_readiness_changed || now >= self.next_heartbeat_at {
             self.next_heartbeat_at = now + HEARTBEAT_INTERVAL;
             self.send_to_gateways(Message::SchedulerHeartbeat(self.readiness.heartbeat));
-            self.outputs.extend(self.gateways.grant_all_credits());
+            self.gateways.grant_all_credits(&mut self.outputs);
         }
     }
 

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    DeploymentId, LookupBody, LookupFinding, LookupMessage, Message, NetworkCommand, NetworkEvent,
-    NodeId, Plan, PlanRequest, RefusalReason, RequestId, Role, Timestamp, WorkerReport,
+    LookupBody, LookupFinding, LookupMessage, Message, NetworkCommand, NetworkEvent, NodeId, Plan,
+    PlanRequest, RefusalReason, RequestId, Role, Timestamp, WorkerReport,
 };
 
 use super::Outputs;
@@ -46,11 +46,10 @@ impl Telemetry {
         }
     }
 
-    pub fn record_report(&mut self, report: &WorkerReport, ssd_hit_blocks: u32) {
+    pub fn record_report(&mut self, report: &WorkerReport, ssd_hit_tokens: u64) {
         self.totals.report_count += 1;
         self.totals.event_count += report.events.len() as u64;
-        self.traffic.current.ssd_hit_tokens +=
-            u64::from(ssd_hit_blocks) * u64::from(self.block_tokens);
+        self.traffic.current.ssd_hit_tokens += ssd_hit_tokens;
     }
 
     pub fn record_decision(
@@ -72,16 +71,9 @@ impl Telemetry {
         self.prefix_sampler.record_chain(now, &request.chain);
     }
 
-    pub fn observe_connection(
-        &mut self,
-        now: Timestamp,
-        event: &NetworkEvent,
-        deployment: DeploymentId,
-    ) {
+    pub fn observe_connection(&mut self, now: Timestamp, event: &NetworkEvent) {
         match event {
-            NetworkEvent::Connected { peer, .. }
-                if peer.role == Role::Gateway && peer.deployment.get_id() == deployment =>
-            {
+            NetworkEvent::Connected { peer, .. } if peer.role == Role::Gateway => {
                 self.gateway_monitor.record_connection(now, peer)
             }
             NetworkEvent::Disconnected(peer) => {

@@ -106,7 +106,7 @@ mod tests {
         });
         let mut workers = WorkerTable::default();
         let holdings = Vec::from_iter(locations.iter().zip(0..).map(|(location, port)| Holding {
-            worker: workers.insert((0, 0, port).into(), Role::Decode, location),
+            worker: workers.insert((0, 0, port).into(), 0, Role::Decode, location),
             blocks: 0..1,
             tier: Tier::Dram,
             is_home: true,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{Role, SchedulerHeartbeat, Timestamp};
+use kvfleet_protocol::{SchedulerHeartbeat, Timestamp};
 
 use crate::workers::WorkerTable;
 
@@ -74,16 +74,14 @@ impl Readiness {
         self.is_fleet_known |= self.first_join_at.is_some_and(|first_join_at| {
             now - self.last_join_at >= JOIN_QUIET_PERIOD || now - first_join_at >= MAX_JOIN_PERIOD
         });
-        let [prefill, decode] =
-            [Role::Prefill, Role::Decode].map(|role| workers.get_role_counts(role));
-        let active_worker_count = prefill.active + decode.active;
+        let active_worker_count = workers.sum_pool_counts(|counts| counts.active);
         // Some worker of a large fleet is always resyncing. The two thresholds keep gateways from
         // alternating between replicas, which would each know half of the bookings late.
         let required_percent = match self.heartbeat.is_index_complete {
             true => 60,
             false => 98,
         };
-        let is_ready = self.is_fleet_known && prefill.active > 0 && decode.active > 0;
+        let is_ready = self.is_fleet_known && workers.has_ready_deployment();
         let is_fleet_covered = self.check_coverage(now, active_worker_count);
         // Pool clients need no particular role. They should still leave a scheduler that is cut off
         // from a role that another one reaches.
@@ -95,11 +93,9 @@ impl Readiness {
             is_ready,
             is_index_complete: is_ready
                 && is_fleet_covered
-                && (prefill.indexed + decode.indexed) * 100
+                && workers.sum_pool_counts(|counts| counts.indexed) * 100
                     >= active_worker_count * required_percent,
             active_worker_count: active_worker_count.saturating_sub(quiet_count),
-            max_context_tokens: (workers.get_max_context_tokens(Role::Prefill))
-                .min(workers.get_max_context_tokens(Role::Decode)),
         };
         std::mem::replace(&mut self.heartbeat, heartbeat) != heartbeat
     }

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use super::Outputs;
 use super::gateways::GatewayTable;
 use super::tracker::FleetTracker;
+use crate::DeploymentIndex;
 use crate::planner::Planner;
 use crate::roles::{DecodeUsage, DemandMeter, Observation, PoolMember, RoleManager};
 
@@ -16,6 +17,7 @@ use crate::roles::{DecodeUsage, DemandMeter, Observation, PoolMember, RoleManage
 const PLANNING_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct RoleObserver {
+    pub deployment: DeploymentIndex,
     pub manager: RoleManager,
     demand_meter: DemandMeter,
     /// What a prefill worker computes within the first-token target.
@@ -23,8 +25,9 @@ pub(super) struct RoleObserver {
 }
 
 impl RoleObserver {
-    pub fn new(config: &Config, now: Timestamp) -> Self {
+    pub fn new(config: &Config, deployment: DeploymentIndex, now: Timestamp) -> Self {
         Self {
+            deployment,
             manager: RoleManager::new(config, now),
             demand_meter: DemandMeter::default(),
             target_tokens: config.hardware.prefill_tokens_per_second
@@ -85,7 +88,7 @@ impl RoleObserver {
         for (worker, state) in fleet.get_workers().iter() {
             let session = fleet.get_session(worker);
             let is_member =
-                state.is_active() && !state.is_draining && session.other_deployment.is_none();
+                state.is_active() && !state.is_draining && state.deployment == self.deployment;
             let Some(meter) = session.meter.as_ref().filter(|_| is_member) else {
                 continue;
             };
@@ -102,7 +105,7 @@ impl RoleObserver {
                 occupancy: planner.predict_decode_occupancy(now, worker, max_deferral),
             });
         }
-        let totals = planner.get_demand_totals();
+        let totals = planner.get_demand_totals(self.deployment);
         drop(planner);
         let decode_usage = DecodeUsage {
             busy_workers: observation.busy_workers[1],

@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 
-use kvfleet_model::ModelConfig;
 use kvfleet_protocol::{
-    Deployment, Location, NodeInfo, Role, RoleAuthority, RoleStatus, Timestamp, WorkerProfile,
-    WorkerReport,
+    Deployment, Location, NodeInfo, Role, RoleStatus, Timestamp, WorkerProfile, WorkerReport,
 };
 
-use super::report_stream::{ReportStream, StreamSettings};
+use super::report_stream::ReportStream;
 use crate::telemetry::{USAGE_WINDOW, UsageMeter, can_be_successor};
 
 /// An SSD below this percentage of its nominal read rate is shown as degraded.
@@ -18,8 +16,6 @@ pub(super) struct Session {
     pub name: Arc<str>,
     pub location: Location,
     pub incarnation: u64,
-    /// Its deployment, unless this scheduler plans that. Such a worker only holds blocks here.
-    pub other_deployment: Option<Box<Deployment>>,
     /// When its name first connected from its address. `None` if it has returned there after a removal.
     pub first_seen_at: Option<Timestamp>,
     /// The time of the last report, or of the connection.
@@ -38,24 +34,14 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(
-        now: Timestamp,
-        model: &ModelConfig,
-        peer: &NodeInfo,
-        first_seen_at: Option<Timestamp>,
-    ) -> Self {
-        let (role, other_deployment) = match peer.deployment == model.get_deployment() {
-            true => (peer.role, None),
-            false => (Role::Auto, Some(peer.deployment.clone().into())),
-        };
+    pub fn new(now: Timestamp, peer: &NodeInfo, first_seen_at: Option<Timestamp>) -> Self {
         Self {
             name: peer.name.as_str().into(),
             location: peer.location.clone(),
             incarnation: peer.incarnation,
-            other_deployment,
             first_seen_at,
             last_seen_at: now,
-            role_status: RoleStatus::from_fixed_role(role),
+            role_status: RoleStatus::from_fixed_role(peer.role),
             stream: ReportStream::default(),
             meter: None,
             metered_at: now,
@@ -71,41 +57,17 @@ impl Session {
             && self.name == absent.name
     }
 
-    /// Removes the role and the attempts from a report of another deployment, which keeps its worker
-    /// out of both pools.
-    pub fn filter_report(&self, report: &mut WorkerReport) {
-        if self.other_deployment.is_some() {
-            report.role = None;
-            // It counts the workers of that deployment, and would make this scheduler incomplete.
-            report.peer_worker_count = 0;
-            report.updates.clear();
-            report.load.prefill_queue.clear();
-        }
-    }
-
-    /// A worker of another deployment must not take this one's counts and authority for its own.
-    pub fn filter_settings(&self, settings: StreamSettings) -> StreamSettings {
-        match self.other_deployment {
-            None => settings,
-            Some(_) => StreamSettings {
-                report_interval: settings.report_interval,
-                authority: RoleAuthority::OtherDeployment,
-                ..StreamSettings::default()
-            },
-        }
-    }
-
     /// `report` is the first of a stream.
     pub fn set_profile(
         &mut self,
         now: Timestamp,
-        model: &ModelConfig,
+        deployment: &Deployment,
         profile: &WorkerProfile,
         report: &WorkerReport,
     ) {
-        let block_count = profile.dram_bytes / model.get_block_bytes();
+        let block_count = profile.dram_bytes / deployment.get_block_bytes();
         // The tokens after the last full block take no DRAM.
-        self.dram_tokens = (block_count + 1).saturating_mul(model.block_tokens.into()) - 1;
+        self.dram_tokens = (block_count + 1).saturating_mul(deployment.block_tokens.into()) - 1;
         let role = report.role.as_deref().unwrap_or(&self.role_status).role;
         self.meter = Some(UsageMeter::new(role, profile, report));
         self.metered_at = now;

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_config::Config;
-use kvfleet_model::ModelConfig;
 use kvfleet_protocol::{
     Distance, INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeId, NodeInfo, PlanRequest,
     Role, Timestamp, WorkerReport,
@@ -24,10 +23,10 @@ use super::silence::{SilenceLimit, SilenceMonitor};
 use crate::WorkerIndex;
 use crate::health::{GatewayExclusions, HealthAction, HealthMonitor};
 use crate::index::{SharedIndex, StreamEvents};
-use crate::planner::{LocatedRequest, PlannerTask};
+use crate::planner::{Decision, LocatedRequest, PlannerTask};
 use crate::prefetch::{PrefetchStage, prefetch_value};
 use crate::status::Totals;
-use crate::workers::{Suspension, WorkerMap, WorkerTable};
+use crate::workers::{DeploymentTable, Suspension, WorkerMap, WorkerTable};
 
 /// Beyond this backlog of one worker, a resync is cheaper than catching up.
 const MAX_QUEUED_EVENTS: usize = 200_000;
@@ -40,7 +39,7 @@ const MAX_SNAPSHOT_CREDIT_BLOCKS: u32 = 16_384;
 const DEPARTURE_RESERVATION_TIME: Duration = Duration::from_secs(30);
 
 pub(super) struct FleetTracker {
-    model: ModelConfig,
+    deployments: DeploymentTable,
     workers: WorkerTable,
     sessions: WorkerMap<Session>,
     silence: SilenceMonitor,
@@ -52,7 +51,7 @@ pub(super) struct FleetTracker {
 impl FleetTracker {
     pub fn new(config: &Config, seed: u64, now: Timestamp) -> Self {
         Self {
-            model: config.model.clone(),
+            deployments: DeploymentTable::new(&config.model.get_deployment()),
             workers: WorkerTable::default(),
             sessions: WorkerMap::default(),
             silence: SilenceMonitor::new(&config.scheduler),
@@ -66,6 +65,10 @@ impl FleetTracker {
         &self.workers
     }
 
+    pub fn get_deployments(&self) -> &DeploymentTable {
+        &self.deployments
+    }
+
     pub fn are_pools_partitioned(&self) -> bool {
         self.health.reachability.are_pools_partitioned()
     }
@@ -74,7 +77,7 @@ impl FleetTracker {
         &self.sessions[worker]
     }
 
-    /// Returns false if `worker` is the last of its role that takes requests and is not about to
+    /// Returns false if `worker` is the last of its role and deployment that takes requests and is not about to
     /// leave. Otherwise it counts as about to leave.
     pub fn reserve_departure(&mut self, now: Timestamp, worker: WorkerIndex) -> bool {
         let own_state = &self.workers[worker];
@@ -82,6 +85,7 @@ impl FleetTracker {
             || self.workers.iter().any(|(other, state)| {
                 other != worker
                     && state.role == own_state.role
+                    && state.deployment == own_state.deployment
                     && state.can_take_attempts()
                     && self.sessions[other].leaving_until <= now
             });
@@ -133,16 +137,48 @@ impl FleetTracker {
         request
     }
 
+    /// Returns `None` if no worker has the request's deployment.
     pub fn locate_request(
         &mut self,
         received_at: Timestamp,
         gateway: NodeId,
         request: Arc<PlanRequest>,
-    ) -> LocatedRequest {
-        let excluded =
-            (self.health.reachability).exclude_workers(gateway, &request, &mut self.workers);
+    ) -> Option<LocatedRequest> {
+        let deployment = self.deployments.find_index(request.deployment)?;
+        let excluded = (self.health.reachability).exclude_workers(
+            gateway,
+            &request,
+            deployment,
+            &mut self.workers,
+        );
         self.apply_changes();
-        LocatedRequest::new(request, received_at, excluded, &self.get_index().read())
+        Some(LocatedRequest::new(
+            request,
+            deployment,
+            received_at,
+            excluded,
+            &self.get_index().read(),
+        ))
+    }
+
+    /// Returns the decision among those versions of `request` that have workers.
+    pub fn create_decision(
+        &mut self,
+        received_at: Timestamp,
+        gateway: NodeId,
+        request: &Arc<PlanRequest>,
+    ) -> Option<Decision> {
+        if request.other_versions.is_empty() {
+            return self
+                .locate_request(received_at, gateway, request.clone())
+                .map(Decision::new);
+        }
+        let mut versions = request
+            .iter_versions()
+            .filter_map(|version| self.locate_request(received_at, gateway, version.into()));
+        let mut decision = Decision::new(versions.next()?);
+        decision.other_versions.extend(versions);
+        Some(decision)
     }
 
     pub fn queue_task(&mut self, task: PlannerTask) {
@@ -166,8 +202,20 @@ impl FleetTracker {
         first_seen_at: Option<Timestamp>,
     ) {
         (self.get_gateway_exclusions_mut()).record_worker_start(now, peer.id);
-        let session = Session::new(now, &self.model, peer, first_seen_at);
-        let worker = (self.workers).insert(peer.id, session.role_status.role, &peer.location);
+        let deployment = self
+            .deployments
+            .find_index(peer.deployment.get_id())
+            .unwrap_or_else(|| {
+                let index = self.deployments.insert(&peer.deployment);
+                self.queue_task(PlannerTask::AddDeployment(
+                    index,
+                    peer.deployment.clone().into(),
+                ));
+                index
+            });
+        self.deployments.add_worker(deployment);
+        let session = Session::new(now, peer, first_seen_at);
+        let worker = (self.workers).insert(peer.id, deployment, peer.role, &peer.location);
         self.sessions.insert(worker, session);
         self.silence.record_message(worker);
     }
@@ -177,6 +225,8 @@ impl FleetTracker {
             .switch_log
             .remove_worker(&self.sessions[worker].name);
         self.suspend_worker(worker, Suspension::Disconnected);
+        self.deployments
+            .remove_worker(self.workers[worker].deployment);
         self.workers.remove(worker);
         self.sessions.remove(worker);
         self.silence.remove_worker(worker);
@@ -249,7 +299,6 @@ impl FleetTracker {
         session
             .stream
             .accept_report(now, &report, queued_event_count == 0);
-        let settings = session.filter_settings(settings);
         session.stream.send_due_ping(now, settings, &mut send);
         if !report.is_snapshot_complete && queued_event_count == 0 {
             let share = FLEET_SNAPSHOT_CREDIT_BLOCKS / self.workers.get_count() as u32;
@@ -260,7 +309,13 @@ impl FleetTracker {
             (telemetry.switch_log).record_status(now, &session.name, &session.role_status, status);
             session.role_status.clone_from(status);
         }
-        telemetry.record_report(&report, session.record_usage(now, &report));
+        let block_tokens = self.deployments[self.workers[worker].deployment]
+            .deployment
+            .block_tokens;
+        telemetry.record_report(
+            &report,
+            u64::from(session.record_usage(now, &report)) * u64::from(block_tokens),
+        );
         let events = std::mem::take(&mut report.events);
         (self.index_feed).submit_events(worker, session.stream.is_indexed(), events);
         let written_at = now - session.stream.get_report_age();
@@ -314,7 +369,12 @@ impl FleetTracker {
         };
         self.suspend_worker(worker, Suspension::Unsynchronized);
         let (session, mut state) = (&mut self.sessions[worker], self.workers[worker]);
-        session.set_profile(now, &self.model, profile, report);
+        session.set_profile(
+            now,
+            &self.deployments[state.deployment].deployment,
+            profile,
+            report,
+        );
         session.stream.restart();
         self.index_feed.start_stream(worker);
         state.role = (report.role.as_ref()).map_or(state.role, |status| status.role);
@@ -374,8 +434,8 @@ impl FleetTracker {
             .map(|worker| &self.workers[worker]);
         let quiet = quiet.filter(|state| state.is_active() && state.role != Role::Auto);
         let quiet_count = quiet.count() as u32;
-        let counts = [Role::Prefill, Role::Decode].map(|role| self.workers.get_role_counts(role));
-        self.silence.is_majority_quiet = 2 * quiet_count > counts[0].active + counts[1].active;
+        self.silence.is_majority_quiet =
+            2 * quiet_count > self.workers.sum_pool_counts(|counts| counts.active);
         quiet_count * u32::from(self.silence.is_majority_quiet)
     }
 

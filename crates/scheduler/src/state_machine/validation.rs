@@ -2,10 +2,13 @@
 
 use std::ops::RangeBounds;
 
-use kvfleet_model::{MAX_CONTEXT_TOKENS, ModelConfig};
+use kvfleet_model::MAX_CONTEXT_TOKENS;
 use kvfleet_protocol::{
-    DeploymentId, MAX_PREFILL_SEGMENTS, Message, Plan, PlanRequest, WorkerProfile,
+    BlockKey, Deployment, DeploymentId, MAX_PREFILL_SEGMENTS, Message, Plan, PlanRequest,
+    WorkerProfile,
 };
+
+use crate::workers::DeploymentTable;
 
 /// Bounds each list of workers in a request. A scheduler serves fewer.
 const MAX_LISTED_WORKERS: usize = 1 << 16;
@@ -13,21 +16,12 @@ const MAX_LISTED_WORKERS: usize = 1 << 16;
 /// Returns the field of `message` that is out of range, and its value.
 pub(super) fn validate_message(
     message: &Message,
-    deployment: DeploymentId,
-    model: &ModelConfig,
+    deployments: &DeploymentTable,
 ) -> Result<(), String> {
     match message {
-        Message::PlanRequest(request) | Message::PlanShared(request, _)
-            if request.deployment != deployment =>
-        {
-            Err(format!(
-                "deployment is {:?}, not {deployment:?}",
-                request.deployment
-            ))
-        }
-        Message::PlanRequest(request) => validate_request(request, model),
+        Message::PlanRequest(request) => validate_request(request, deployments),
         Message::PlanShared(request, plan) => {
-            validate_request(request, model)?;
+            validate_request(request, deployments)?;
             validate_plan(plan, request.chain.len() as u32)
         }
         Message::Report(report) => match report.role.as_ref().map(|status| status.role) {
@@ -49,13 +43,42 @@ fn require_range<T: PartialOrd + std::fmt::Debug>(
     }
 }
 
-fn validate_request(request: &PlanRequest, model: &ModelConfig) -> Result<(), String> {
-    let prompt_tokens = request.prompt_tokens;
-    require_range("prompt_tokens", prompt_tokens, 1..=MAX_CONTEXT_TOKENS)?;
-    let block_count = (prompt_tokens / model.block_tokens) as usize;
-    require_range("chain length", request.chain.len(), ..=block_count)?;
+pub(super) fn validate_deployment(deployment: &Deployment) -> Result<(), String> {
+    require_range(
+        "block_tokens",
+        deployment.block_tokens,
+        1..=MAX_CONTEXT_TOKENS,
+    )?;
+    require_range("bytes_per_token", deployment.bytes_per_token, 1..)?;
+    let mut targets = deployment
+        .targets
+        .iter()
+        .flat_map(|targets| [targets.first_token, targets.token_interval]);
+    targets
+        .try_for_each(|target| require_range("a latency target", target.as_secs_f64(), 1e-9..=1e9))
+}
+
+fn validate_request(request: &PlanRequest, deployments: &DeploymentTable) -> Result<(), String> {
+    // A request for an unknown deployment is only refused.
+    let get_block_tokens = |id| {
+        deployments
+            .find_deployment(id)
+            .map_or(1, |deployment| deployment.block_tokens)
+    };
+    let validate_version = |id: DeploymentId, chain: &[BlockKey], prompt_tokens: u32| {
+        require_range("prompt_tokens", prompt_tokens, 1..=MAX_CONTEXT_TOKENS)?;
+        require_range(
+            "chain length",
+            chain.len(),
+            ..=(prompt_tokens / get_block_tokens(id)) as usize,
+        )
+    };
+    validate_version(request.deployment, &request.chain, request.prompt_tokens)?;
+    for version in &request.other_versions {
+        validate_version(version.deployment, &version.chain, version.prompt_tokens)?;
+    }
     if let Some(chain) = &request.estimate_chain {
-        let max_block_count = (MAX_CONTEXT_TOKENS / model.block_tokens) as usize;
+        let max_block_count = (MAX_CONTEXT_TOKENS / get_block_tokens(request.deployment)) as usize;
         require_range("estimate_chain length", chain.len(), ..=max_block_count)?;
     }
     if let Some(workers) = &request.new_excluded_workers {

@@ -4,6 +4,7 @@
 //! as the planner's rankings, follow it through [`WorkerTable::poll_change`]. See
 //! `journal/worker-eligibility.md`.
 
+mod deployments;
 mod map;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -13,9 +14,10 @@ use kvfleet_protocol::{Location, NodeId, Role, Timestamp};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-use crate::WorkerIndex;
 use crate::prefetch::prefetch_value;
 use crate::topology::{AreaIndex, LocationIndex, Topology};
+use crate::{DeploymentIndex, WorkerIndex};
+pub use deployments::DeploymentTable;
 pub use map::WorkerMap;
 
 /// A recovered worker's weight doubles each second for this long, so it starts at 1/32.
@@ -48,6 +50,7 @@ pub enum Severity {
 pub struct WorkerState {
     pub id: NodeId,
     pub location: LocationIndex,
+    pub deployment: DeploymentIndex,
     /// `Auto` until an elastic worker has its first role. Such a worker is in neither pool.
     pub role: Role,
     pub suspension: Option<Suspension>,
@@ -124,8 +127,8 @@ pub struct WorkerTable {
     /// For each degraded worker, in words.
     evidence: BTreeMap<WorkerIndex, String>,
     area_members: BTreeSet<(AreaIndex, WorkerIndex)>,
-    counts: BTreeMap<Role, RoleCounts>,
-    context_limits: BTreeSet<(Role, u32, WorkerIndex)>,
+    counts: BTreeMap<(DeploymentIndex, Role), RoleCounts>,
+    context_limits: BTreeSet<(DeploymentIndex, Role, u32, WorkerIndex)>,
     changes: VecDeque<WorkerIndex>,
     pub suspension_count: u64,
     pub topology: Topology,
@@ -143,10 +146,17 @@ impl Index<WorkerIndex> for WorkerTable {
 
 impl WorkerTable {
     /// Adds a worker that has not reported yet.
-    pub fn insert(&mut self, id: NodeId, role: Role, location: &Location) -> WorkerIndex {
+    pub fn insert(
+        &mut self,
+        id: NodeId,
+        deployment: DeploymentIndex,
+        role: Role,
+        location: &Location,
+    ) -> WorkerIndex {
         let worker = self.states.insert(WorkerState {
             id,
             location: self.topology.add_location(location),
+            deployment,
             role,
             suspension: Some(Suspension::Unsynchronized),
             degradation: None,
@@ -244,8 +254,32 @@ impl WorkerTable {
         self.states.len()
     }
 
-    pub fn get_role_counts(&self, role: Role) -> RoleCounts {
-        self.counts.get(&role).copied().unwrap_or_default()
+    pub fn get_role_counts(&self, deployment: DeploymentIndex, role: Role) -> RoleCounts {
+        self.counts
+            .get(&(deployment, role))
+            .copied()
+            .unwrap_or_default()
+    }
+
+    pub fn has_both_roles(&self, deployment: DeploymentIndex) -> bool {
+        [Role::Prefill, Role::Decode]
+            .iter()
+            .all(|&role| self.get_role_counts(deployment, role).active > 0)
+    }
+
+    pub fn has_ready_deployment(&self) -> bool {
+        self.counts.keys().any(|key| self.has_both_roles(key.0))
+    }
+
+    /// Returns the sum of one count of `role` over all deployments.
+    pub fn sum_role_counts(&self, role: Role, select: fn(&RoleCounts) -> u32) -> u32 {
+        let entries = self.counts.iter().filter(|entry| entry.0.1 == role);
+        entries.map(|entry| select(entry.1)).sum()
+    }
+
+    /// The same over the prefill and the decode workers.
+    pub fn sum_pool_counts(&self, select: fn(&RoleCounts) -> u32) -> u32 {
+        self.sum_role_counts(Role::Prefill, select) + self.sum_role_counts(Role::Decode, select)
     }
 
     /// Returns the sum of one count over all roles.
@@ -254,9 +288,9 @@ impl WorkerTable {
     }
 
     /// Suspended workers count, so that a request is not invalid while its only worker is away.
-    pub fn get_max_context_tokens(&self, role: Role) -> u32 {
-        let range = (role, 0, 0)..=(role, u32::MAX, WorkerIndex::MAX);
-        (self.context_limits.range(range).next_back()).map_or(0, |limit| limit.1)
+    pub fn get_max_context_tokens(&self, deployment: DeploymentIndex, role: Role) -> u32 {
+        let range = (deployment, role, 0, 0)..=(deployment, role, u32::MAX, WorkerIndex::MAX);
+        (self.context_limits.range(range).next_back()).map_or(0, |limit| limit.2)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (WorkerIndex, &WorkerState)> {
@@ -275,7 +309,10 @@ impl WorkerTable {
     /// `sign` is 1 or -1.
     fn add_to_totals(&mut self, worker: WorkerIndex, sign: i32) {
         let state = self[worker];
-        let counts = self.counts.entry(state.role).or_default();
+        let counts = self
+            .counts
+            .entry((state.deployment, state.role))
+            .or_default();
         let is_impaired = state.degradation.is_some() || state.slow_ssd_percent.is_some();
         for (count, is_counted) in [
             (&mut counts.suspended, !state.is_active()),
@@ -286,7 +323,12 @@ impl WorkerTable {
         ] {
             *count = count.wrapping_add_signed(sign * i32::from(is_counted));
         }
-        let limit = (state.role, state.max_context_tokens, worker);
+        let limit = (
+            state.deployment,
+            state.role,
+            state.max_context_tokens,
+            worker,
+        );
         match sign > 0 {
             true => self.context_limits.insert(limit),
             false => self.context_limits.remove(&limit),

@@ -104,6 +104,9 @@ impl Requests {
         let submission = Submission {
             id: RequestId(index.into()),
             arrived_at: cluster.now,
+            deployment: cluster.setup.config.model.get_deployment().get_id(),
+            block_tokens,
+            other_versions: Vec::new(),
             prompt: prompt.clone(),
             limits: OutputLimits {
                 max_tokens,

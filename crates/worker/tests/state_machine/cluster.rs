@@ -208,7 +208,9 @@ impl Cluster {
             has_stop_condition: false,
             deadline_after: request.deadline_after,
             is_admitted: false,
-            deployment: request.deployment,
+            deployment: request
+                .deployment
+                .unwrap_or(self.config.model.get_deployment().get_id()),
         };
         for worker in request.list_workers() {
             self.send_message(

@@ -180,7 +180,8 @@ fn inconsistent_plan_is_rejected() {
                 version,
                 ..Default::default()
             }
-            .get_id();
+            .get_id()
+            .into();
         },
         |request| request.plan.prefill[0].block_count = 1,
         |request| request.plan.decode.block_count = 9,

@@ -65,7 +65,8 @@ pub fn create_assignment(
 
 /// What the gateway sends for one request.
 pub struct Request {
-    pub deployment: DeploymentId,
+    /// `None` for that of the cluster.
+    pub deployment: Option<DeploymentId>,
     pub tenant: TenantId,
     pub owner: BlockOwner,
     pub log_position: Option<LogPosition>,
@@ -85,7 +86,7 @@ impl Request {
     ) -> Self {
         let block_count = tokens.len() as u32 / 512;
         Self {
-            deployment: DeploymentId::default(),
+            deployment: None,
             tenant: TenantId::default(),
             owner: BlockOwner::default(),
             log_position: None,

@@ -220,7 +220,10 @@ impl ChoiceSubmitter<'_> {
         let submission = Submission {
             id: RequestId((self.id.0).wrapping_add(u64::from(choice_index) << CHOICE_INDEX_SHIFT)),
             arrived_at: submitter.clock.to_timestamp(self.arrived_at),
+            deployment: model.deployment,
+            block_tokens: model.config.model.block_tokens,
             prompt: candidates[0].prompt.clone(),
+            other_versions: Vec::new(),
             limits,
             scope: options.get_scope(&self.head.tenant),
             priority: options.priority,

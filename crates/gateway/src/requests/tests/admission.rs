@@ -97,7 +97,6 @@ fn prefers_a_complete_index_and_a_whole_fleet_to_rank() {
     harness.submit(REQUEST);
     assert_eq!(harness.get_last_plan_request().0, get_scheduler(1));
     let heartbeat = SchedulerHeartbeat {
-        max_context_tokens: 0,
         is_ready: true,
         is_index_complete: true,
         active_worker_count: 3,

@@ -163,7 +163,6 @@ impl Harness {
 
     fn receive_heartbeat(&mut self, rank: u16, is_index_complete: bool) {
         let heartbeat = SchedulerHeartbeat {
-            max_context_tokens: 0,
             is_ready: true,
             is_index_complete,
             active_worker_count: 4,
@@ -180,6 +179,7 @@ impl Harness {
 
     fn receive_refusal(&mut self, rank: u16, attempt: AttemptId, reason: RefusalReason) {
         let reply = PlanReply {
+            deployment: Default::default(),
             attempt,
             result: Err(reason),
         };
@@ -209,6 +209,7 @@ impl Harness {
             first_token_limit: Duration::from_secs(2),
         };
         let reply = PlanReply {
+            deployment: Default::default(),
             attempt,
             result: Ok(Arc::new(plan)),
         };
@@ -255,6 +256,9 @@ impl Harness {
 
     fn create_submission(&self, id: RequestId) -> Submission {
         Submission {
+            deployment: Default::default(),
+            block_tokens: 512,
+            other_versions: Vec::new(),
             resumption: None,
             lease: None,
             id,

@@ -7,16 +7,16 @@ use kvfleet_model::mix;
 use kvfleet_protocol::{NodeId, PlanRequest, Role};
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
-use crate::WorkerIndex;
 use crate::health::evidence::{MAX_SLOT_COUNT, Slot};
 use crate::workers::WorkerTable;
+use crate::{DeploymentIndex, WorkerIndex};
 
 #[derive(Default)]
 pub struct HandoffGraph {
     /// The slot of the last fetch between a prefill and a decode worker, and whether it succeeded.
     edges: BTreeMap<[WorkerIndex; 2], (Slot, bool)>,
-    /// Each worker that has an edge, with its component (`None` if all of its edges failed) and role.
-    components: Vec<(NodeId, Option<usize>, Role)>,
+    /// Each worker that has an edge, with its component (`None` if all of its edges failed), role and deployment.
+    components: Vec<(NodeId, Option<usize>, Role, DeploymentIndex)>,
 }
 
 /// The find operation of a disjoint-set forest, with path halving.
@@ -64,15 +64,19 @@ impl HandoffGraph {
         self.components = Vec::from_iter((0..limit).filter_map(|index| {
             let component = has_success[index]?.then(|| find_root(&mut parents, index));
             let state = &workers[index as WorkerIndex];
-            Some((state.id, component, state.role))
+            Some((state.id, component, state.role, state.deployment))
         }));
     }
 
     /// Returns the components that have a prefill and a decode worker that pass `is_usable`.
-    fn find_usable_components(&self, is_usable: impl Fn(NodeId) -> bool) -> FxHashSet<usize> {
+    fn find_usable_components(
+        &self,
+        deployment: DeploymentIndex,
+        is_usable: impl Fn(NodeId) -> bool,
+    ) -> FxHashSet<usize> {
         let [prefill, decode] = [Role::Prefill, Role::Decode].map(|role| {
             (self.components.iter())
-                .filter(|entry| entry.2 == role && is_usable(entry.0))
+                .filter(|entry| entry.2 == role && entry.3 == deployment && is_usable(entry.0))
                 .filter_map(|entry| entry.1)
                 .collect::<FxHashSet<_>>()
         });
@@ -85,17 +89,22 @@ impl HandoffGraph {
     ///
     /// The gateway must reach both roles in the component. Without such a component, the graph knows
     /// no pair for this gateway, so it excludes nothing.
-    pub fn list_excluded_workers(&self, request: &PlanRequest) -> Vec<NodeId> {
+    pub fn list_excluded_workers(
+        &self,
+        request: &PlanRequest,
+        deployment: DeploymentIndex,
+    ) -> Vec<NodeId> {
         // A block past any short common prefix, whose index seldom changes as the prompt grows.
         let key = request.chain[request.chain.len().next_power_of_two() / 4];
         let seed = key.to_head_fingerprint() ^ mix(request.attempt.number.into());
         let compute_hash = |id| mix(seed ^ FxBuildHasher.hash_one(id));
         // Gateways send `excluded_workers` sorted.
         let is_reachable = |id| request.excluded_workers.binary_search(&id).is_err();
-        let mut usable = self
-            .find_usable_components(|id| is_reachable(id) && !request.busy_workers.contains(&id));
+        let mut usable = self.find_usable_components(deployment, |id| {
+            is_reachable(id) && !request.busy_workers.contains(&id)
+        });
         if usable.is_empty() {
-            usable = self.find_usable_components(is_reachable);
+            usable = self.find_usable_components(deployment, is_reachable);
         }
         let candidates = (self.components.iter())
             .filter(|entry| entry.1.is_some_and(|component| usable.contains(&component)));

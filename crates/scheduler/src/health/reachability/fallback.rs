@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use kvfleet_protocol::{NodeId, PlanRequest, Role};
 
 use super::{HANDOFF_ROLES, is_active_in_role, is_usable_in_role};
-use crate::WorkerIndex;
 use crate::health::evidence::{FetchOutcome, MAX_SLOT_COUNT, Slot};
 use crate::workers::{Severity, WorkerTable};
+use crate::{DeploymentIndex, WorkerIndex};
 
 #[derive(Default)]
 pub(super) struct FallbackWorkers {
@@ -78,11 +78,13 @@ impl FallbackWorkers {
         &mut self,
         slot: Slot,
         request: &PlanRequest,
+        deployment: DeploymentIndex,
         workers: &mut WorkerTable,
     ) -> Vec<NodeId> {
         // Gateways send `excluded_workers` sorted.
         let is_reachable = |worker: WorkerIndex| {
-            (request.excluded_workers.binary_search(&workers[worker].id)).is_err()
+            workers[worker].deployment == deployment
+                && (request.excluded_workers.binary_search(&workers[worker].id)).is_err()
         };
         let has_role = |role| {
             (workers.iter()).any(|(worker, _)| {

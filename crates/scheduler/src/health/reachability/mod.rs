@@ -18,9 +18,9 @@ use rustc_hash::FxHashSet;
 
 use super::evidence::{FetchEnd, FetchOutcome, Slot};
 use super::{HealthAction, create_probe, draw_worker};
-use crate::WorkerIndex;
 use crate::topology::{AreaIndex, LocationIndex};
 use crate::workers::WorkerTable;
+use crate::{DeploymentIndex, WorkerIndex};
 use boundary::{Boundary, BoundaryState};
 use components::HandoffGraph;
 use fallback::FallbackWorkers;
@@ -247,14 +247,17 @@ impl Reachability {
         &mut self,
         gateway: NodeId,
         request: &PlanRequest,
+        deployment: DeploymentIndex,
         workers: &mut WorkerTable,
     ) -> ExcludedWorkers {
-        let mut excluded =
-            ExcludedWorkers::from_iter(self.fallback.select_workers(self.slot, request, workers));
+        let mut excluded = ExcludedWorkers::from_iter(
+            self.fallback
+                .select_workers(self.slot, request, deployment, workers),
+        );
         if self.pools.state >= BoundaryState::PartlyCut && !request.chain.is_empty() {
             excluded
                 .by_partition
-                .extend(self.graph.list_excluded_workers(request));
+                .extend(self.graph.list_excluded_workers(request, deployment));
         }
         excluded.by_gateway = self.gateways.get_exclusion_times(gateway);
         excluded

@@ -18,7 +18,7 @@ const PRIOR_OVERSUBSCRIPTION: f64 = 8.0;
 /// Plans use this share of a rate. The link has no priorities, so each transfer delays all others on it.
 const PLANNED_RATE_SHARE: f64 = 0.85;
 /// Plans see a cut link as so slow that one block on it misses every budget.
-const CUT_SECONDS_PER_BLOCK: f64 = 1000.0;
+const CUT_SECONDS_PER_BYTE: f64 = 0.5;
 
 /// One direction of an area's link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,21 +71,20 @@ impl SharedLink {
         self.estimator.rate.unwrap_or(self.prior_rate)
     }
 
-    fn update_block_time(&mut self, block_bytes: f64) {
-        self.calendar.seconds_per_block = match self.is_cut {
-            true => CUT_SECONDS_PER_BLOCK,
-            false => block_bytes / (PLANNED_RATE_SHARE * self.get_rate()),
+    fn update_byte_time(&mut self) {
+        self.calendar.seconds_per_byte = match self.is_cut {
+            true => CUT_SECONDS_PER_BYTE,
+            false => 1.0 / (PLANNED_RATE_SHARE * self.get_rate()),
         };
     }
 
-    fn advance_time(&mut self, now: f64, block_bytes: f64) {
+    fn advance_time(&mut self, now: f64) {
         self.estimator.advance_time(now, self.prior_rate);
-        self.update_block_time(block_bytes);
+        self.update_byte_time();
     }
 }
 
 pub struct SharedLinks {
-    block_bytes: f64,
     /// Utilizations are averages over this time.
     window_seconds: f64,
     links: Vec<SharedLink>,
@@ -108,9 +107,8 @@ impl IndexMut<LinkIndex> for SharedLinks {
 }
 
 impl SharedLinks {
-    pub fn new(block_bytes: u64, window_seconds: f64) -> Self {
+    pub fn new(window_seconds: f64) -> Self {
         Self {
-            block_bytes: block_bytes as f64,
             window_seconds,
             links: Vec::new(),
             domain_count: 0,
@@ -127,7 +125,7 @@ impl SharedLinks {
         // A domain's index exceeds that of its zone.
         while self.links.len() <= LinkIndex::entering(location.domain).0 as usize {
             self.links.push(SharedLink {
-                calendar: Calendar::new(self.block_bytes / link_rate, self.window_seconds),
+                calendar: Calendar::new(1.0 / link_rate, self.window_seconds),
                 worker_count: 0.0,
                 worker_rate_sum: 0.0,
                 prior_rate: link_rate,
@@ -150,7 +148,6 @@ impl SharedLinks {
 
     /// `sign` is 1 or -1.
     fn add_to_totals(&mut self, location: LocationIndex, link_rate: f64, sign: f64) {
-        let block_bytes = self.block_bytes;
         for (area, level) in location.get_areas().into_iter().zip(1..) {
             for index in [LinkIndex::leaving(area), LinkIndex::entering(area)] {
                 let link = &mut self[index];
@@ -161,7 +158,7 @@ impl SharedLinks {
                     .worker_count
                     .clamp(1.0, PRIOR_OVERSUBSCRIPTION.powi(level));
                 link.prior_rate = (link.worker_rate_sum / ratio).max(1.0);
-                link.update_block_time(block_bytes);
+                link.update_byte_time();
             }
         }
     }
@@ -170,7 +167,7 @@ impl SharedLinks {
         for index in [LinkIndex::leaving(area), LinkIndex::entering(area)] {
             if let Some(link) = self.links.get_mut(index.0 as usize) {
                 (link.is_cut, link.calendar) = (is_cut, Calendar::new(0.0, self.window_seconds));
-                link.update_block_time(self.block_bytes);
+                link.update_byte_time();
             }
         }
     }
@@ -194,7 +191,7 @@ impl SharedLinks {
         }
         let limited_bytes = delivery.limited_byte_count.min(delivery.byte_count) as f64;
         // The bottleneck is one of the last two links, and limits its other deliveries too.
-        let (path, block_bytes) = (iter_path(source, reader), self.block_bytes);
+        let path = iter_path(source, reader);
         let inner_count = path.len().saturating_sub(2);
         let shares = path
             .clone()
@@ -210,7 +207,7 @@ impl SharedLinks {
                 limited_bytes,
                 explained_bytes: f64::from(is_explained) * limited_bytes,
             };
-            link.advance_time(now, block_bytes);
+            link.advance_time(now);
             link.estimator.record_traffic(times.clone(), traffic);
             link.delivered_bytes.add_amount(now, traffic.byte_count);
         }
@@ -229,7 +226,7 @@ impl SharedLinks {
 
     pub fn handle_tick(&mut self, now: f64) {
         for link in &mut self.links {
-            link.advance_time(now, self.block_bytes);
+            link.advance_time(now);
             link.calendar.remove_finished(now);
         }
     }

@@ -34,7 +34,7 @@ struct Interval {
 #[derive(Clone, Copy, Debug)]
 pub struct Transfer {
     pub attempt: AttemptId,
-    pub block_count: u32,
+    pub byte_count: f64,
     /// When its first block can move.
     pub release_time: f64,
     /// When its last block exists at the sender. It is booked to end no earlier.
@@ -43,15 +43,15 @@ pub struct Transfer {
     pub latest_end: f64,
 }
 
-/// A device that moves blocks at a fixed rate.
+/// A device with a fixed rate. It counts bytes, because deployments differ in their block sizes.
 #[derive(Clone, Debug)]
 pub struct Calendar {
-    pub seconds_per_block: f64,
-    /// When a report last changed `seconds_per_block`.
+    pub seconds_per_byte: f64,
+    /// When a report last changed `seconds_per_byte`.
     pub rate_change_time: f64,
-    /// The idle periods after which a measurement was still near `reference_seconds_per_block`.
+    /// The idle periods after which a measurement was still near `reference_seconds_per_byte`.
     pub confirmation_count: u32,
-    reference_seconds_per_block: f64,
+    reference_seconds_per_byte: f64,
     /// Sorted and disjoint.
     intervals: SmallVec<[Interval; 4]>,
     utilization: DecayingRate,
@@ -67,12 +67,12 @@ fn shrink_to_inline<A: smallvec::Array>(items: &mut SmallVec<A>) {
 
 impl Calendar {
     /// The utilization is an average over `window_seconds`.
-    pub fn new(seconds_per_block: f64, window_seconds: f64) -> Self {
+    pub fn new(seconds_per_byte: f64, window_seconds: f64) -> Self {
         Self {
-            seconds_per_block,
+            seconds_per_byte,
             rate_change_time: 0.0,
             confirmation_count: 0,
-            reference_seconds_per_block: seconds_per_block,
+            reference_seconds_per_byte: seconds_per_byte,
             intervals: SmallVec::new(),
             recent_bookings: SmallVec::new(),
             utilization: DecayingRate::new(window_seconds),
@@ -80,26 +80,26 @@ impl Calendar {
     }
 
     /// An idle period is at least `min_idle_seconds` without a change of the rate.
-    pub fn set_block_time(&mut self, now: f64, seconds_per_block: f64, min_idle_seconds: f64) {
-        if std::mem::replace(&mut self.seconds_per_block, seconds_per_block) == seconds_per_block {
+    pub fn set_byte_time(&mut self, now: f64, seconds_per_byte: f64, min_idle_seconds: f64) {
+        if std::mem::replace(&mut self.seconds_per_byte, seconds_per_byte) == seconds_per_byte {
             return;
         }
-        let ratio = seconds_per_block / self.reference_seconds_per_block;
+        let ratio = seconds_per_byte / self.reference_seconds_per_byte;
         if ratio.max(ratio.recip()) > MAX_CONFIRMING_FACTOR {
-            (self.reference_seconds_per_block, self.confirmation_count) = (seconds_per_block, 0);
+            (self.reference_seconds_per_byte, self.confirmation_count) = (seconds_per_byte, 0);
         } else if now - self.rate_change_time >= min_idle_seconds {
             self.confirmation_count += 1;
         }
         self.rate_change_time = now;
     }
 
-    pub fn convert_to_seconds(&self, block_count: u32) -> f64 {
-        f64::from(block_count) * self.seconds_per_block
+    pub fn convert_to_seconds(&self, byte_count: f64) -> f64 {
+        byte_count * self.seconds_per_byte
     }
 
-    /// Returns the recently booked share of the device's time, with `block_count` further blocks.
-    pub fn predict_utilization(&self, now: f64, block_count: u32) -> f64 {
-        (self.utilization).predict_rate(now, self.convert_to_seconds(block_count))
+    /// Returns the recently booked share of the device's time, with `byte_count` further bytes.
+    pub fn predict_utilization(&self, now: f64, byte_count: f64) -> f64 {
+        (self.utilization).predict_rate(now, self.convert_to_seconds(byte_count))
     }
 
     /// Returns the first idle moment from `now`.
@@ -116,12 +116,12 @@ impl Calendar {
         (intervals.map(|interval| (interval.end - interval.start.max(now)).max(0.0))).sum()
     }
 
-    /// Returns when `block_count` blocks that exist at `release_time` can have passed, without
+    /// Returns when `byte_count` bytes that exist at `release_time` can have passed, without
     /// making a booked transfer late.
-    pub fn predict_finish_time(&self, release_time: f64, block_count: u32) -> f64 {
+    pub fn predict_finish_time(&self, release_time: f64, byte_count: f64) -> f64 {
         let (mut time, mut seconds) = (
             release_time,
-            self.convert_to_seconds(block_count) / FOREGROUND_SHARE,
+            self.convert_to_seconds(byte_count) / FOREGROUND_SHARE,
         );
         for interval in &self.intervals {
             if interval.end > time {
@@ -137,10 +137,10 @@ impl Calendar {
 
     /// Returns the end of the booked transfer.
     pub fn book_transfer(&mut self, now: f64, transfer: Transfer) -> f64 {
-        if transfer.block_count == 0 {
+        if transfer.byte_count == 0.0 {
             return transfer.release_time;
         }
-        let seconds = self.convert_to_seconds(transfer.block_count) / FOREGROUND_SHARE;
+        let seconds = self.convert_to_seconds(transfer.byte_count) / FOREGROUND_SHARE;
         self.utilization.add_amount(now, seconds);
         self.recent_bookings.push((now, seconds, transfer.attempt));
         self.intervals.retain(|interval| interval.end > now);
@@ -173,17 +173,17 @@ impl Calendar {
         &mut self,
         now: f64,
         report_time: f64,
-        backlog_blocks: f64,
+        backlog_bytes: f64,
         tolerance_seconds: f64,
         is_booked: impl Fn(AttemptId) -> bool,
     ) {
-        if backlog_blocks == 0.0 && self.intervals.is_empty() && self.recent_bookings.is_empty() {
+        if backlog_bytes == 0.0 && self.intervals.is_empty() && self.recent_bookings.is_empty() {
             return;
         }
         (self.recent_bookings).retain(|booking| booking.0 > report_time);
         let recent_seconds: f64 = self.recent_bookings.iter().map(|booking| booking.1).sum();
         let reported_end =
-            (report_time + backlog_blocks * self.seconds_per_block + recent_seconds).max(now);
+            (report_time + backlog_bytes * self.seconds_per_byte + recent_seconds).max(now);
         self.intervals.retain(|interval| interval.end > now);
         // Decisions prefetch only what is stored inline.
         shrink_to_inline(&mut self.intervals);

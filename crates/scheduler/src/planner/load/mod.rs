@@ -5,6 +5,7 @@
 mod average;
 mod calendar;
 mod decode;
+mod deployment;
 mod first_step;
 mod memory_forecast;
 mod output_lengths;
@@ -15,7 +16,6 @@ mod speed;
 
 use std::ops::{Index, IndexMut};
 
-use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
     AttemptId, MAX_PREFILL_SEGMENTS, NodeId, PlanRequest, Role, Tier, WorkerProfile, WorkerReport,
 };
@@ -25,19 +25,19 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 pub use average::{DecayingRate, RecentSamples};
 pub use calendar::{Calendar, Transfer};
 pub use decode::{AnswerLength, BookedSequence, DecodeLoad, SAFE_DEVIATIONS};
+pub use deployment::{DeploymentLoad, FleetView};
 pub use output_lengths::{HORIZON_STEPS, OutputLengths, get_certain_tokens};
 pub use pins::PinnedBlocks;
 pub use prefill::{PrefillJob, PrefillQueue};
-use ranking::Ranking;
+
 use speed::PrefillSpeed;
 pub use speed::compute_estimate_lifetime;
 
-use crate::WorkerIndex;
 use crate::index::Holding;
 use crate::prefetch::{prefetch_element, prefetch_value};
 use crate::table::{ShardedTable, hash_identifier};
-use crate::topology::AreaIndex;
 use crate::workers::WorkerState;
+use crate::{DeploymentIndex, WorkerIndex};
 
 /// A booking ends if a report written this long after it does not list its attempt.
 const UNCLAIMED_TIMEOUT_SECONDS: f64 = 0.5;
@@ -63,7 +63,7 @@ pub struct Targets {
     pub token_interval_seconds: f64,
 }
 
-/// Sums over the workers that can take attempts.
+/// Sums over the workers of a deployment that can take attempts.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FleetTotals {
     pub prefill_tokens_per_second: f64,
@@ -107,7 +107,7 @@ pub struct WorkerView {
     pub egress: Calendar,
     pub ssd: Calendar,
     pub ingress: Calendar,
-    /// The link time of one block at the rate of its profile, or 0 if that has none.
+    /// The link time of one block of its deployment at the rate of its profile, or 0 if that has none.
     pub nominal_link_seconds: f64,
     pub pins: PinnedBlocks,
     pub prefill: PrefillQueue,
@@ -152,24 +152,16 @@ impl WorkerView {
     }
 }
 
+/// The workers of all deployments. Any of them can be the source of any block.
 pub struct Fleet {
-    pub block_bytes: u64,
-    block_tokens: u32,
-    pub targets: Targets,
     /// Whether the decode ranking is by forecast memory. The baselines use committed memory.
     is_ranked_by_forecast: bool,
     workers: Vec<WorkerView>,
     indices: ShardedTable<WorkerIndex, 1>,
     next_generation: u32,
     rng: Xoshiro256PlusPlus,
-    /// Available prefill workers, the earliest free first.
-    pub prefill_ranking: Ranking,
-    /// Available decode workers, the one with the most free memory first.
-    pub decode_ranking: Ranking,
-    pub totals: FleetTotals,
-    pub output_lengths: OutputLengths,
-    /// The booked prefill time, as a number of busy workers.
-    pub prefill_usage: DecayingRate,
+    /// Keyed by [`DeploymentIndex`].
+    pub deployments: Vec<DeploymentLoad>,
 }
 
 impl Index<WorkerIndex> for Fleet {
@@ -188,26 +180,19 @@ impl IndexMut<WorkerIndex> for Fleet {
 }
 
 impl Fleet {
-    pub fn new(config: &Config, seed: u64) -> Self {
-        let targets = Targets {
-            first_token_seconds: config.requests.first_token_target.as_secs_f64(),
-            token_interval_seconds: config.requests.token_interval_target.as_secs_f64(),
-        };
+    pub fn new(is_ranked_by_forecast: bool, seed: u64) -> Self {
         Self {
-            block_bytes: config.model.get_block_bytes(),
-            block_tokens: config.model.block_tokens,
-            targets,
-            is_ranked_by_forecast: config.policy.name == PolicyName::Kvfleet,
-            prefill_usage: DecayingRate::new(targets.first_token_seconds),
+            is_ranked_by_forecast,
             workers: Vec::new(),
             indices: ShardedTable::default(),
             next_generation: 0,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
-            prefill_ranking: Ranking::default(),
-            decode_ranking: Ranking::default(),
-            totals: FleetTotals::default(),
-            output_lengths: OutputLengths::default(),
+            deployments: Vec::new(),
         }
+    }
+
+    pub fn get_view(&self, deployment: DeploymentIndex) -> FleetView<'_> {
+        FleetView::new(self, &self.deployments[deployment as usize])
     }
 
     pub fn get_worker(&self, worker: WorkerIndex) -> Option<&WorkerView> {
@@ -218,7 +203,7 @@ impl Fleet {
     pub fn get_nominal_link_rate(&self, worker: WorkerIndex) -> f64 {
         match self[worker].nominal_link_seconds {
             0.0 => UNLIMITED_LINK_RATE,
-            seconds => self.block_bytes as f64 / seconds,
+            seconds => self.get_view(self[worker].state.deployment).block_bytes as f64 / seconds,
         }
     }
 
@@ -245,53 +230,15 @@ impl Fleet {
     /// Starts loading the arrays that the view of `worker` points to.
     pub fn prefetch_arrays(&self, worker: WorkerIndex) {
         if let Some(view) = self.workers.get(worker as usize) {
+            let load = &self.deployments[view.state.deployment as usize];
             if view.state.role == Role::Prefill {
                 view.prefill.prefetch_arrays();
-                self.prefill_ranking.prefetch_worker(worker);
+                load.prefill_ranking.prefetch_worker(worker);
             } else {
                 view.decode.prefetch_arrays();
-                self.decode_ranking.prefetch_worker(worker);
+                load.decode_ranking.prefetch_worker(worker);
             }
         }
-    }
-
-    pub fn get_ranking(&self, role: Role) -> &Ranking {
-        match role {
-            Role::Prefill => &self.prefill_ranking,
-            Role::Decode => &self.decode_ranking,
-            Role::Auto | Role::Gateway | Role::Scheduler => unreachable!("{role:?} has no pool"),
-        }
-    }
-
-    pub fn count_workers(&self, role: Role) -> f64 {
-        self.get_ranking(role).get_worker_count() as f64
-    }
-
-    /// Returns the tokens that the prefill pool could compute in the next `seconds`, besides its queues.
-    pub fn predict_idle_prefill_tokens(&self, now: f64, seconds: f64) -> f64 {
-        let queues = self
-            .prefill_ranking
-            .iter_rates_from(convert_to_prefill_key(now) + 1);
-        let queued_tokens = queues.map(|(key, tokens_per_second)| {
-            (key as f64 * PREFILL_KEY_SECONDS - now).min(seconds) * tokens_per_second
-        });
-        self.totals.prefill_tokens_per_second * seconds - queued_tokens.sum::<f64>()
-    }
-
-    /// Returns the decode workers with at least `tokens` free, the fullest first.
-    pub fn iter_decode_fits(&self, tokens: f64) -> impl Iterator<Item = WorkerIndex> {
-        self.decode_ranking
-            .iter_down_from(convert_to_decode_key(tokens).saturating_sub(1))
-    }
-
-    /// The same within `area`.
-    pub fn iter_decode_fits_in(
-        &self,
-        area: AreaIndex,
-        tokens: f64,
-    ) -> impl Iterator<Item = WorkerIndex> {
-        (self.decode_ranking)
-            .iter_area_down_from(area, convert_to_decode_key(tokens).saturating_sub(1))
     }
 
     /// `worker` must be vacant.
@@ -302,10 +249,10 @@ impl Fleet {
         state: WorkerState,
         profile: &WorkerProfile,
     ) {
-        let window_seconds = self.targets.first_token_seconds;
+        let load = &self.deployments[state.deployment as usize];
+        let window_seconds = load.targets.first_token_seconds;
         let create_calendar = |rate: Option<f64>, unlimited_rate| {
-            let seconds_per_block = self.block_bytes as f64 / rate.unwrap_or(unlimited_rate);
-            Calendar::new(seconds_per_block, window_seconds / 2.0)
+            Calendar::new(1.0 / rate.unwrap_or(unlimited_rate), window_seconds / 2.0)
         };
         let link = create_calendar(profile.link_bytes_per_second, UNLIMITED_LINK_RATE);
         let ssd = create_calendar(profile.ssd_read_bytes_per_second, UNLIMITED_SSD_RATE);
@@ -322,12 +269,12 @@ impl Fleet {
             last_work_time: now,
             totals: FleetTotals::default(),
             prefill: PrefillQueue::new(speed),
-            decode: DecodeLoad::new(now, profile, self.block_tokens, self.targets),
+            decode: DecodeLoad::new(now, profile, load.block_tokens, load.targets),
             egress: link.clone(),
             ingress: link,
-            pins: PinnedBlocks::new(profile.dram_bytes / self.block_bytes),
+            pins: PinnedBlocks::new(profile.dram_bytes / load.block_bytes),
             nominal_link_seconds: (profile.link_bytes_per_second)
-                .map_or(0.0, |rate| self.block_bytes as f64 / rate),
+                .map_or(0.0, |rate| load.block_bytes as f64 / rate),
             available_tokens: 0.0,
             ssd,
         };
@@ -338,8 +285,9 @@ impl Fleet {
             });
         }
         self[worker] = view;
-        self.prefill_ranking.set_location(worker, state.location);
-        self.decode_ranking.set_location(worker, state.location);
+        let load = &mut self.deployments[state.deployment as usize];
+        load.prefill_ranking.set_location(worker, state.location);
+        load.decode_ranking.set_location(worker, state.location);
         self.indices.insert(hash_identifier(state.id), worker);
     }
 
@@ -366,12 +314,14 @@ impl Fleet {
         report: &WorkerReport,
         is_booked: impl Fn(AttemptId) -> bool,
     ) {
-        let (block_bytes, tolerance_seconds) = (
-            self.block_bytes as f64,
-            self.targets.first_token_seconds * UNREPORTED_BACKLOG_TARGETS,
-        );
-        let min_lifetime = compute_estimate_lifetime(self.targets.first_token_seconds, 0);
-        let decode_worker_count = self.count_workers(Role::Decode);
+        let Some(view) = self.get_worker(worker) else {
+            return;
+        };
+        let deployment = self.get_view(view.state.deployment);
+        let target = deployment.targets.first_token_seconds;
+        let tolerance_seconds = target * UNREPORTED_BACKLOG_TARGETS;
+        let min_lifetime = compute_estimate_lifetime(target, 0);
+        let decode_worker_count = deployment.count_workers(Role::Decode);
         self.update_worker(now, worker, |view, lengths| {
             let load = &report.load;
             let counters = WorkCounters {
@@ -393,8 +343,8 @@ impl Fleet {
                     (&mut view.egress, rates.egress, PLANNED_LINK_SHARE),
                     (&mut view.ssd, rates.ssd_read, 1.0),
                 ] {
-                    let seconds = block_bytes / (share * rate as f64).max(1.0);
-                    calendar.set_block_time(now, seconds, min_lifetime);
+                    let seconds = 1.0 / (share * rate as f64).max(1.0);
+                    calendar.set_byte_time(now, seconds, min_lifetime);
                 }
             }
             for (calendar, backlog_bytes) in [
@@ -402,11 +352,10 @@ impl Fleet {
                 (&mut view.egress, load.egress_backlog_bytes),
                 (&mut view.ssd, load.ssd_read_backlog_bytes),
             ] {
-                let backlog_blocks = backlog_bytes as f64 / block_bytes;
                 calendar.reconcile_backlog(
                     now,
                     report_time,
-                    backlog_blocks,
+                    backlog_bytes as f64,
                     tolerance_seconds,
                     &is_booked,
                 );
@@ -437,10 +386,11 @@ impl Fleet {
 
     /// Forgets the old estimates of slow engines among the least loaded workers, and returns whether
     /// there was one. Only work measures an engine, so refusals would keep them after a recovery.
-    pub fn reset_old_speeds(&mut self, now: f64) -> bool {
-        let target = self.targets.first_token_seconds;
+    pub fn reset_old_speeds(&mut self, now: f64, deployment: DeploymentIndex) -> bool {
+        let load = &self.deployments[deployment as usize];
+        let target = load.targets.first_token_seconds;
         let old_time = now - compute_estimate_lifetime(target, 0);
-        let rankings = [&self.prefill_ranking, &self.decode_ranking].into_iter();
+        let rankings = [&load.prefill_ranking, &load.decode_ranking].into_iter();
         let workers = rankings.flat_map(|ranking| ranking.iter().take(MAX_PREFILL_SEGMENTS));
         let mut is_reset = false;
         for worker in
@@ -470,21 +420,22 @@ impl Fleet {
         let Some(view) = view.filter(|view| view.generation > 0) else {
             return;
         };
-        change(view, &mut self.output_lengths);
-        self.totals.add_scaled(&view.totals, -1.0);
+        let load = &mut self.deployments[view.state.deployment as usize];
+        change(view, &mut load.output_lengths);
+        load.totals.add_scaled(&view.totals, -1.0);
         view.totals = FleetTotals::default();
         if view.generation == 0 || !view.state.can_take_attempts() {
-            self.prefill_ranking.remove_worker(worker);
-            self.decode_ranking.remove_worker(worker);
+            load.prefill_ranking.remove_worker(worker);
+            load.decode_ranking.remove_worker(worker);
         } else if view.state.role == Role::Prefill {
             view.totals.prefill_tokens_per_second =
                 1.0 / view.prefill.speed.get_seconds_per_token(0.0);
             let key = convert_to_prefill_key(view.prefill.get_free_time(now));
-            let old_key = self.prefill_ranking.get_key(worker);
+            let old_key = load.prefill_ranking.get_key(worker);
             // A worker that stays idle keeps its position, so the longest idle is first.
             if old_key.is_none_or(|old_key| old_key.max(key) > convert_to_prefill_key(now)) {
                 let rate = view.totals.prefill_tokens_per_second;
-                (self.prefill_ranking).set_key(worker, key, rate, &mut self.rng);
+                (load.prefill_ranking).set_key(worker, key, rate, &mut self.rng);
             }
         } else if view.state.role == Role::Decode {
             let capacity_tokens = view.decode.get_capacity_tokens();
@@ -499,9 +450,9 @@ impl Fleet {
             view.totals.decode_available_tokens = view.available_tokens;
             view.totals.decode_headroom_tokens = view.available_tokens.max(0.0);
             let key = convert_to_decode_key(view.available_tokens);
-            self.decode_ranking.set_key(worker, key, 0.0, &mut self.rng);
+            load.decode_ranking.set_key(worker, key, 0.0, &mut self.rng);
         }
-        self.totals.add_scaled(&view.totals, 1.0);
+        load.totals.add_scaled(&view.totals, 1.0);
     }
 }
 

@@ -88,14 +88,14 @@ fn predict_ssd_seconds(context: &PlanContext, prefix: Prefix) -> f64 {
     }
     let ssd = &context.fleet[prefix.worker].ssd;
     ssd.get_free_time(context.now) - context.now
-        + f64::from(prefix.ssd_block_count) * ssd.seconds_per_block
+        + f64::from(prefix.ssd_block_count) * ssd.convert_to_seconds(context.block_bytes)
 }
 
 /// Includes the backlog of the holder's link.
 fn predict_fetch_seconds(context: &PlanContext, holder: Prefix, block_count: u32) -> f64 {
     let egress = &context.fleet[holder.worker].egress;
     let link_seconds = egress.get_free_time(context.now) - context.now
-        + f64::from(block_count) * egress.seconds_per_block;
+        + f64::from(block_count) * egress.convert_to_seconds(context.block_bytes);
     let ssd_block_count = holder.ssd_block_count.min(block_count);
     link_seconds.max(predict_ssd_seconds(
         context,

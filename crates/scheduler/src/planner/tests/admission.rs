@@ -392,6 +392,7 @@ fn sequences_that_a_new_scheduler_finds_running_do_not_lengthen_its_predictions(
     let mean_tokens = harness
         .planner
         .fleet
+        .get_view(0)
         .output_lengths
         .predict_mean_tokens(limits);
     assert!(mean_tokens < 510.0, "{mean_tokens}");

@@ -28,7 +28,7 @@ fn long_prompt_on_ssd_is_planned_beside_a_short_request() {
     for prompt_tokens in (100_000..=1_000_000).step_by(20_000) {
         for (is_admitted, ssd_slowdown) in [(true, 1.0), (true, 4.0), (false, 1.0), (false, 4.0)] {
             let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
-            harness.planner.fleet[0].ssd.seconds_per_block *= ssd_slowdown;
+            harness.planner.fleet[0].ssd.seconds_per_byte *= ssd_slowdown;
             harness.plan_document(1, 100).unwrap();
             let mut request = harness.create_request(2, prompt_tokens);
             request.is_admitted = is_admitted;
@@ -258,12 +258,12 @@ fn a_cached_prompt_replaces_the_prefill_demand_of_its_estimate() {
     let mut estimate = harness.create_request(999, 100_000);
     estimate.attempt = prompt.attempt;
     harness.plan(&estimate).unwrap();
-    let estimated_seconds = harness.planner.get_demand_totals().offered[0][0];
+    let estimated_seconds = harness.planner.get_demand_totals(0).offered[0][0];
     prompt.attempt.number += 1;
     (prompt.is_admitted, prompt.is_credited) = (true, true);
     prompt.estimate_chain = Some(estimate.chain);
     assert!(harness.plan(&prompt).unwrap().cached_blocks > 190);
-    let seconds = harness.planner.get_demand_totals().offered[0][0];
+    let seconds = harness.planner.get_demand_totals(0).offered[0][0];
     assert!(
         seconds <= estimated_seconds / 10.0,
         "the cached text counts as {seconds} s of prefill"
@@ -284,7 +284,7 @@ fn a_text_counts_once_although_its_estimate_and_its_prompt_are_planned_repeatedl
         }
         harness.plan(&request).unwrap();
         harness.execute_task(PlannerTask::Cancel(request.attempt));
-        let totals = harness.planner.get_demand_totals();
+        let totals = harness.planner.get_demand_totals(0);
         assert_eq!(totals.offered, totals.admitted);
         assert!(
             (totals.offered[0][0] - expected_seconds).abs() < 0.01,

@@ -74,7 +74,8 @@ fn a_slow_engine_admits_no_impossible_deadline_after_a_long_idle_period() {
 #[should_panic(expected = "the refused estimate of a cached text counts as")]
 fn a_refused_estimate_of_a_cached_text_adds_no_uncached_demand() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
-    let get_offered_seconds = |harness: &Harness| harness.planner.get_demand_totals().offered[0][0];
+    let get_offered_seconds =
+        |harness: &Harness| harness.planner.get_demand_totals(0).offered[0][0];
     let prompt = create_cached_request(&mut harness, 0, 100_000, 4);
     let is_overloaded = (1..1000).any(|index| harness.plan_document(index, 100_000).is_err());
     assert!(is_overloaded);

@@ -222,7 +222,7 @@ fn jitter_of_two_large_reports_is_no_growth() {
 #[test]
 fn missed_budgets_are_counted_and_widen_the_margin() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
-    let old_margin = harness.planner.accuracy.get_margin_seconds();
+    let old_margin = harness.planner.deployments[0].accuracy.get_margin_seconds();
     let request = harness.create_request(1, 260_000);
     harness.plan(&request).unwrap();
     harness.advance_time(Duration::from_millis(2100));
@@ -241,7 +241,7 @@ fn missed_budgets_are_counted_and_widen_the_margin() {
     let errors = harness.planner.get_prediction_errors();
     assert_eq!(errors.counts.iter().sum::<u64>(), 1);
     assert_close(errors.sum_seconds, 2.1 - 1.64, 0.02);
-    assert!(harness.planner.accuracy.get_margin_seconds() > old_margin);
+    assert!(harness.planner.deployments[0].accuracy.get_margin_seconds() > old_margin);
 }
 
 #[test]
@@ -273,30 +273,30 @@ fn unusable_and_switching_workers_get_no_work_until_they_return() {
 #[test]
 fn calendar_delays_a_transfer_only_within_its_slack() {
     let mut calendar = Calendar::new(0.015, 1.0);
-    let create_transfer = |block_count, supply_time, latest_end| Transfer {
+    let create_transfer = |byte_count, supply_time, latest_end| Transfer {
         attempt: AttemptId::default(),
-        block_count,
+        byte_count,
         release_time: 0.0,
         supply_time,
         latest_end,
     };
-    // A block takes 16 ms, with the share of background copies.
+    // A byte takes 16 ms, with the share of background copies.
     assert_close(
-        calendar.book_transfer(0.0, create_transfer(50, 0.0, 0.9)),
+        calendar.book_transfer(0.0, create_transfer(50.0, 0.0, 0.9)),
         0.8,
         1e-9,
     );
-    assert_close(calendar.predict_finish_time(0.0, 5), 0.08, 1e-9);
-    calendar.book_transfer(0.0, create_transfer(5, 0.0, 0.08));
-    assert_close(calendar.predict_finish_time(0.0, 5), 0.96, 1e-9);
+    assert_close(calendar.predict_finish_time(0.0, 5.0), 0.08, 1e-9);
+    calendar.book_transfer(0.0, create_transfer(5.0, 0.0, 0.08));
+    assert_close(calendar.predict_finish_time(0.0, 5.0), 0.96, 1e-9);
     // A stream that ends at 2 s leaves the time before it free.
     assert_close(
-        calendar.book_transfer(0.0, create_transfer(25, 2.0, 2.0)),
+        calendar.book_transfer(0.0, create_transfer(25.0, 2.0, 2.0)),
         2.0,
         1e-9,
     );
-    assert_close(calendar.predict_finish_time(0.0, 40), 1.52, 1e-9);
-    assert_close(calendar.predict_finish_time(0.0, 50), 2.08, 1e-9);
+    assert_close(calendar.predict_finish_time(0.0, 40.0), 1.52, 1e-9);
+    assert_close(calendar.predict_finish_time(0.0, 50.0), 2.08, 1e-9);
 }
 
 #[test]

@@ -114,7 +114,7 @@ impl Harness {
 
     fn add_worker(&mut self, role: Role, profile: &kvfleet_protocol::WorkerProfile) {
         let id = get_id(self.workers.get_count() as WorkerIndex);
-        let worker = self.workers.insert(id, role, &self.location);
+        let worker = self.workers.insert(id, 0, role, &self.location);
         self.index.write().add_worker(worker);
         self.execute_task(PlannerTask::AddWorker(
             worker,
@@ -183,6 +183,7 @@ impl Harness {
         let excluded = request.excluded_workers.iter().copied().collect();
         LocatedRequest::new(
             request.clone().into(),
+            0,
             self.now,
             excluded,
             &self.index.read(),
@@ -264,7 +265,7 @@ impl Harness {
                 / (view.prefill.speed.get_seconds_per_token(0.0) * self.prefill_tokens_per_second),
             prefill_backlog_seconds: view.prefill.get_free_time(now) - now,
             decode_memory_share: view.decode.get_committed_tokens() / view.decode.memory_tokens,
-            egress_load: view.egress.predict_utilization(now, 0),
+            egress_load: view.egress.predict_utilization(now, 0.0),
             ssd_backlog_seconds: view.ssd.get_backlog_seconds(now),
         }
     }

@@ -46,9 +46,10 @@ fn a_probe_does_not_ignore_the_queue_at_the_faster_end() {
     for (backlog_blocks, expected) in [(0, None), (100_000, Some(RefusalReason::DeadlineTooShort))]
     {
         let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
-        harness.planner.fleet[1].ingress.seconds_per_block /= SLOW_LINK_SHARE;
+        harness.planner.fleet[1].ingress.seconds_per_byte /= SLOW_LINK_SHARE;
         let mut report = WorkerReport::default();
-        report.load.egress_backlog_bytes = backlog_blocks * harness.planner.fleet.block_bytes;
+        report.load.egress_backlog_bytes =
+            backlog_blocks * harness.planner.fleet.get_view(0).block_bytes;
         harness.send_report(0, Duration::ZERO, &report);
         let mut request = harness.create_request(1, 300_000);
         request.deadline_after = Duration::from_secs(10);

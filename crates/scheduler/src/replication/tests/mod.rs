@@ -47,6 +47,7 @@ fn create_prices(link_rate: f64, link_price: f64) -> PriceForecast {
         ssd: create_price(7e9, 1.0),
     };
     PriceForecast {
+        block_bytes: 2048.0,
         path_to_prefill_cost: 0.0,
         path_to_decode_cost: 0.0,
         prefill: devices,
@@ -93,6 +94,7 @@ impl Fixture {
                 .add_worker(worker, LocationIndex::UNNAMED, &fixture.profile);
             (fixture.workers).insert(
                 get_node_id(worker),
+                0,
                 kvfleet_protocol::Role::Decode,
                 &Default::default(),
             );
@@ -433,7 +435,9 @@ fn standby_orders_no_replica_but_drops_cold_copies() {
     (70..90).for_each(|worker| fixture.report_copy(worker, &prefix, 0..156, false));
     for _ in 0..500 {
         let (request, lookup) = fixture.create_request(&prefix);
-        fixture.pool.handle_shared(fixture.now, &request, &lookup);
+        fixture
+            .pool
+            .handle_shared(fixture.now, &request, &lookup, 2048.0);
         assert_eq!(fixture.advance_time(1), []);
     }
     assert_eq!(fixture.advance_time(9000), []);
@@ -476,7 +480,9 @@ fn of_two_homes_the_draining_one_is_dropped() {
     fixture.report_copy(60, &prefix, 0..156, true);
     for _ in 0..500 {
         let (request, lookup) = fixture.create_request(&prefix);
-        fixture.pool.handle_shared(fixture.now, &request, &lookup);
+        fixture
+            .pool
+            .handle_shared(fixture.now, &request, &lookup, 2048.0);
     }
     let load = WorkerLoad {
         is_draining: true,

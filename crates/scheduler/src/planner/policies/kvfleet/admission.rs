@@ -12,7 +12,7 @@ use super::counted_costs::CountedCosts;
 use super::demand::{Class, DemandTable, PerResource, Resource};
 use super::stalled::StalledBudget;
 use crate::planner::context::PlanContext;
-use crate::planner::load::{Fleet, RecentSamples};
+use crate::planner::load::{FleetView, RecentSamples};
 use crate::planner::{DemandTotals, Explanation, PlannerRng, ShedCause};
 
 /// Beyond the first-token target, an excess of this many typical requests still counts as a burst.
@@ -131,7 +131,7 @@ fn get_role(resource: Resource) -> Role {
     }
 }
 
-fn is_memory_contended(fleet: &Fleet) -> bool {
+fn is_memory_contended(fleet: FleetView) -> bool {
     let totals = &fleet.totals;
     totals.decode_available_tokens < totals.decode_capacity_tokens * UNCONTENDED_MEMORY_SHARE
 }
@@ -173,7 +173,7 @@ impl Admission {
 
     /// Returns the tenants that may not use credit. Demand includes refused requests, so a resource
     /// can be overloaded and idle at once, as where every plan is late and only credit admits.
-    pub fn list_shed_tenants(&self, now: f64, fleet: &Fleet) -> Vec<TenantId> {
+    pub fn list_shed_tenants(&self, now: f64, fleet: FleetView) -> Vec<TenantId> {
         let overloaded = (Resource::ALL.into_iter()).filter(|&resource| {
             self.is_overloaded(now, resource) && !self.has_spare_capacity(now, fleet, resource)
         });
@@ -187,7 +187,7 @@ impl Admission {
     }
 
     /// Returns whether `resource` has room for credited requests beyond what protects other tenants.
-    fn has_spare_capacity(&self, now: f64, fleet: &Fleet, resource: Resource) -> bool {
+    fn has_spare_capacity(&self, now: f64, fleet: FleetView, resource: Resource) -> bool {
         let (role, seconds) = (get_role(resource), self.target * CREDIT_QUEUE_SHARE);
         match resource {
             Resource::PrefillTime => fleet.predict_idle_prefill_tokens(now, seconds) >= 1.0,
@@ -458,7 +458,7 @@ impl Admission {
     }
 
     /// Returns the workers that `resource` has for new requests.
-    fn get_capacity(&self, now: f64, fleet: &Fleet, resource: Resource) -> f64 {
+    fn get_capacity(&self, now: f64, fleet: FleetView, resource: Resource) -> f64 {
         let worker_count = fleet.count_workers(get_role(resource));
         let stalled_share =
             f64::from(resource == Resource::PrefillTime) * self.stalled_budget.get_used_share(now);

@@ -63,8 +63,12 @@ impl Budget {
         // budget. The measured time counts alone, because the handoff overlaps the compute.
         let block_count = context.get_block_count();
         let add_handoff = |seconds: f64| {
-            (seconds + f64::from(block_count) * decode.nominal_link_seconds)
-                .max(decode.ingress.convert_to_seconds(block_count) * PLANNED_LINK_SHARE)
+            (seconds + f64::from(block_count) * decode.nominal_link_seconds).max(
+                decode
+                    .ingress
+                    .convert_to_seconds(context.count_bytes(block_count))
+                    * PLANNED_LINK_SHARE,
+            )
         };
         let is_extended = add_handoff(compute_seconds) > context.first_token_target;
         // Cached blocks can be computed again, so they never give a longer budget than a cold prompt has.

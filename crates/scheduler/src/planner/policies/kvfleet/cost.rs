@@ -40,9 +40,12 @@ pub fn price_shared_link(context: &PlanContext, link: LinkIndex, blocks: BlockRa
         return 0.0;
     }
     let link = &context.links[link];
-    let utilization =
-        (link.calendar).predict_utilization(context.now, blocks.start.midpoint(blocks.end));
-    link.calendar.convert_to_seconds(blocks.len() as u32)
+    let utilization = (link.calendar).predict_utilization(
+        context.now,
+        context.count_bytes(blocks.start.midpoint(blocks.end)),
+    );
+    link.calendar
+        .convert_to_seconds(context.count_bytes(blocks.len() as u32))
         * link.worker_count
         * price_utilization(utilization)
 }
@@ -116,6 +119,7 @@ pub struct PlanHistory {
     /// The cost of computing one block.
     compute_costs: RecentSamples,
     /// Those of [`PriceForecast`], for the last plan.
+    block_bytes: f64,
     path_to_prefill_cost: f64,
     path_to_decode_cost: f64,
 }
@@ -140,6 +144,7 @@ impl PlanHistory {
             .is_none();
         self.path_to_prefill_cost = price_path(context, [decode, prefill], lacks_prefill.into());
         self.path_to_decode_cost = price_path(context, [prefill, decode], 1);
+        self.block_bytes = context.block_bytes;
         self.latencies.add_sample(latency_seconds);
         self.prefill_waits.add_sample(wait_seconds);
         let block_seconds = f64::from(context.block_tokens) * fleet.count_workers(Role::Prefill)
@@ -155,10 +160,12 @@ impl PlanHistory {
             };
             for (device, samples) in Device::ALL.into_iter().zip(samples) {
                 let calendar = device.get_calendar(&fleet[worker]);
-                samples.block_times.add_sample(calendar.seconds_per_block);
+                samples
+                    .block_times
+                    .add_sample(calendar.convert_to_seconds(context.block_bytes));
                 // A slow device is busy with few bytes, which says nothing of the others.
-                if calendar.seconds_per_block <= samples.get_slow_seconds() {
-                    let utilization = calendar.predict_utilization(context.now, 0);
+                if calendar.convert_to_seconds(context.block_bytes) <= samples.get_slow_seconds() {
+                    let utilization = calendar.predict_utilization(context.now, 0.0);
                     samples
                         .utilizations
                         .add_sample(utilization.min(MAX_SAMPLED_UTILIZATION));
@@ -197,6 +204,7 @@ impl PlanHistory {
             }
         };
         Some(PriceForecast {
+            block_bytes: self.block_bytes,
             prefill: forecast_pool(&self.devices[0]),
             decode: forecast_pool(&self.devices[1]),
             path_to_prefill_cost: self.path_to_prefill_cost,
@@ -211,6 +219,7 @@ impl PlanHistory {
 #[derive(Clone, Copy, Debug)]
 pub struct Prices {
     now: f64,
+    block_bytes: f64,
     /// The latency of a typical slow request. Beyond it, a second costs more than twice as much.
     typical_seconds: f64,
     /// A later first token misses the request's budget.
@@ -241,6 +250,7 @@ impl Prices {
         let busy_seconds = wait_seconds / (1.0 - utilization).max(MIN_IDLE_SHARE);
         Self {
             now,
+            block_bytes: context.block_bytes,
             typical_seconds,
             latest_time,
             // The floor keeps an idle pool from computing again what it could fetch nearly as soon.
@@ -255,6 +265,10 @@ impl Prices {
         }
     }
 
+    fn count_bytes(&self, block_count: u32) -> f64 {
+        f64::from(block_count) * self.block_bytes
+    }
+
     /// Returns the cost of moving `block_count` blocks through a worker's `device`.
     pub fn price_transfer(&self, view: &WorkerView, device: Device, block_count: u32) -> f64 {
         self.price_blocks(view, device, 0..block_count)
@@ -267,17 +281,22 @@ impl Prices {
         }
         let calendar = device.get_calendar(view);
         // The price at the middle of the transfer stands for its mean.
-        let utilization = calendar.predict_utilization(self.now, blocks.start.midpoint(blocks.end));
+        let utilization = calendar.predict_utilization(
+            self.now,
+            self.count_bytes(blocks.start.midpoint(blocks.end)),
+        );
         let scarcity =
             self.scarcities[usize::from(view.state.role != Role::Prefill)][device as usize];
-        calendar.convert_to_seconds(blocks.len() as u32)
+        calendar.convert_to_seconds(self.count_bytes(blocks.len() as u32))
             * (device.price_second(utilization) + scarcity)
     }
 
     /// Returns the cost of sending `block_count` blocks between two idle prefill workers like `view`.
     pub fn price_idle_forwarding(&self, view: &WorkerView, block_count: u32) -> f64 {
         let [ingress, egress, _] = self.scarcities[0];
-        view.egress.convert_to_seconds(block_count) * (2.0 * IDLE_PRICE + ingress + egress)
+        view.egress
+            .convert_to_seconds(self.count_bytes(block_count))
+            * (2.0 * IDLE_PRICE + ingress + egress)
     }
 
     /// Returns the cost of the latency if the decode worker has the blocks at `time`.

@@ -116,8 +116,12 @@ impl DecodePlacer {
         });
         // The least loaded worker is a candidate at any link speed.
         workers.extend(least_loaded.peek().copied());
-        let has_fast_link =
-            |&worker: &WorkerIndex| fleet[worker].ingress.seconds_per_block <= slow_link_seconds;
+        let has_fast_link = |&worker: &WorkerIndex| {
+            fleet[worker]
+                .ingress
+                .convert_to_seconds(context.block_bytes)
+                <= slow_link_seconds
+        };
         let scanned = least_loaded.take(MAX_SCANNED_WORKERS).filter(has_fast_link);
         workers.extend(context.select_one_per_domain(scanned).take(ranked_count));
         workers.extend(

@@ -28,13 +28,14 @@ impl LinkProbe {
     ) -> Option<DecodeChoice> {
         let (now, target) = (context.now, context.first_token_target);
         let (sender, receiver) = (&context.fleet[last.worker], &context.fleet[decode.worker]);
-        let (view, link) =
-            match sender.egress.seconds_per_block > receiver.ingress.seconds_per_block {
-                true => (sender, &sender.egress),
-                false => (receiver, &receiver.ingress),
-            };
+        let (view, link) = match sender.egress.seconds_per_byte > receiver.ingress.seconds_per_byte
+        {
+            true => (sender, &sender.egress),
+            false => (receiver, &receiver.ingress),
+        };
         let nominal_seconds = f64::from(decode.received_blocks) * view.nominal_link_seconds;
-        let delay_seconds = (link.convert_to_seconds(decode.received_blocks) - nominal_seconds)
+        let delay_seconds = (link.convert_to_seconds(context.count_bytes(decode.received_blocks))
+            - nominal_seconds)
             .min(decode.block_time - last.ready_time);
         // A queue at either end delays the handoff even if the slower link has recovered.
         let backlog_seconds =
@@ -43,7 +44,8 @@ impl LinkProbe {
             && now
                 >= link.rate_change_time
                     + compute_estimate_lifetime(target, link.confirmation_count)
-            && link.seconds_per_block > SLOW_LINK_FACTOR * view.nominal_link_seconds
+            && link.convert_to_seconds(context.block_bytes)
+                > SLOW_LINK_FACTOR * view.nominal_link_seconds
             && delay_seconds > MIN_DELAY_TARGET_SHARE * target
             && backlog_seconds < MIN_DELAY_TARGET_SHARE * target
             && decode.safe_start_time <= decode.block_time;

@@ -22,7 +22,7 @@ use kvfleet_protocol::{Plan, RefusalReason, Role, TenantId};
 use smallvec::SmallVec;
 
 use crate::planner::context::PlanContext;
-use crate::planner::load::{Fleet, get_certain_tokens};
+use crate::planner::load::{FleetView, get_certain_tokens};
 use crate::planner::{DemandTotals, Explanation, PlannerRng, Policy, convert_to_duration};
 use crate::prices::PriceForecast;
 use crate::topology::LocationIndex;
@@ -82,8 +82,10 @@ impl Options {
         routes: &'a Routes,
     ) -> PrefillPlacer<'a> {
         let link_times = self.decode.iter().map(|candidate| {
-            (context.fleet[candidate.worker].ingress)
-                .predict_finish_time(context.get_fetch_time(), candidate.missing_blocks)
+            (context.fleet[candidate.worker].ingress).predict_finish_time(
+                context.get_fetch_time(),
+                context.count_bytes(candidate.missing_blocks),
+            )
         });
         // The first decode candidate holds the most.
         let relayed = (routes.iter().filter(|route| route.is_from_ssd)).map(|route| {
@@ -133,13 +135,15 @@ impl Options {
         let decode_link_seconds = (self.decode.iter()).map(|candidate| {
             fleet[candidate.worker]
                 .ingress
-                .convert_to_seconds(candidate.missing_blocks)
+                .convert_to_seconds(context.count_bytes(candidate.missing_blocks))
         });
         RequestDemand {
             cost: [
                 weighted_tokens * fleet.count_workers(Role::Prefill)
                     / totals.prefill_tokens_per_second,
-                prefill.ingress.convert_to_seconds(unsplit.received_blocks),
+                prefill
+                    .ingress
+                    .convert_to_seconds(context.count_bytes(unsplit.received_blocks)),
                 self.work.token_steps * fleet.count_workers(Role::Decode)
                     / totals.decode_token_steps_per_second,
                 decode_link_seconds.fold(f64::INFINITY, f64::min),
@@ -194,7 +198,12 @@ impl KvfleetPolicy {
         let first = decode.first().ok_or(RefusalReason::DecodeOverload)?;
         // A slow link does not stand for its pool.
         let decode_worker = (decode.iter().map(|candidate| candidate.worker))
-            .find(|&worker| context.fleet[worker].ingress.seconds_per_block <= ingress_seconds)
+            .find(|&worker| {
+                context.fleet[worker]
+                    .ingress
+                    .convert_to_seconds(context.block_bytes)
+                    <= ingress_seconds
+            })
             .unwrap_or(first.worker);
         let cached_blocks = self.router.divide_chain(context);
         let workers = [prefill.earliest, decode_worker];
@@ -585,7 +594,7 @@ impl Policy for KvfleetPolicy {
         self.admission.totals
     }
 
-    fn list_shed_tenants(&self, now: f64, fleet: &Fleet) -> Vec<TenantId> {
+    fn list_shed_tenants(&self, now: f64, fleet: FleetView) -> Vec<TenantId> {
         self.admission.list_shed_tenants(now, fleet)
     }
 }

@@ -35,7 +35,7 @@ impl PathUsage {
             let start = entry.map_or(0, |entry| entry.1);
             let blocks = start..start + block_count;
             let link_time = (context.links[link].calendar)
-                .predict_finish_time(context.get_fetch_time(), blocks.end);
+                .predict_finish_time(context.get_fetch_time(), context.count_bytes(blocks.end));
             (
                 time.max(link_time + context.delays.hop_seconds),
                 cost + price_shared_link(context, link, blocks),

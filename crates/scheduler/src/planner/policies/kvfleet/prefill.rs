@@ -50,7 +50,7 @@ fn skip_stragglers(
     ranked.take(MAX_SCANNED_WORKERS).filter(move |&worker| {
         let seconds = fleet[worker].prefill.speed.get_seconds_per_token(0.0);
         seconds * mean_speed * STRAGGLER_SPEED_SHARE <= 1.0
-            && fleet[worker].egress.seconds_per_block <= slow_link_seconds
+            && fleet[worker].egress.convert_to_seconds(context.block_bytes) <= slow_link_seconds
     })
 }
 
@@ -162,8 +162,8 @@ impl Segment {
     pub fn get_needed_time(&self, context: &PlanContext) -> f64 {
         let egress = &context.fleet[self.worker].egress;
         let is_fetching = self.block_count > self.computed_blocks;
-        let handoff_seconds =
-            f64::from(is_fetching) * egress.convert_to_seconds(self.computed_blocks);
+        let handoff_seconds = f64::from(is_fetching)
+            * egress.convert_to_seconds(context.count_bytes(self.computed_blocks));
         self.receive_time.max(self.ready_time - handoff_seconds)
     }
 
@@ -181,7 +181,7 @@ impl Segment {
         let finish_times = (releases.into_iter())
             .map(|(time, count)| (time, count.min(block_count)))
             .filter(|&(_, count)| count > 0)
-            .map(|(time, count)| link.predict_finish_time(time, count));
+            .map(|(time, count)| link.predict_finish_time(time, context.count_bytes(count)));
         finish_times.fold(self.ready_time, f64::max) + context.delays.hop_seconds
     }
 
@@ -291,7 +291,9 @@ impl PrefillPlacer<'_> {
                 .start_time;
             let block_count = candidate.missing_blocks;
             let links = [&view.ingress, &view.egress];
-            let link_times = links.map(|link| link.predict_finish_time(context.now, block_count));
+            let link_times = links.map(|link| {
+                link.predict_finish_time(context.now, context.count_bytes(block_count))
+            });
             let finish_time = link_times.into_iter().fold(start_time + seconds, f64::max);
             (
                 finish_time
@@ -414,8 +416,10 @@ impl PrefillPlacer<'_> {
                 + price_path(context, ends, missing_blocks);
         }
         if received_blocks > 0 {
-            let link_time =
-                (view.ingress).predict_finish_time(context.get_fetch_time(), received_blocks);
+            let link_time = (view.ingress).predict_finish_time(
+                context.get_fetch_time(),
+                context.count_bytes(received_blocks),
+            );
             receive_time = receive_time.max(link_time + context.delays.hop_seconds);
         }
 

@@ -233,17 +233,27 @@ impl<'a> RouteBuilder<'a> {
         let (mut release_time, mut read_time, mut read_cost) =
             (context.get_fetch_time(), supply_time, 0.0);
         if let Some(ready_time) = source.ready_time {
-            release_time =
-                release_time.max(ready_time - view.egress.convert_to_seconds(block_count));
+            release_time = release_time.max(
+                ready_time
+                    - view
+                        .egress
+                        .convert_to_seconds(context.count_bytes(block_count)),
+            );
             read_time = ready_time;
         } else if source.tier == Tier::Ssd {
             let ssd_blocks = usage.ssd_blocks..usage.ssd_blocks + block_count;
-            read_time = view.ssd.predict_finish_time(release_time, ssd_blocks.end);
-            release_time = read_time - view.ssd.convert_to_seconds(ssd_blocks.end);
+            read_time = view
+                .ssd
+                .predict_finish_time(release_time, context.count_bytes(ssd_blocks.end));
+            release_time = read_time
+                - view
+                    .ssd
+                    .convert_to_seconds(context.count_bytes(ssd_blocks.end));
             read_cost = self.prices.price_blocks(view, Device::Ssd, ssd_blocks);
         }
         let link_blocks = usage.link_blocks..usage.link_blocks + block_count;
-        let link_time = (view.egress).predict_finish_time(release_time, link_blocks.end);
+        let link_time =
+            (view.egress).predict_finish_time(release_time, context.count_bytes(link_blocks.end));
         Route {
             blocks: blocks.clone(),
             source: source.worker,
@@ -412,7 +422,7 @@ impl Router {
                     let earlier = read_times.iter().rfind(|entry| entry.0 == source.worker);
                     let seconds = context.fleet[source.worker]
                         .ssd
-                        .convert_to_seconds(blocks.len() as u32);
+                        .convert_to_seconds(context.count_bytes(blocks.len() as u32));
                     (
                         earlier.map_or(0.0, |entry| entry.1) + seconds,
                         Some(source.worker),

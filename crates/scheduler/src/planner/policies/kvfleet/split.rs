@@ -81,7 +81,7 @@ pub fn divide_blocks(
         worker,
         start_time,
         compute_seconds_per_block: 0.0,
-        link_seconds_per_block: fleet[worker].egress.seconds_per_block,
+        link_seconds_per_block: fleet[worker].egress.convert_to_seconds(context.block_bytes),
     }));
     // A block's time depends on its position, and so on the division: a few rounds settle both.
     let mut counts = PerSegment::from_elem(computed_blocks / stages.len() as f64, stages.len());

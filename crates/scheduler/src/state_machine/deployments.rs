@@ -1,0 +1,135 @@
+//! What a scheduler decides for each deployment: its workers' roles and its share of the traffic.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kvfleet_protocol::{
+    DeploymentState, Message, NodeInfo, Role, RoleAuthority, Timestamp, TrafficRules,
+};
+
+use super::Scheduler;
+use super::roles::RoleObserver;
+use crate::DeploymentIndex;
+use crate::versions::{VersionInput, VersionShare, compute_shares};
+
+pub(super) struct DeploymentControl {
+    pub roles: RoleObserver,
+    pub authority: RoleAuthority,
+    pub last_planned_at: Timestamp,
+}
+
+impl Scheduler {
+    pub fn get_traffic_rules(&self) -> &TrafficRules {
+        &self.traffic_rules
+    }
+
+    /// Applies the newer of `rules`, and passes them on through the gateways.
+    pub fn merge_traffic_rules(&mut self, rules: &TrafficRules) {
+        if self.traffic_rules.merge_rules(rules) {
+            self.send_to_gateways(Message::TrafficRules(self.traffic_rules.clone().into()));
+        }
+    }
+
+    /// Fails if connected workers have the label of `peer` with other weights or settings.
+    pub(super) fn check_label(&self, peer: &NodeInfo) -> Result<(), String> {
+        let (label, id) = (peer.deployment.to_string(), peer.deployment.get_id());
+        for (index, entry) in self.fleet.get_deployments().iter() {
+            if entry.label == label
+                && entry.id != id
+                && let Some((other, _)) = self
+                    .fleet
+                    .get_workers()
+                    .iter()
+                    .find(|(_, state)| state.deployment == index && state.is_connected())
+            {
+                return Err(format!(
+                    "the [model] sections of {label} differ between {} and {}; other weights need another model.version",
+                    self.fleet.get_session(other).name,
+                    peer.name
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_deployment_ready(&self, index: DeploymentIndex) -> bool {
+        self.readiness.heartbeat.is_ready && self.fleet.get_workers().has_both_roles(index)
+    }
+
+    pub(super) fn update_roles(&mut self, now: Timestamp) {
+        let deployments = self.fleet.get_deployments();
+        self.controls
+            .retain(|&id, _| deployments.find_index(id).is_some());
+        for (index, entry) in deployments.iter() {
+            let is_ready = self.is_deployment_ready(index);
+            let control = self
+                .controls
+                .entry(entry.id)
+                .or_insert_with(|| DeploymentControl {
+                    roles: RoleObserver::new(&self.config, index, now),
+                    authority: RoleAuthority::default(),
+                    last_planned_at: now,
+                });
+            // A deployment that has left and returned since the last tick can have another index.
+            control.roles.deployment = index;
+            control.roles.handle_tick(
+                now,
+                control.last_planned_at,
+                &self.planner,
+                &self.fleet,
+                &self.gateways,
+                &mut self.outputs,
+            );
+            control.authority = control
+                .roles
+                .get_authority(now, control.last_planned_at, is_ready);
+        }
+    }
+
+    /// Gives the planner and the gateways the present shares.
+    pub(super) fn update_shares(&mut self, now: Timestamp) {
+        let (deployments, workers) = (self.fleet.get_deployments(), self.fleet.get_workers());
+        let mut planner = self.planner.lock();
+        let mut models = BTreeMap::<&str, (Vec<_>, Vec<_>)>::new();
+        let mut shares = Vec::new();
+        for (index, entry) in deployments.iter() {
+            shares.resize(index as usize + 1, VersionShare::default());
+            if let Some(usage) = planner.get_usage(now, index) {
+                let input = VersionInput {
+                    fixed_share: self.traffic_rules.get_fixed_share(&entry.label),
+                    capacities: usage.capacities,
+                    growth_rank: entry.growth_rank,
+                };
+                models
+                    .entry(&entry.deployment.name)
+                    .or_default()
+                    .extend([(index, input)]);
+            }
+        }
+        for (indices, inputs) in models.into_values() {
+            for (index, share) in indices.into_iter().zip(compute_shares(&inputs)) {
+                shares[index as usize] = share;
+            }
+        }
+        planner.versions.set_shares(&shares);
+        drop(planner);
+        let entries = deployments
+            .iter()
+            .filter(|(_, entry)| entry.worker_count > 0);
+        let states = Arc::from_iter(entries.map(|(index, entry)| {
+            DeploymentState {
+                deployment: entry.deployment.clone(),
+                is_ready: self.is_deployment_ready(index),
+                // Measured capacities vary with each report, and each change is a message to every gateway.
+                share: (shares[index as usize].fraction * 1e3).round() as f32 / 1e3,
+                max_context_tokens: workers
+                    .get_max_context_tokens(index, Role::Prefill)
+                    .min(workers.get_max_context_tokens(index, Role::Decode)),
+            }
+        }));
+        if states != self.deployment_states {
+            self.deployment_states = Arc::clone(&states);
+            self.send_to_gateways(Message::Deployments(states));
+        }
+    }
+}

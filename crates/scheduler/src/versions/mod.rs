@@ -1,0 +1,212 @@
+//! Chooses among the versions of a model. See `journal/rollouts.md`.
+//!
+//! New sessions follow the versions' shares. Any other request stays on the version that has the
+//! longest prefix of it, and leaves only for its model's one **destination**. So a session moves at
+//! most once while the destination stays the same.
+
+mod prefixes;
+mod shares;
+
+use kvfleet_protocol::{RefusalReason, Timestamp};
+use smallvec::SmallVec;
+
+use crate::DeploymentIndex;
+use crate::index::SharedIndex;
+use crate::planner::control::DeploymentUsage;
+use crate::planner::{Decision, LocatedRequest, Planner};
+use prefixes::PrefixTable;
+pub use shares::{VersionInput, VersionShare, compute_shares};
+
+/// A version with a lower load takes its share whatever the others' loads are.
+const MAX_UNCONTENDED_LOAD: f64 = 0.7;
+/// The most sessions by which a version can be behind or ahead of its share.
+const MAX_DEFICIT: f64 = 20.0;
+
+#[derive(Default)]
+pub struct VersionSelector {
+    /// Keyed by [`DeploymentIndex`]. Each has the number of new sessions by which it is behind its share.
+    versions: Vec<(VersionShare, f64)>,
+    prefixes: PrefixTable,
+}
+
+/// One ready version of one request.
+#[derive(Clone, Copy)]
+struct Candidate {
+    deployment: DeploymentIndex,
+    share: VersionShare,
+    deficit: f64,
+    load: f64,
+    /// The share of the request's blocks that its longest cached prefix covers.
+    cached_share: f64,
+    /// The hash of that prefix.
+    prefix_key: Option<u64>,
+}
+
+type Candidates = SmallVec<[Candidate; 2]>;
+
+/// Returns the load of the busier pool. Requests are refused from about 1.
+fn compute_load(usage: DeploymentUsage) -> f64 {
+    usage
+        .decode_memory_share
+        .max(usage.prefill_queue_share.max(0.0).powf(0.25))
+}
+
+impl VersionSelector {
+    /// `shares` is keyed by [`DeploymentIndex`].
+    pub fn set_shares(&mut self, shares: &[VersionShare]) {
+        self.versions.resize_with(shares.len(), Default::default);
+        for ((share, deficit), &new_share) in self.versions.iter_mut().zip(shares) {
+            if (share.is_fixed, share.fraction > 0.0)
+                != (new_share.is_fixed, new_share.fraction > 0.0)
+            {
+                *deficit = 0.0;
+            }
+            *share = new_share;
+        }
+    }
+
+    /// Returns the version that has the request's session, or `None` for a new session.
+    fn find_session(&mut self, now: Timestamp, candidates: &Candidates) -> Option<Candidate> {
+        let get_rank = |candidate: &Candidate| {
+            (
+                candidate.cached_share.to_bits(),
+                candidate.share.is_destination,
+            )
+        };
+        let holder = candidates.iter().copied().max_by_key(get_rank)?;
+        let prefix = self.prefixes.record_request(now, holder.prefix_key?);
+        let destination = find_destination(candidates).filter(|_| prefix.has_moved);
+        (!prefix.is_shared()).then(|| destination.unwrap_or(holder))
+    }
+
+    fn record_new_session(&mut self, candidates: &Candidates, chosen: DeploymentIndex) {
+        let total: f64 = candidates
+            .iter()
+            .map(|candidate| candidate.share.fraction)
+            .sum();
+        for candidate in candidates
+            .iter()
+            .filter(|candidate| candidate.share.fraction > 0.0)
+        {
+            let change =
+                candidate.share.fraction / total - f64::from(candidate.deployment == chosen);
+            self.versions[candidate.deployment as usize].1 =
+                (candidate.deficit + change).clamp(-MAX_DEFICIT, MAX_DEFICIT);
+        }
+    }
+}
+
+fn create_candidate(
+    planner: &Planner,
+    now: Timestamp,
+    located: &LocatedRequest,
+) -> Option<Candidate> {
+    let (deployment, chain) = (located.deployment, &located.request.chain);
+    let (share, deficit) = *planner.versions.versions.get(deployment as usize)?;
+    let ends = located
+        .lookup
+        .get_holdings()
+        .iter()
+        .map(|holding| holding.blocks.end);
+    let block_count = ends.fold(planner.count_booked_blocks(chain), u32::max) as usize;
+    Some(Candidate {
+        deployment,
+        share,
+        deficit,
+        load: compute_load(planner.get_usage(now, deployment)?),
+        cached_share: block_count as f64 / chain.len().max(1) as f64,
+        prefix_key: chain[..block_count]
+            .last()
+            .map(|key| key.to_head_fingerprint()),
+    })
+}
+
+fn find_destination(candidates: &Candidates) -> Option<Candidate> {
+    candidates
+        .iter()
+        .copied()
+        .find(|candidate| candidate.share.is_destination)
+}
+
+/// Returns the versions to try for a session of `holder`.
+fn order_for_session(holder: Candidate, candidates: &Candidates) -> Candidates {
+    let mut order = Candidates::from_iter([holder]);
+    if let Some(destination) = find_destination(candidates).filter(|_| !holder.share.is_destination)
+    {
+        let should_move = holder.share.fraction == 0.0 && destination.load < MAX_UNCONTENDED_LOAD;
+        order.insert(usize::from(!should_move), destination);
+    }
+    order
+}
+
+/// Returns the versions to try for a new session. A fixed share is also a limit, but a version with a
+/// share of 0 takes what the others refuse, since its workers may not have been replaced yet.
+fn order_for_new_session(candidates: &Candidates) -> Candidates {
+    let mut order = candidates.clone();
+    let get_claim = |candidate: &Candidate| candidate.deficit + candidate.share.fraction;
+    if find_destination(candidates).is_some() {
+        order.retain(|candidate| {
+            !candidate.share.is_fixed
+                || candidate.share.is_destination
+                || get_claim(candidate) >= 0.0
+        });
+    }
+    let get_rank = |candidate: &Candidate| {
+        (
+            candidate.share.fraction == 0.0,
+            candidate.load.max(MAX_UNCONTENDED_LOAD),
+            -get_claim(candidate),
+        )
+    };
+    order.sort_by(|first, second| {
+        get_rank(first)
+            .partial_cmp(&get_rank(second))
+            .expect("loads and deficits are numbers")
+    });
+    order
+}
+
+/// Decides on the first version that does not refuse the request, and leaves it in `decision.located`.
+pub fn decide_among_versions(
+    planner: &mut Planner,
+    now: Timestamp,
+    decision: &mut Decision,
+    index: &SharedIndex,
+) {
+    let versions = std::iter::once(&decision.located).chain(&decision.other_versions);
+    let candidates = Candidates::from_iter(
+        versions.filter_map(|located| create_candidate(planner, now, located)),
+    );
+    let holder = planner.versions.find_session(now, &candidates);
+    let order = match holder {
+        Some(holder) => order_for_session(holder, &candidates),
+        None => order_for_new_session(&candidates),
+    };
+    let mut refusal = RefusalReason::Unavailable;
+    for Candidate { deployment, .. } in order {
+        if let Some(other) = decision
+            .other_versions
+            .iter_mut()
+            .find(|other| other.deployment == deployment)
+        {
+            std::mem::swap(other, &mut decision.located);
+        }
+        decision.explanation = Default::default();
+        planner.decide(now, decision, index);
+        match (&decision.result, holder) {
+            (Ok(_), None) => return planner.versions.record_new_session(&candidates, deployment),
+            (Ok(_), Some(holder)) => {
+                if let Some(key) = holder
+                    .prefix_key
+                    .filter(|_| holder.deployment != deployment)
+                {
+                    planner.versions.prefixes.record_move(now, key);
+                }
+                return;
+            }
+            (&Err(reason), _) if refusal == RefusalReason::Unavailable => refusal = reason,
+            (Err(_), _) => {}
+        }
+    }
+    decision.result = Err(refusal);
+}

@@ -1,0 +1,91 @@
+//! The deployments that have workers.
+
+use std::ops::Index;
+
+use kvfleet_protocol::{Deployment, DeploymentId};
+use slab::Slab;
+
+use crate::DeploymentIndex;
+
+pub struct DeploymentEntry {
+    pub deployment: Deployment,
+    pub id: DeploymentId,
+    /// `name@version`.
+    pub label: String,
+    /// Suspended workers count.
+    pub worker_count: u32,
+    /// The lowest `worker_count` since `growth_rank` was set.
+    min_worker_count: u32,
+    /// Highest for the deployment that has last gained two workers. One may only have restarted.
+    pub growth_rank: u64,
+}
+
+/// Index 0 is the deployment of the scheduler's own config, which stays even without workers.
+pub struct DeploymentTable {
+    entries: Slab<DeploymentEntry>,
+    growth_count: u64,
+}
+
+impl Index<DeploymentIndex> for DeploymentTable {
+    type Output = DeploymentEntry;
+
+    fn index(&self, index: DeploymentIndex) -> &DeploymentEntry {
+        &self.entries[index as usize]
+    }
+}
+
+impl DeploymentTable {
+    pub fn new(own_deployment: &Deployment) -> Self {
+        let mut table = Self {
+            entries: Slab::new(),
+            growth_count: 0,
+        };
+        table.insert(own_deployment);
+        table
+    }
+
+    pub fn insert(&mut self, deployment: &Deployment) -> DeploymentIndex {
+        self.entries.insert(DeploymentEntry {
+            deployment: deployment.clone(),
+            id: deployment.get_id(),
+            label: deployment.to_string(),
+            worker_count: 0,
+            min_worker_count: 0,
+            growth_rank: 0,
+        }) as DeploymentIndex
+    }
+
+    pub fn add_worker(&mut self, index: DeploymentIndex) {
+        let entry = &mut self.entries[index as usize];
+        entry.worker_count += 1;
+        if entry.worker_count > entry.min_worker_count + 1 {
+            self.growth_count += 1;
+            (entry.growth_rank, entry.min_worker_count) = (self.growth_count, entry.worker_count);
+        }
+    }
+
+    pub fn remove_worker(&mut self, index: DeploymentIndex) {
+        let entry = &mut self.entries[index as usize];
+        entry.worker_count -= 1;
+        entry.min_worker_count = entry.min_worker_count.min(entry.worker_count);
+        if entry.worker_count == 0 && index != 0 {
+            self.entries.remove(index as usize);
+        }
+    }
+
+    pub fn find_index(&self, id: DeploymentId) -> Option<DeploymentIndex> {
+        self.iter()
+            .find(|entry| entry.1.id == id)
+            .map(|entry| entry.0)
+    }
+
+    pub fn find_deployment(&self, id: DeploymentId) -> Option<&Deployment> {
+        Some(&self[self.find_index(id)?].deployment)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (DeploymentIndex, &DeploymentEntry)> {
+        self.entries
+            .iter()
+            .map(|(index, entry)| (index as DeploymentIndex, entry))
+    }
+}
