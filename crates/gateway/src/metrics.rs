@@ -142,13 +142,15 @@ const MANAGER_GAUGES: [StatusMetric<ManagerStatus>; 5] = [
 ];
 
 #[rustfmt::skip]
-const REQUEST_COUNTERS: [StatusMetric<RequestCounters>; 5] = [
+const REQUEST_COUNTERS: [StatusMetric<RequestCounters>; 6] = [
     ("credited_requests", "Requests admitted on credit.", |counters| counters.credited_count),
     ("hedges", "Plan requests repeated to another scheduler.", |counters| counters.hedge_count),
     ("failed_reservations", "Reservations that a worker rejected or did not answer.",
         |counters| counters.failed_reservation_count),
     ("migrations", "Started requests that moved to other workers.",
         |counters| counters.migration_count),
+    ("attachments", "Requests that attached to the lease of an earlier one's answer.",
+        |counters| counters.attachment_count),
     ("worker_failures", "Workers lost while they had requests.",
         |counters| counters.worker_failure_count),
 ];

@@ -10,8 +10,8 @@ use kvfleet_client::{CompletionError, CompletionState, ResumePacer};
 use kvfleet_gateway::requests::{Failure, RETRY_AFTER_MS, RequestEvent, Submission};
 use kvfleet_model::{extend_prompt, mix};
 use kvfleet_protocol::{
-    BlockKey, CacheScope, FinishReason, NodeId, OutputLimits, Plan, Prompt, RequestId, Reservation,
-    Role, Timestamp, TokenBatch,
+    AttachCondition, BlockKey, CacheScope, FinishReason, LeaseTerms, NodeId, OutputLimits, Plan,
+    Prompt, RequestId, Reservation, Role, StreamPosition, Timestamp, TokenBatch,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -22,6 +22,7 @@ use crate::cache_policies::CachePolicies;
 use crate::domain_router::DomainRouter;
 use crate::event::ClientInput;
 use crate::pipeline::{AnswerChecker, Arrivals, EndedRequest};
+use crate::streams::Streams;
 use crate::topology::NodeIndex;
 use crate::{PlantedBug, Scenario};
 
@@ -78,6 +79,9 @@ struct Client {
     is_scored: bool,
     /// The plan of the latest attempt.
     plan: Option<Arc<Plan>>,
+    lease: Option<LeaseTerms>,
+    /// The tokens of the attempt's stream that the client already has, until an attachment repeats them.
+    replayed_count: usize,
 }
 
 pub(crate) struct Clients {
@@ -91,6 +95,7 @@ pub(crate) struct Clients {
     /// Since the last call of `record_prefills`.
     completed_requests: Vec<RequestId>,
     pub cache_policies: CachePolicies,
+    pub streams: Streams,
     clients: Slab<Client>,
     /// By slot: the request that is open on a gateway. It is apart from `clients` so that it stays
     /// in the cache.
@@ -137,6 +142,7 @@ impl Clients {
             prefilled_requests: FxHashSet::default(),
             completed_requests: Vec::new(),
             cache_policies: CachePolicies::new(plan.seed, plan.model.block_tokens),
+            streams: Streams::default(),
             clients: Slab::new(),
             request_ids: Vec::new(),
             scenario: scenario.clone(),
@@ -209,7 +215,12 @@ impl Clients {
         status: GatewayStatus,
     ) {
         let gateway_index = gateway - self.first_gateway;
-        self.gateway_statuses[gateway_index] = status;
+        let old_status = std::mem::replace(&mut self.gateway_statuses[gateway_index], status);
+        if (old_status, status) == (GatewayStatus::Healthy, GatewayStatus::Unhealthy)
+            && self.gateway_statuses.contains(&GatewayStatus::Healthy)
+        {
+            self.move_background_clients(now, gateway_index);
+        }
         if status == GatewayStatus::Unreachable {
             let clients = self.clients.iter().filter(|(slot, client)| {
                 client.gateway_index == gateway_index && self.request_ids[*slot].is_some()
@@ -222,7 +233,7 @@ impl Clients {
     }
 
     #[inline]
-    pub fn handle_request_event(&mut self, now: Timestamp, id: RequestId, event: RequestEvent) {
+    pub fn handle_request_event(&mut self, now: Timestamp, id: RequestId, mut event: RequestEvent) {
         let (slot, elapsed) = (get_slot(id), now - self.origin);
         if self.request_ids[slot] != Some(id) {
             if !self.abandoned_requests.contains(&id) {
@@ -230,6 +241,9 @@ impl Clients {
                 self.violations
                     .add_violation(ViolationKind::DuplicateOutcome, describe);
             }
+            return;
+        }
+        if self.scenario.has_stream_leases && !self.apply_stream_event(now, slot, &mut event) {
             return;
         }
         if let RequestEvent::Tokens(tokens) = event {
@@ -291,6 +305,67 @@ impl Clients {
         };
         let error = client.state.handle_error(error);
         self.handle_error(now, slot, error, is_retry_forbidden);
+    }
+
+    /// Their requests stay open on that gateway, and compete with the attachments.
+    fn move_background_clients(&mut self, now: Timestamp, gateway_index: usize) {
+        let clients = self.clients.iter().filter(|(slot, client)| {
+            client.gateway_index == gateway_index
+                && self.request_ids[*slot].is_some()
+                && client.state.can_attach()
+                && client.lease.as_ref().is_some_and(LeaseTerms::is_background)
+        });
+        for slot in Vec::from_iter(clients.map(|(slot, _)| slot)) {
+            if self.clients[slot]
+                .state
+                .handle_interruption("the gateway is unhealthy")
+                .is_ok()
+            {
+                self.close_connection(slot);
+                self.start_attempt(now, slot);
+            }
+        }
+    }
+
+    /// Removes the tokens that an attachment repeats. Returns whether anything is left of `event`.
+    fn apply_stream_event(
+        &mut self,
+        now: Timestamp,
+        slot: usize,
+        event: &mut RequestEvent,
+    ) -> bool {
+        let client = &mut self.clients[slot];
+        match event {
+            RequestEvent::Admitted { .. } => {
+                if let Some(terms) = &client.lease {
+                    self.streams.record_attachment(terms.stream);
+                }
+            }
+            RequestEvent::Tokens(tokens) | RequestEvent::Completed { tokens, .. } => {
+                client.state.handle_event_id();
+                // With a lease that lacks some, the answer's check finds a repeated token.
+                *tokens = tokens
+                    .get(std::mem::take(&mut client.replayed_count)..)
+                    .unwrap_or_default();
+            }
+            _ if client.replayed_count > 0 && client.state.handle_failed_attachment() => {
+                self.request_ids[slot] = None;
+                self.start_attempt(now, slot);
+                return false;
+            }
+            _ => {}
+        }
+        !matches!(event, RequestEvent::Tokens([]))
+    }
+
+    pub fn check_start(&mut self, id: RequestId) {
+        if self.streams.is_superseded(id) {
+            let describe = || {
+                format!("request {id} started an attempt after another had attached to its answer")
+            };
+            self.violations
+                .add_violation(ViolationKind::DuplicateOutcome, describe);
+        }
     }
 
     /// Overlaps the cache misses that the events of `batch` would take one after another.
@@ -407,6 +482,8 @@ impl Clients {
             limits: arrival.limits,
             is_scored,
             plan: None,
+            lease: None,
+            replayed_count: 0,
         });
         self.request_ids
             .resize(self.request_ids.len().max(slot + 1), None);
@@ -422,6 +499,14 @@ impl Clients {
         let attempt = client.state.start_attempt(now, |index| {
             self.gateway_statuses[index] == GatewayStatus::Healthy
         });
+        if !attempt.is_attaching {
+            self.close_stream(slot);
+            self.clients[slot].lease = self
+                .scenario
+                .has_stream_leases
+                .then(|| self.streams.open_stream());
+        }
+        let client = &mut self.clients[slot];
         client.gateway_index = attempt.gateway_index;
         client
             .record
@@ -437,7 +522,10 @@ impl Clients {
         (self.request_ids[slot], client.plan) = (Some(id), None);
         client.state.handle_sent(now);
         client.record.record_sent(now - self.origin);
-        let mut prompt = match client.state.get_tokens() {
+        let (continued_tokens, replayed_tokens) =
+            client.state.get_tokens().split_at(attempt.continued_count);
+        client.replayed_count = replayed_tokens.len();
+        let mut prompt = match continued_tokens {
             [] => client.prompt.clone(),
             tokens => Arc::new(extend_prompt(
                 &client.prompt,
@@ -463,7 +551,7 @@ impl Clients {
             has_stop_condition: false,
             is_streaming: true,
             resumption: None,
-            lease: None,
+            lease: client.lease.clone(),
         });
         let mut send = |delay, input| {
             self.actions.push_back(ClientAction::Send(
@@ -472,7 +560,17 @@ impl Clients {
                 input,
             ));
         };
-        if self.random.random_bool(self.scenario.estimate_share) {
+        if attempt.is_attaching {
+            // The client of a background response cannot name its tokens.
+            let position = match client.lease.as_ref().is_some_and(LeaseTerms::is_background) {
+                true => StreamPosition::default(),
+                false => StreamPosition::from_tokens(replayed_tokens),
+            };
+            send(
+                Duration::ZERO,
+                ClientInput::Attach(submission, AttachCondition::HasPrefix(position)),
+            );
+        } else if self.random.random_bool(self.scenario.estimate_share) {
             let prompt = ClientInput::ProvidePrompt(
                 id,
                 submission.prompt.clone(),
@@ -513,6 +611,25 @@ impl Clients {
         if let Some(id) = self.request_ids[slot].take() {
             self.abandoned_requests.insert(id);
             let gateway = self.first_gateway + client.gateway_index;
+            if let Some(terms) = &client.lease
+                && self.streams.detach_request(terms.stream, gateway, id)
+            {
+                return;
+            }
+            self.actions.push_back(ClientAction::Send(
+                gateway,
+                Duration::ZERO,
+                ClientInput::Cancel(id),
+            ));
+        }
+    }
+
+    /// Cancels the requests that have outlived the client's connections.
+    fn close_stream(&mut self, slot: usize) {
+        let Some(terms) = self.clients[slot].lease.take() else {
+            return;
+        };
+        for (gateway, id) in self.streams.close_stream(terms.stream) {
             self.actions.push_back(ClientAction::Send(
                 gateway,
                 Duration::ZERO,
@@ -573,6 +690,7 @@ impl Clients {
         outcome: Outcome,
         finish_reason: Option<FinishReason>,
     ) {
+        self.close_stream(slot);
         let Client {
             mut record,
             prompt,

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfleet_gateway::requests::Submission;
+use kvfleet_gateway::requests::{Failure, Submission};
 use kvfleet_protocol::{
-    BlockKey, CacheScope, FetchReply, FetchRequest, FlowMessage, Message, NetworkEvent,
-    OutputLimits, Prompt, RequestId,
+    AttachCondition, BlockKey, CacheScope, FetchReply, FetchRequest, FlowMessage, Message,
+    NetworkEvent, OutputLimits, Prompt, RequestId,
 };
 use kvfleet_scheduler::deletion::SchedulerMetadata;
 use kvfleet_store::{LogWrite, SsdErasure, SsdWrite};
@@ -125,5 +125,7 @@ pub(crate) enum ClientInput {
     Submit(Box<Submission>),
     SubmitEstimate(Box<Submission>, u32),
     ProvidePrompt(RequestId, Arc<Prompt>, OutputLimits, Duration),
+    Attach(Box<Submission>, AttachCondition),
+    FinishClaim(RequestId, Result<u32, Failure>),
     Cancel(RequestId),
 }

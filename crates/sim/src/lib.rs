@@ -27,6 +27,7 @@ mod search;
 mod seeds;
 mod shard;
 mod simulation;
+mod streams;
 mod topology;
 mod worker;
 

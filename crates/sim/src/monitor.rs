@@ -186,6 +186,10 @@ impl<E: PayloadMode> Simulation<E> {
                 sum_counters(|counters| counters.migration_count),
             ),
             (
+                "attachments",
+                sum_counters(|counters| counters.attachment_count),
+            ),
+            (
                 "worker_failures",
                 sum_counters(|counters| counters.worker_failure_count),
             ),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kvfleet_gateway::requests::{Output, RequestCounters, RequestManager};
+use kvfleet_gateway::requests::{LeaseTask, Output, RequestCounters, RequestManager};
 use kvfleet_model::mix;
 use kvfleet_protocol::{
     DeletionRequest, Message, NetworkCommand, NetworkEvent, PlanReply, Role, Timestamp, WorkerId,
@@ -363,6 +363,21 @@ impl<E: PayloadMode> Shard<E> {
             }
             _ => {}
         }
+        while let Some((task, clients)) = gateway.poll_lease_task().zip(self.clients.as_mut()) {
+            match task {
+                LeaseTask::Claim(id, terms, claim) => {
+                    let mut result = clients.streams.write_claim(terms.stream, claim);
+                    if self.setup.scenario.planted_bug == Some(PlantedBug::GrantEveryClaim) {
+                        result = result.or(Ok(0));
+                    }
+                    let input = Input::Client(ClientInput::FinishClaim(id, result));
+                    self.delay_input(node, self.setup.scenario.max_job_delay, input);
+                }
+                // Its client attaches by itself.
+                LeaseTask::Adopt(_, terms) if clients.streams.is_pending(terms.stream) => {}
+                LeaseTask::Adopt(worker, terms) => gateway.decline_offer(now, worker, terms.stream),
+            }
+        }
         while let Some((id, outcome)) = gateway.poll_deletion_outcome() {
             self.deletions[id as usize].1 = Some(outcome);
         }
@@ -394,7 +409,14 @@ impl<E: PayloadMode> Shard<E> {
                         );
                     }
                 }
-                Output::Network(command) => self.execute_command(node, command),
+                Output::Network(command) => {
+                    if let (NetworkCommand::Send(_, Message::Start(attempt)), Some(clients)) =
+                        (&command, &mut self.clients)
+                    {
+                        clients.check_start(attempt.request);
+                    }
+                    self.execute_command(node, command);
+                }
             }
         }
     }
@@ -409,6 +431,10 @@ fn apply_client_input(now: Timestamp, gateway: &mut RequestManager<()>, input: C
         ClientInput::ProvidePrompt(id, prompt, limits, timeout) => {
             gateway.provide_prompt(now, id, prompt, limits, timeout)
         }
+        ClientInput::Attach(submission, condition) => {
+            gateway.attach_stream(now, *submission, condition, ())
+        }
+        ClientInput::FinishClaim(id, result) => gateway.finish_claim(now, id, result),
         ClientInput::Cancel(id) => gateway.cancel(now, id),
     }
 }

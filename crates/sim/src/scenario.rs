@@ -38,6 +38,8 @@ pub struct Scenario {
     pub disconnect_share: f64,
     /// Some requests are memory-only, or limit their cached tokens.
     pub has_cache_policies: bool,
+    /// Streams have leases, and clients attach to them before they continue by token ids.
+    pub has_stream_leases: bool,
     pub planted_bug: Option<PlantedBug>,
     /// The threads that run the nodes. It changes the speed, never the history.
     pub thread_count: usize,
@@ -55,6 +57,8 @@ pub enum PlantedBug {
     StartBeforeAdmission,
     /// Breaks P4: blocks are unpinned while a slow reader has yet to take them.
     UnpinBeforeFlush,
+    /// Breaks P2: the store grants each claim of a background response, even a superseded gateway's.
+    GrantEveryClaim,
     /// Breaks cache policies: a gateway receives every request without its policy.
     DropCachePolicy,
     /// Breaks deletion: a disk reports an erasure that it has not executed.
@@ -96,6 +100,7 @@ impl Scenario {
             estimate_share: 0.0,
             disconnect_share: 0.0,
             has_cache_policies: false,
+            has_stream_leases: false,
             planted_bug: None,
             thread_count: 1,
         }

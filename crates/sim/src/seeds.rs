@@ -60,6 +60,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     scenario.max_job_delay = Duration::from_millis(pick(random, &[0, 1, 20]));
     scenario.estimate_share = pick(random, &[0.0, 0.1]);
     scenario.disconnect_share = pick(random, &[0.0, 0.1]);
+    scenario.has_stream_leases = !seed.is_multiple_of(2);
     scenario.has_cache_policies = seed.is_multiple_of(10);
     if seed.is_multiple_of(20) {
         let Config { hardware, pool, .. } = &mut scenario.config;

@@ -99,6 +99,33 @@ fn the_checker_detects_a_dropped_outcome() {
 }
 
 #[test]
+fn streams_attach_to_their_workers_when_their_gateway_is_lost() {
+    for fault in ["6s:kill:gateway-0:2s", "6s:pause:gateway-0:4s"] {
+        let mut scenario = create_scenario(2, 8, &[fault]);
+        scenario.has_stream_leases = true;
+        let report = run_scenario(&scenario);
+        report.require_no_violations().unwrap();
+        assert!(
+            report.figures["attachments"] >= 10.0,
+            "{fault}: {:?}",
+            report.figures
+        );
+        assert_eq!(report.figures["migrations"], 0.0, "{fault}");
+    }
+}
+
+#[test]
+fn the_checker_detects_an_attempt_of_a_superseded_gateway() {
+    let mut scenario = create_scenario(2, 8, &["6s:partition:gateway-0:4s", "8s:reset:gateway-0"]);
+    scenario.has_stream_leases = true;
+    assert_detected(
+        scenario,
+        PlantedBug::GrantEveryClaim,
+        ViolationKind::DuplicateOutcome,
+    );
+}
+
+#[test]
 fn the_checker_detects_prefill_for_a_refused_request() {
     let scenario = create_scenario(
         2,

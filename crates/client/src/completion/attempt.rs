@@ -25,6 +25,8 @@ pub(super) enum AttemptEnd {
     },
     Error(CompletionError),
     Interrupted(String),
+    /// The gateway did not attach to the interrupted stream.
+    NotAttached,
 }
 
 impl From<anyhow::Error> for AttemptEnd {
@@ -39,6 +41,7 @@ pub(super) struct Call<'a, Handler> {
     api_key: Option<&'a str>,
     clock: Clock,
     cache_epoch: Option<HeaderValue>,
+    last_event_id: Vec<u8>,
     pub state: CompletionState,
     pub handle_event: Handler,
 }
@@ -70,6 +73,7 @@ impl<'a, Handler: FnMut(CompletionEvent<'_>)> Call<'a, Handler> {
             api_key,
             clock,
             cache_epoch: None,
+            last_event_id: Vec::new(),
             state,
             handle_event,
         }
@@ -114,6 +118,12 @@ impl<'a, Handler: FnMut(CompletionEvent<'_>)> Call<'a, Handler> {
         if let Some(retry_count) = self.request.retry_count {
             builder = builder.header("x-stainless-retry-count", retry_count);
         }
+        if attempt.is_attaching {
+            // Continuing by token ids is quicker than generating a lost answer again.
+            builder = builder
+                .header("last-event-id", &self.last_event_id[..])
+                .header("x-regenerate", "false");
+        }
         if let Some(epoch) = &self.cache_epoch {
             builder = builder.header(EPOCH_HEADER, epoch);
         } else if let Some(elapsed) = self.state.get_resumed_after(self.clock.now()) {
@@ -143,9 +153,10 @@ impl<'a, Handler: FnMut(CompletionEvent<'_>)> Call<'a, Handler> {
         let mut connection = wait_within_limits(connect, &silent, self.get_expiry()).await?;
         let timer = connection.timer.clone();
         let (response, received_at) = {
-            let body = self
-                .request
-                .encode_body(self.state.get_tokens(), attempt.limits);
+            let body = self.request.encode_body(
+                &self.state.get_tokens()[..attempt.continued_count],
+                attempt.limits,
+            );
             let mut pending = pin!(connection.send_request(builder, body));
             loop {
                 let result = wait_within_limits(&mut pending, &silent, self.get_expiry()).await;
@@ -170,6 +181,9 @@ impl<'a, Handler: FnMut(CompletionEvent<'_>)> Call<'a, Handler> {
         };
         if result.is_ok() {
             gateway.return_connection(connection);
+        }
+        if !head.status.is_success() && self.state.handle_failed_attachment() {
+            return Ok(AttemptEnd::NotAttached);
         }
         end.ok_or_else(|| {
             result
@@ -199,13 +213,13 @@ impl<'a, Handler: FnMut(CompletionEvent<'_>)> Call<'a, Handler> {
         while let Some(frame) = body.frame().await {
             if let Some(bytes) = frame?.data_ref() {
                 gateway.mark_received();
-                decoder.decode_chunks(bytes, |chunk| self.handle_chunk(chunk, end))?;
+                decoder.decode_chunks(bytes, |chunk, id| self.handle_chunk(chunk, id, end))?;
             }
         }
         Ok(())
     }
 
-    fn handle_chunk(&mut self, chunk: Chunk, end: &mut Option<AttemptEnd>) {
+    fn handle_chunk(&mut self, chunk: Chunk, event_id: &[u8], end: &mut Option<AttemptEnd>) {
         if end.is_some() && (chunk.error.is_some() || !chunk.choices.is_empty()) {
             (self.handle_event)(CompletionEvent::ExtraChunk);
         } else if let Some(error) = chunk.error {
@@ -214,6 +228,10 @@ impl<'a, Handler: FnMut(CompletionEvent<'_>)> Call<'a, Handler> {
             }));
         } else if let Some(choice) = chunk.choices.first() {
             self.state.handle_tokens(&choice.token_ids);
+            if !event_id.is_empty() {
+                event_id.clone_into(&mut self.last_event_id);
+                self.state.handle_event_id();
+            }
             if !choice.token_ids.is_empty() {
                 (self.handle_event)(CompletionEvent::Tokens(&choice.token_ids));
             }

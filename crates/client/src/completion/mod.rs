@@ -164,6 +164,7 @@ impl CompletionClient {
                     });
                 }
                 AttemptEnd::Error(error) => return Err(call.state.handle_error(error)),
+                AttemptEnd::NotAttached => {}
                 AttemptEnd::Interrupted(cause) => {
                     gateway.mark_unhealthy();
                     (call.handle_event)(CompletionEvent::Interrupted { cause: &cause });

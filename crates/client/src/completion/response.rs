@@ -101,13 +101,16 @@ pub(super) struct Chunk {
 #[derive(Default)]
 pub(super) struct ChunkDecoder {
     partial_line: Vec<u8>,
+    /// A gateway writes it before the `data` line.
+    event_id: Vec<u8>,
 }
 
 impl ChunkDecoder {
+    /// `handle_chunk` also gets the id of the chunk's event, which may be empty.
     pub fn decode_chunks(
         &mut self,
         mut bytes: &[u8],
-        mut handle_chunk: impl FnMut(Chunk),
+        mut handle_chunk: impl FnMut(Chunk, &[u8]),
     ) -> anyhow::Result<()> {
         while let Some(end) = memchr::memchr(b'\n', bytes) {
             let mut line = &bytes[..end];
@@ -118,7 +121,10 @@ impl ChunkDecoder {
             if let Some(data) = line.strip_prefix(b"data:").map(<[u8]>::trim_ascii)
                 && data != b"[DONE]"
             {
-                handle_chunk(serde_json::from_str(str::from_utf8(data)?)?);
+                handle_chunk(serde_json::from_str(str::from_utf8(data)?)?, &self.event_id);
+                self.event_id.clear();
+            } else if let Some(id) = line.strip_prefix(b"id:") {
+                id.trim_ascii().clone_into(&mut self.event_id);
             }
             self.partial_line.clear();
             bytes = &bytes[end + 1..];

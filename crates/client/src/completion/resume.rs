@@ -43,10 +43,13 @@ impl CompletionError {
     }
 }
 
-/// What to send next: the prompt followed by [`CompletionState::get_tokens`].
+/// What to send next: the prompt followed by the first `continued_count` of [`CompletionState::get_tokens`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct GatewayAttempt {
     pub gateway_index: usize,
+    pub continued_count: usize,
+    /// It repeats an interrupted request with `Last-Event-ID`, to attach to the answer on its worker.
+    pub is_attaching: bool,
     pub limits: OutputLimits,
     pub timeout: Duration,
 }
@@ -65,6 +68,9 @@ pub struct CompletionState {
     gateway_count: usize,
     next_gateway_index: usize,
     is_attempt_sent: bool,
+    last_attempt: Option<GatewayAttempt>,
+    /// The stream of `last_attempt` has an event id, and is not known to be lost.
+    can_attach: bool,
     /// An earlier attempt was sent, so it may have been admitted.
     is_resuming: bool,
     interruptions_since_token: usize,
@@ -87,6 +93,8 @@ impl CompletionState {
             gateway_count,
             next_gateway_index: first_gateway_index,
             is_attempt_sent: false,
+            last_attempt: None,
+            can_attach: false,
             is_resuming: false,
             interruptions_since_token: 0,
         }
@@ -119,15 +127,41 @@ impl CompletionState {
         let gateway_index = healthy_index.unwrap_or(get_index(0));
         self.next_gateway_index = gateway_index + 1;
         self.is_attempt_sent = false;
-        GatewayAttempt {
+        let (continued_count, limits) = match self.last_attempt.filter(|_| self.can_attach) {
+            Some(attempt) => (attempt.continued_count, attempt.limits),
+            None => (
+                self.tokens.len(),
+                self.limits.subtract_tokens(self.tokens.len() as u32),
+            ),
+        };
+        *self.last_attempt.insert(GatewayAttempt {
             gateway_index,
-            limits: self.limits.subtract_tokens(self.tokens.len() as u32),
+            continued_count,
+            is_attaching: self.can_attach,
+            limits,
             timeout: if self.has_arrived {
                 self.get_expiry() - now
             } else {
                 self.timeout
             },
-        }
+        })
+    }
+
+    /// The last chunk had an event id, so an attempt after an interruption attaches to its stream.
+    pub fn handle_event_id(&mut self) {
+        self.can_attach = true;
+    }
+
+    pub fn can_attach(&self) -> bool {
+        self.can_attach
+    }
+
+    /// The attempt got an error before any chunk. Returns whether it was attaching, in which case the
+    /// next one starts at once, and continues by token ids.
+    pub fn handle_failed_attachment(&mut self) -> bool {
+        self.last_attempt
+            .is_some_and(|attempt| attempt.is_attaching)
+            && std::mem::take(&mut self.can_attach)
     }
 
     /// The attempt's last byte was sent. The deadline runs from the first such time.
@@ -142,7 +176,10 @@ impl CompletionState {
     /// The gateway gives this attempt at most `max_tokens`, so later attempts must not exceed that.
     /// It precedes the attempt's tokens.
     pub fn handle_token_limit(&mut self, max_tokens: u32) {
-        let total_count = max_tokens.saturating_add(self.tokens.len() as u32);
+        let continued_count = self
+            .last_attempt
+            .map_or(0, |attempt| attempt.continued_count);
+        let total_count = max_tokens.saturating_add(continued_count as u32);
         self.limits.max_tokens = self.limits.max_tokens.min(total_count);
     }
 

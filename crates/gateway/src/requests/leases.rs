@@ -35,7 +35,7 @@ pub enum Claim {
 #[derive(Debug, PartialEq, Eq)]
 pub enum LeaseTask {
     /// Its result goes to [`RequestManager::finish_claim`].
-    Claim(RequestId, StreamKey, Claim),
+    Claim(RequestId, LeaseTerms, Claim),
     /// The worker offers a background answer. Attach to it, or call [`RequestManager::decline_offer`].
     Adopt(NodeId, LeaseTerms),
 }
@@ -277,7 +277,7 @@ impl<C> RequestManager<C> {
         if !std::mem::replace(&mut request.lease.is_claim_pending, true) {
             (self.lease_tasks).push_back(LeaseTask::Claim(
                 request.submission.id,
-                terms.stream,
+                terms.clone(),
                 claim,
             ));
         }
