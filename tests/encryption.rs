@@ -143,12 +143,7 @@ async fn a_worker_gives_a_value_only_to_its_tenant() {
         };
         assert_eq!(count_holders(present_key("key-1")).await, Ok(1));
         assert_eq!(count_holders(present_key("key-2")).await, Ok(0));
-        let model = (&serde_json::from_value::<kvfleet_model::ModelConfig>(
-            cluster.manifest["model"].clone(),
-        )
-        .unwrap())
-            .into();
-        for handshake in [present_key("key-3"), HandshakeRequest::Fetch { model }] {
+        for handshake in [present_key("key-3"), HandshakeRequest::Fetch] {
             assert_eq!(
                 count_holders(handshake).await,
                 Err(std::io::ErrorKind::PermissionDenied)

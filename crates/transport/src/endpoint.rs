@@ -206,13 +206,12 @@ impl Endpoint {
     }
 
     /// Starts to accept and open shared fetch connections. Later calls return the same mesh.
-    pub fn start_fetch_mesh(&self, config: &Config) -> Arc<FetchMesh> {
+    pub fn start_fetch_mesh(&self) -> Arc<FetchMesh> {
         let _runtime_guard = self.runtime.enter();
         let start = || {
             FetchMesh::start(
                 self.get_connector().clone(),
                 self.info.clone(),
-                (&config.model).into(),
                 self.listener_context.max_fetch_connections,
                 (self.dialer_context.control.metrics.shared_fetch_connections).clone(),
             )
@@ -221,11 +220,10 @@ impl Endpoint {
     }
 
     /// Returns a new pool of connections that each carry one fetch at a time.
-    pub fn create_fetch_client(&self, config: &Config) -> DataClient {
-        let model = (&config.model).into();
+    pub fn create_fetch_client(&self) -> DataClient {
         DataClient::new(
             self.get_connector().clone(),
-            HandshakeRequest::Fetch { model },
+            HandshakeRequest::Fetch,
             self.listener_context.max_fetch_connections,
         )
         .with_location(self.info.location.clone())

@@ -38,12 +38,9 @@ pub enum HandshakeRequest {
         model: ModelIdentity,
     },
     /// Carries the dialer's fetches, one at a time.
-    Fetch {
-        model: ModelIdentity,
-    },
+    Fetch,
     /// Carries concurrent fetches. With `node`, those of the listener from the dialer too.
     SharedFetch {
-        model: ModelIdentity,
         node: Option<NodeId>,
         location: Location,
     },
@@ -105,7 +102,7 @@ impl Connector {
         }
         if matches!(
             handshake,
-            HandshakeRequest::Fetch { .. } | HandshakeRequest::SharedFetch { .. }
+            HandshakeRequest::Fetch | HandshakeRequest::SharedFetch { .. }
         ) {
             self.fetch_dials.inc();
         }
@@ -129,7 +126,7 @@ impl Connector {
                 socket.take_error()?.map_or(Ok(()), Err)?;
                 let socket = RecordSocket::new(socket);
                 let stream = Box::pin(match handshake {
-                    HandshakeRequest::Fetch { .. } | HandshakeRequest::Pool { .. } => {
+                    HandshakeRequest::Fetch | HandshakeRequest::Pool { .. } => {
                         let protocols = list_protocols(self.credentials.borrow().encryption);
                         tls.with_alpn(protocols).connect(name, socket)
                     }
@@ -304,12 +301,12 @@ impl Acceptor {
 
     fn authorize_peer(&self, handshake: HandshakeRequest, is_member: bool) -> Result<Peer, String> {
         let api_keys = &self.credentials.borrow().api_keys;
-        let (peer, model) = match handshake {
+        match handshake {
             HandshakeRequest::Pool { .. } if api_keys.is_empty() && !self.is_loopback => {
-                return Err("pool access beyond loopback requires security.api_keys".to_owned());
+                Err("pool access beyond loopback requires security.api_keys".to_owned())
             }
             HandshakeRequest::Pool { api_key } => {
-                return match authenticate_key(api_keys, api_key.as_deref()) {
+                match authenticate_key(api_keys, api_key.as_deref()) {
                     Some((tenant, KeyAccess::Full)) => Ok(Peer::Pool {
                         tenant: tenant.to_owned(),
                     }),
@@ -317,28 +314,23 @@ impl Acceptor {
                         "the API key is limited to inference, so it cannot use the pool".to_owned(),
                     ),
                     None => Err("the API key is missing or not valid".to_owned()),
-                };
+                }
             }
             _ if !is_member => {
                 let name = tls::NODE_SERVER_NAME;
-                return Err(format!(
+                Err(format!(
                     "a node must present the node certificate, for {name}"
-                ));
+                ))
             }
-            HandshakeRequest::Control { node, model } => (Peer::Control(node), model),
-            HandshakeRequest::Fetch { model } => (Peer::Fetch, model),
-            HandshakeRequest::SharedFetch {
-                model,
-                node,
-                location,
-            } => (Peer::SharedFetch(node, location), model),
-        };
-        let dialer = match &peer {
-            Peer::Control(node) => Some(node),
-            _ => None,
-        };
-        self.model.check_dialer(&self.info, &model, dialer)?;
-        Ok(peer)
+            HandshakeRequest::Control { node, model } => {
+                self.model.check_dialer(&self.info, &model, &node)?;
+                Ok(Peer::Control(node))
+            }
+            HandshakeRequest::Fetch => Ok(Peer::Fetch),
+            HandshakeRequest::SharedFetch { node, location } => {
+                Ok(Peer::SharedFetch(node, location))
+            }
+        }
     }
 }
 
@@ -416,11 +408,7 @@ mod tests {
         let first_connection = open_connection(&handshake).await.unwrap();
         let error = open_connection(&handshake).await.err().unwrap();
         assert_eq!(error.kind(), io::ErrorKind::QuotaExceeded, "{error}");
-        open_connection(&HandshakeRequest::Fetch {
-            model: (&config.model).into(),
-        })
-        .await
-        .unwrap();
+        open_connection(&HandshakeRequest::Fetch).await.unwrap();
         drop(first_connection);
         open_connection(&handshake).await.unwrap();
     }
@@ -465,9 +453,7 @@ mod tests {
             credentials
         };
         let config = load_two_tenants().0;
-        let handshake = HandshakeRequest::Fetch {
-            model: (&config.model).into(),
-        };
+        let handshake = HandshakeRequest::Fetch;
         for offsets in [(0, 0), (1, 0), (0, 1)] {
             let acceptor = create_acceptor(&config, load_credentials(offsets.0), 8);
             let result =

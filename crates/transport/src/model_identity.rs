@@ -1,19 +1,15 @@
-//! What the handshake compares of two nodes' `[model]` sections.
+//! What the handshake of a control connection compares of two nodes' `[model]` sections. Fetch
+//! connections compare nothing, because block keys cover the weights and the geometry.
 
 use kvfleet_model::{EngineKind, ModelConfig};
-use kvfleet_protocol::NodeInfo;
+use kvfleet_protocol::{DEFAULT_MODEL_NAME, NodeInfo};
 use serde::{Deserialize, Serialize};
 
-/// All nodes of a cluster share it, because any worker may hold the blocks of any deployment.
+/// The settings that change blocks or answers. All nodes with one name and version share them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct BlockGeometry {
+pub struct ModelIdentity {
     block_tokens: u32,
     bytes_per_token: u32,
-}
-
-/// The other settings that change blocks or answers. All nodes of a deployment share them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Weights {
     vocab_size: u32,
     mean_output_tokens: u32,
     engine: EngineKind,
@@ -21,66 +17,46 @@ struct Weights {
     weights_digest: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ModelIdentity {
-    geometry: BlockGeometry,
-    weights: Weights,
-}
-
 impl From<&ModelConfig> for ModelIdentity {
     fn from(model: &ModelConfig) -> Self {
         Self {
-            geometry: BlockGeometry {
-                block_tokens: model.block_tokens,
-                bytes_per_token: model.bytes_per_token,
-            },
-            weights: Weights {
-                vocab_size: model.vocab_size,
-                mean_output_tokens: model.mean_output_tokens,
-                engine: model.engine,
-                fingerprint: model.fingerprint.clone(),
-                weights_digest: model.weights_digest.clone(),
-            },
+            block_tokens: model.block_tokens,
+            bytes_per_token: model.bytes_per_token,
+            vocab_size: model.vocab_size,
+            mean_output_tokens: model.mean_output_tokens,
+            engine: model.engine,
+            fingerprint: model.fingerprint.clone(),
+            weights_digest: model.weights_digest.clone(),
         }
     }
 }
 
 impl ModelIdentity {
-    /// Returns why `listener`, which has this identity, refuses a dialer with `dialer_model`.
-    /// `dialer` is absent on a fetch connection, whose block keys already cover the weights.
+    /// Returns why `listener`, which has this identity, refuses `dialer`, which has `dialer_model`.
     pub(crate) fn check_dialer(
         &self,
         listener: &NodeInfo,
         dialer_model: &Self,
-        dialer: Option<&NodeInfo>,
+        dialer: &NodeInfo,
     ) -> Result<(), String> {
-        let NodeInfo {
-            name, deployment, ..
-        } = listener;
-        if self.geometry != dialer_model.geometry {
-            return Err(format!(
-                "the [model] sections differ: {name} has {:?}, but the connecting node has {:?}",
-                self.geometry, dialer_model.geometry
-            ));
-        }
-        let Some(other) = dialer.map(|dialer| &dialer.deployment) else {
-            return Ok(());
-        };
-        // Without labels, another name is more likely a mistake than a second model.
-        if other.name != deployment.name
-            && (other.version.is_none() || deployment.version.is_none())
+        let (name, deployment, other) = (&listener.name, &listener.deployment, &dialer.deployment);
+        // Once accepted, a worker without its config file would evict down to the default capacities.
+        if dialer.role.is_worker()
+            && (other.name.as_str(), &other.version) == (DEFAULT_MODEL_NAME, &None)
+            && other.name != deployment.name
         {
             return Err(format!(
-                "the [model] sections differ: {name} has the name {:?}, but the connecting node has \
-                 {:?}; two models in one cluster each need a model.version",
+                "the [model] sections differ: {name} has the name {:?}, but the connecting worker has \
+                 the default, {:?}; give it its --config, or a model.version",
                 deployment.name, other.name
             ));
         }
-        if other == deployment && self.weights != dialer_model.weights {
+        if (&other.name, &other.version) == (&deployment.name, &deployment.version)
+            && self != dialer_model
+        {
             return Err(format!(
-                "the [model] sections of {deployment} differ: {name} has {:?}, but the connecting \
-                 node has {:?}; other weights need another model.version",
-                self.weights, dialer_model.weights
+                "the [model] sections of {deployment} differ: {name} has {self:?}, but the connecting \
+                 node has {dialer_model:?}; other weights need another model.version"
             ));
         }
         Ok(())

@@ -91,9 +91,7 @@ impl Fixture {
         let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let holder_address = holder.get_listen_address();
         let fixture = Self {
-            client: reader
-                .create_fetch_client(&reader_config)
-                .with_zero_copy(true),
+            client: reader.create_fetch_client().with_zero_copy(true),
             endpoints: [reader, holder],
             memory: create_block_memory(&reader_config),
             proxy_address: proxy.local_addr().unwrap(),

@@ -56,9 +56,7 @@ impl Fixture {
                 connection.flush().await
             });
         });
-        let handshake = HandshakeRequest::Fetch {
-            model: (&config.model).into(),
-        };
+        let handshake = HandshakeRequest::Fetch;
         let client = DataClient::new(holder.get_connector().clone(), handshake, 4);
         Self {
             holder,
@@ -229,10 +227,7 @@ async fn a_worker_keeps_few_dedicated_connections_to_another_domain() {
         let reader = Endpoint::bind(&config, &options, Role::Decode)
             .await
             .unwrap();
-        let (client, holder) = (
-            reader.create_fetch_client(&config),
-            fixture.holder.info().id,
-        );
+        let (client, holder) = (reader.create_fetch_client(), fixture.holder.info().id);
         for idle_time in [Duration::from_secs(1), Duration::ZERO] {
             let mut connections = Vec::new();
             for _ in 0..STREAM_COUNT {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use common::*;
 use kvfleet_config::{ApiKey, Config};
-use kvfleet_protocol::{PROTOCOL_VERSION, Role, decode_frame};
+use kvfleet_protocol::{DEFAULT_MODEL_NAME, PROTOCOL_VERSION, Role, decode_frame};
 use kvfleet_transport::{
     Connector, Endpoint, HandshakeRequest, HandshakeResponse, ModelIdentity, is_mismatch,
     load_https_config, write_certificates,
@@ -36,9 +36,7 @@ async fn perform_handshake(
 async fn get_fetch_error(dialer_config: &Config, listener_config: &Config) -> String {
     let dialer = bind_endpoint(dialer_config, Role::Prefill, &[]).await;
     let listener = bind_endpoint(listener_config, Role::Decode, &[]).await;
-    let handshake = HandshakeRequest::Fetch {
-        model: (&dialer_config.model).into(),
-    };
+    let handshake = HandshakeRequest::Fetch;
     perform_handshake(dialer.get_connector(), &listener, handshake)
         .await
         .err()
@@ -46,10 +44,17 @@ async fn get_fetch_error(dialer_config: &Config, listener_config: &Config) -> St
 }
 
 #[tokio::test]
-async fn different_models_are_refused_with_both_values() {
+async fn different_geometries_of_one_deployment_are_refused_with_both_values() {
     let mut other = Config::default();
     other.model.block_tokens = 16;
-    let error = get_fetch_error(&other, &Config::default()).await;
+    let dialer = bind_endpoint(&other, Role::Decode, &[]).await;
+    let listener = bind_endpoint(&Config::default(), Role::Scheduler, &[]).await;
+    let handshake = HandshakeRequest::Control {
+        node: dialer.info().clone(),
+        model: (&other.model).into(),
+    };
+    let result = perform_handshake(dialer.get_connector(), &listener, handshake).await;
+    let error = result.err().unwrap();
     assert!(
         error.contains("block_tokens: 16") && error.contains("block_tokens: 512"),
         "{error}"
@@ -57,27 +62,26 @@ async fn different_models_are_refused_with_both_values() {
 }
 
 #[tokio::test]
-async fn different_names_need_a_version_on_both_sides() {
-    for versions in [
-        [None, None],
-        [Some("v1"), None],
-        [None, Some("v1")],
-        [Some("v1"); 2],
+async fn any_model_may_join_but_not_a_worker_without_its_config_file() {
+    for (role, name, version, is_accepted) in [
+        (Role::Decode, DEFAULT_MODEL_NAME, None, false),
+        (Role::Decode, DEFAULT_MODEL_NAME, Some("v1"), true),
+        (Role::Decode, "second", None, true),
+        (Role::Gateway, DEFAULT_MODEL_NAME, None, true),
     ] {
-        let mut configs = versions.map(|version| {
-            let mut config = Config::default();
-            config.model.version = version.map(str::to_owned);
-            config
-        });
-        configs[0].model.name = "other".to_owned();
-        let dialer = bind_endpoint(&configs[0], Role::Decode, &[]).await;
+        let mut configs = [Config::default(), Config::default()];
+        configs[0].model.name = name.to_owned();
+        configs[0].model.version = version.map(str::to_owned);
+        configs[0].model.block_tokens = 16;
+        configs[1].model.name = "first".to_owned();
+        let dialer = bind_endpoint(&configs[0], role, &[]).await;
         let listener = bind_endpoint(&configs[1], Role::Scheduler, &[]).await;
         let handshake = HandshakeRequest::Control {
             node: dialer.info().clone(),
             model: (&configs[0].model).into(),
         };
         let result = perform_handshake(dialer.get_connector(), &listener, handshake).await;
-        assert_eq!(result.is_ok(), !versions.contains(&None), "{versions:?}");
+        assert_eq!(result.is_ok(), is_accepted, "{role:?}, {name}, {version:?}");
     }
 }
 
@@ -113,7 +117,7 @@ async fn weights_must_be_equal_within_a_deployment() {
         for configs in [[first, second], [second, first]] {
             let [config, listener_config] = configs.map(create_config);
             let listener = bind_endpoint(&listener_config, Role::Decode, &[]).await;
-            listener.start_fetch_mesh(&listener_config);
+            listener.start_fetch_mesh();
             for role in [Role::Gateway, Role::Scheduler] {
                 let dialer = bind_endpoint(&config, role, &[]).await;
                 let model = ModelIdentity::from(&config.model);
@@ -128,7 +132,6 @@ async fn weights_must_be_equal_within_a_deployment() {
                 assert!(error.is_none_or(|text| text.contains(r#"weights_digest: Some("a")"#)));
                 // Any worker may hold the blocks of any weights.
                 let handshake = HandshakeRequest::SharedFetch {
-                    model,
                     node: None,
                     location: Default::default(),
                 };
@@ -171,9 +174,7 @@ async fn a_node_needs_the_node_certificate_of_the_same_authority() {
     let anonymous = Connector::for_pool_client(Some(directory.path())).unwrap();
     let (node, model) = (listener.info().clone(), ModelIdentity::from(&config.model));
     for handshake in [
-        HandshakeRequest::Fetch {
-            model: model.clone(),
-        },
+        HandshakeRequest::Fetch,
         HandshakeRequest::Control { node, model },
     ] {
         let error = perform_handshake(&anonymous, &listener, handshake)
@@ -358,7 +359,8 @@ async fn handshakes_beyond_the_burst_of_an_address_are_paced() {
     let mut other = Config::default();
     other.model.block_tokens = 16;
     for _ in 0..1024 + 500 {
-        let handshake = HandshakeRequest::Fetch {
+        let handshake = HandshakeRequest::Control {
+            node: listener.info().clone(),
             model: (&other.model).into(),
         };
         let result = perform_handshake(listener.get_connector(), &listener, handshake).await;

@@ -24,7 +24,7 @@ impl Peer {
         let endpoint = Endpoint::bind(config, options, Role::Prefill)
             .await
             .unwrap();
-        let mesh = endpoint.start_fetch_mesh(config);
+        let mesh = endpoint.start_fetch_mesh();
         let (sender, fetches) = mpsc::unbounded_channel();
         mesh.set_fetch_handler(move |fetch| _ = sender.send(fetch));
         Self {

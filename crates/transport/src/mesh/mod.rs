@@ -21,7 +21,6 @@ use tokio_util::sync::CancellationToken;
 use crate::connection::Connection;
 use crate::handshake::{Connector, HandshakeRequest};
 use crate::idle_connections::{MIN_IDLE_TIME, select_excess, select_excess_remote};
-use crate::model_identity::ModelIdentity;
 pub use streams::{IncomingFetch, OutgoingFetch};
 use task::{Command, ConnectionTask, ConnectionUsage};
 
@@ -38,7 +37,6 @@ struct PeerEntry {
 pub struct FetchMesh {
     connector: Connector,
     node: NodeInfo,
-    model: ModelIdentity,
     max_peer_count: usize,
     /// The connection that this worker's fetches from each peer use, whichever side dialed it.
     peers: Mutex<FxHashMap<NodeId, PeerEntry>>,
@@ -60,7 +58,6 @@ impl FetchMesh {
     pub(crate) fn start(
         connector: Connector,
         node: NodeInfo,
-        model: ModelIdentity,
         max_peer_count: usize,
         connection_count: Gauge,
     ) -> Arc<Self> {
@@ -68,7 +65,6 @@ impl FetchMesh {
         let mesh = Arc::new(Self {
             connector,
             node,
-            model,
             max_peer_count,
             peers: Mutex::default(),
             is_address_verified: AtomicBool::new(false),
@@ -177,7 +173,6 @@ impl FetchMesh {
         let (mesh, sender) = (self.clone(), commands.clone());
         let is_verified = self.is_address_verified.load(Ordering::Relaxed);
         let request = HandshakeRequest::SharedFetch {
-            model: self.model.clone(),
             location: self.node.location.clone(),
             node: is_verified.then_some(self.node.id),
         };
@@ -239,7 +234,6 @@ impl FetchMesh {
     /// Returns once this node has reached itself at its advertised address.
     async fn verify_address(&self) {
         let request = HandshakeRequest::SharedFetch {
-            model: self.model.clone(),
             location: self.node.location.clone(),
             node: None,
         };

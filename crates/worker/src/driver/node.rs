@@ -129,9 +129,9 @@ impl<E: ProcessEngine> Node<E> {
             seed,
             executors: executors.clone(),
         });
-        let fetch_client = endpoint.create_fetch_client(config);
-        let bulk_fetch_client = endpoint.create_fetch_client(config);
-        let mesh = endpoint.start_fetch_mesh(config);
+        let fetch_client = endpoint.create_fetch_client();
+        let bulk_fetch_client = endpoint.create_fetch_client();
+        let mesh = endpoint.start_fetch_mesh();
         Ok(Arc::new_cyclic(|node: &std::sync::Weak<Self>| {
             let (node, mesh_node, flow_node) = (node.clone(), node.clone(), node.clone());
             mesh.set_flow_handler(move |message| {
