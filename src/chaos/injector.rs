@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use kvfleet_bench::{Downtime, Fault};
+use kvfleet_bench::{Downtime, Fault, Replacement};
 use kvfleet_config::Config;
 use kvfleet_protocol::Role;
 use kvfleet_sim::{FaultKind, FaultLevel, FaultTarget, FaultTrigger, ScriptedFault, select_nodes};
@@ -36,6 +36,8 @@ pub struct ResolvedFault {
     start: Duration,
     nodes: Vec<usize>,
     peers: Vec<usize>,
+    /// Present if the fault is the drain of a worker that restarts with another version.
+    replacement: Option<Replacement>,
 }
 
 pub struct Injector<'a> {
@@ -124,7 +126,54 @@ impl<'a> Injector<'a> {
             start,
             nodes,
             peers,
+            replacement: None,
         })
+    }
+
+    /// Appends `replacement` to `faults`, at the first time from its own at which its worker has no fault.
+    /// A worker's replacements keep their order.
+    pub fn add_replacement(
+        &self,
+        faults: &mut Vec<ResolvedFault>,
+        replacement: Replacement,
+    ) -> anyhow::Result<()> {
+        let node = self.cluster.borrow().find_replaced_node(replacement);
+        let get_idle_time =
+            |fault: &ResolvedFault| fault.start + fault.script.duration + COOLDOWN_TIME;
+        let mut start = replacement.at;
+        while let Some(conflict) = faults.iter().find(|fault| {
+            fault.nodes.contains(&node)
+                && start < get_idle_time(fault)
+                && (fault.replacement.is_some()
+                    || fault.start < start + replacement.downtime + COOLDOWN_TIME)
+        }) {
+            start = get_idle_time(conflict);
+        }
+        let drain = self.resolve_fault(ScriptedFault {
+            trigger: FaultTrigger::Time(start),
+            kind: FaultKind::Drain,
+            level: FaultKind::Drain.get_default_level(),
+            target: FaultTarget::Nodes {
+                names: vec![self.processes[node].name.clone()],
+                peers: Vec::new(),
+            },
+            duration: replacement.downtime,
+        })?;
+        faults.push(ResolvedFault {
+            replacement: Some(replacement),
+            ..drain
+        });
+        Ok(())
+    }
+
+    /// Prefers the first versions from `start` on, if there is one.
+    pub async fn roll_back(&self, start: Option<Duration>, origin: Instant) -> anyhow::Result<()> {
+        let Some(start) = start else {
+            return Ok(());
+        };
+        sleep_until(origin + start).await;
+        let request = self.cluster.borrow().prefer_first_versions();
+        request.await
     }
 
     /// Injects `faults` at their times from `origin`. Returns one record for each fault and node,
@@ -231,6 +280,9 @@ impl<'a> Injector<'a> {
         }
         sleep_until(end_time).await;
         drop(packet_filter);
+        if let Some(replacement) = fault.replacement {
+            self.cluster.borrow_mut().set_version(replacement);
+        }
         if let Some(proxies) = &self.proxies {
             proxies.remove_fault(fault_index);
         }

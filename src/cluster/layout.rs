@@ -4,8 +4,9 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use clap::value_parser;
-use kvfleet_bench::FleetSize;
+use kvfleet_bench::{DeploymentOptions, FleetSize};
 use kvfleet_config::Config;
+use kvfleet_model::ModelConfig;
 use kvfleet_protocol::{Location, Role};
 use kvfleet_sim::{LocationOptions, Topology};
 
@@ -93,8 +94,10 @@ impl ClusterArgs {
 }
 
 /// What a command chooses for its cluster, beyond the user's flags.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct LayoutOptions {
+    /// Divides the workers among models.
+    pub deployments: DeploymentOptions,
     /// The HTTP port of the first gateway. Others follow it, and any free port replaces one
     /// that is in use.
     pub preferred_http_port: Option<u16>,
@@ -109,7 +112,26 @@ pub struct Layout {
     pub manifest: ClusterManifest,
     /// The address at which other nodes reach each process.
     pub advertised_addresses: Vec<SocketAddr>,
+    /// The first model of each worker.
+    pub worker_models: Vec<ModelConfig>,
     _reservations: AddressReservations,
+}
+
+/// A valid version needs no escaping, but without quotes it could be read as a number.
+pub(super) fn format_version_flag(version: &str) -> String {
+    format!("--set=model.version=\"{version}\"")
+}
+
+/// Returns the flags that change the cluster's model to one of [`DeploymentOptions::list_models`].
+fn list_model_flags(model: &ModelConfig) -> impl Iterator<Item = String> {
+    let flags = [
+        format!("--set=model.name={}", serde_json::json!(model.name)),
+        "--set=model.aliases=[]".to_owned(),
+        format!("--set=model.block_tokens={}", model.block_tokens),
+    ];
+    flags
+        .into_iter()
+        .chain(model.version.as_deref().map(format_version_flag))
 }
 
 pub fn get_audit_log_path(state_directory: &Path, name: &str) -> PathBuf {
@@ -135,6 +157,8 @@ pub fn build_layout(
     let mut reservations = AddressReservations::default();
     let (mut processes, mut gateway_urls) = (Vec::new(), Vec::new());
     let mut advertised_addresses = Vec::new();
+    let (deployments, mut worker_models) = (&options.deployments, Vec::new());
+    let models = deployments.list_models(&config.model);
     let worker_roles = match args.workers {
         Some(_) => &[Role::Auto][..],
         None => &[Role::Prefill, Role::Decode],
@@ -219,6 +243,19 @@ pub fn build_layout(
                 }
                 gateway_urls.push(format!("{scheme}://{http_address}"));
             }
+            let mut model = &models[0];
+            if role.is_worker() {
+                let (worker_index, prefill_count) =
+                    (worker_models.len() as u32, args.get_count(Role::Prefill));
+                model = &models[match worker_index.checked_sub(prefill_count) {
+                    None => deployments.assign_worker(worker_index, prefill_count),
+                    Some(index) => deployments.assign_worker(index, args.get_count(Role::Decode)),
+                }];
+                worker_models.push(model.clone());
+            }
+            if *model != config.model {
+                argv.extend(list_model_flags(model));
+            }
             advertised_addresses.push(advertised_address);
             let admin_url = format!("http://{admin_address}");
             processes.push(ProcessEntry {
@@ -246,7 +283,7 @@ pub fn build_layout(
             .extend(["--schedulers".to_owned(), schedulers.clone()]);
     }
     let manifest = ClusterManifest {
-        model: config.model.clone(),
+        model: models[0].clone(),
         gateway_urls,
         processes,
         engines: Vec::new(),
@@ -254,6 +291,7 @@ pub fn build_layout(
     Ok(Layout {
         manifest,
         advertised_addresses,
+        worker_models,
         _reservations: reservations,
     })
 }

@@ -8,6 +8,7 @@ mod engines;
 mod large_fleet;
 mod layout;
 mod manifest;
+mod rollout;
 mod roster;
 mod security_edits;
 mod state_directory;
@@ -35,6 +36,7 @@ pub use engines::LocalEngines;
 pub use layout::{CONFIG_FILE_NAME, ClusterArgs, LayoutOptions, get_audit_log_path};
 use layout::{Layout, build_layout};
 pub use manifest::{ClusterManifest, DEFAULT_STATE_DIRECTORY, ProcessEntry};
+pub use rollout::Rollout;
 use state_directory::StateDirectory;
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);

@@ -16,10 +16,13 @@ use kvfleet_config::{ApiKey, Config, ConfigArgs};
 use kvfleet_protocol::Role;
 
 use crate::cluster::{
-    CONFIG_FILE_NAME, ClusterArgs, ClusterManifest, LayoutOptions, LocalCluster, get_audit_log_path,
+    CONFIG_FILE_NAME, ClusterArgs, ClusterManifest, LayoutOptions, LocalCluster, Rollout,
+    get_audit_log_path,
 };
 use crate::log_output::write_log_line;
 use crate::process::watch_shutdown_signals;
+
+const ROLLOUT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("mode").args(["urls", "attach", "check", "plot"])))]
@@ -262,6 +265,7 @@ async fn measure_local_cluster(
     prepare_config(&mut config, workload, fleet)?;
     let layout = LayoutOptions {
         has_audit_logs: true,
+        deployments: workload.deployments.clone(),
         ..LayoutOptions::default()
     };
     let launched_at = std::time::Instant::now();
@@ -280,7 +284,23 @@ async fn measure_local_cluster(
         fleet,
         create_client_options(&manifest.gateway_urls, &config),
     )?;
-    let (recorder, mut observations) = record_run(job, generator, Some(&monitor), true).await?;
+    let (origin, mut rollout) = (
+        job.get_origin()?,
+        Rollout::new(&workload.deployments, &cluster, workload.short_run),
+    );
+    // The monitor follows processes, and a replaced worker loses its counters.
+    let run_monitor = rollout.is_finished().then_some(&monitor);
+    let replace_workers = async {
+        while !rollout.is_finished() {
+            tokio::time::sleep(ROLLOUT_POLL_INTERVAL).await;
+            rollout.advance(&mut cluster, origin.elapsed()).await?;
+        }
+        Ok(())
+    };
+    let ((recorder, mut observations), ()) = tokio::try_join!(
+        record_run(job, generator, run_monitor, true),
+        replace_workers
+    )?;
     if let Some(&(index, status)) = cluster.collect_exits().first() {
         anyhow::bail!("{}", cluster.describe_exit(index, status));
     }
@@ -302,6 +322,10 @@ async fn measure_local_cluster(
 }
 
 async fn measure_running_cluster(args: &Args) -> anyhow::Result<Report> {
+    ensure!(
+        args.workload.deployments.rollout.is_none(),
+        "--rollout needs a cluster that `bench` starts; pass it to `kvfleet up` instead"
+    );
     let (config, fleet, urls, monitor) = match &args.target.attach {
         Some(directory) => {
             let manifest = ClusterManifest::read(directory)?;

@@ -108,6 +108,7 @@ async fn record_run(args: &Args) -> anyhow::Result<Report> {
     let layout = LayoutOptions {
         has_audit_logs: true,
         has_proxies,
+        deployments: args.workload.deployments.clone(),
         ..LayoutOptions::default()
     };
     let mut cluster = LocalCluster::prepare(&args.cluster, &config, layout)?;
@@ -118,20 +119,25 @@ async fn record_run(args: &Args) -> anyhow::Result<Report> {
     let faults = select_faults(args, &job)?
         .into_iter()
         .map(|script| injector.resolve_fault(script));
-    let faults = faults.collect::<anyhow::Result<Vec<_>>>()?;
+    let mut faults = faults.collect::<anyhow::Result<Vec<_>>>()?;
+    let deployments = &args.workload.deployments;
+    for replacement in deployments.plan_replacements(fleet, true) {
+        injector.add_replacement(&mut faults, replacement)?;
+    }
     write_log_line(format_args!(
         "injecting {} faults in {:?} of load",
         faults.len(),
         job.plan.scored_time.end
     ));
     let mut records = Vec::new();
-    let (mut observations, mut faults) = tokio::try_join!(
+    let (mut observations, mut faults, ()) = tokio::try_join!(
         run_load(&job, None, |record| records.push(record)),
         injector.inject_faults(
             &faults,
             job.get_origin()?.into(),
             get_fault_period(&job).end
         ),
+        injector.roll_back(deployments.rollback, job.get_origin()?.into()),
     )?;
     let _proxies = injector.into_proxies();
 

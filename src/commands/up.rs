@@ -3,11 +3,12 @@
 use std::io::Write;
 use std::time::{Duration, Instant};
 
+use kvfleet_bench::DeploymentOptions;
 use kvfleet_config::ConfigArgs;
 use kvfleet_model::EngineKind;
 
 use crate::cluster::{
-    ClusterArgs, DEFAULT_STATE_DIRECTORY, LayoutOptions, LocalCluster, LocalEngines,
+    ClusterArgs, DEFAULT_STATE_DIRECTORY, LayoutOptions, LocalCluster, LocalEngines, Rollout,
 };
 use crate::log_output::write_log_line;
 use crate::process::{ignore_hangup_signal, watch_shutdown_signals};
@@ -28,11 +29,18 @@ pub struct Args {
     #[arg(long, value_name = "KIND")]
     engine: Option<EngineKind>,
     /// With --engine vllm: the model's hub name or directory
-    #[arg(long, value_name = "NAME", required_if_eq("engine", "vllm"))]
+    #[arg(
+        long,
+        value_name = "NAME",
+        required_if_eq("engine", "vllm"),
+        conflicts_with = "models"
+    )]
     model: Option<String>,
     /// With --engine vllm: more flags for each `vllm serve`
     #[arg(last = true, value_name = "VLLM_FLAGS", requires = "model")]
     engine_flags: Vec<String>,
+    #[command(flatten)]
+    deployments: DeploymentOptions,
     #[command(flatten)]
     cluster: ClusterArgs,
     #[command(flatten)]
@@ -55,6 +63,8 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
         .prefill
         .get_or_insert(if args.model.is_some() { 1 } else { 2 });
     let config = args.config.load_config()?;
+    args.deployments
+        .validate(&config, args.cluster.get_fleet(), false)?;
     args.cluster
         .state_dir
         .get_or_insert_with(|| DEFAULT_STATE_DIRECTORY.into());
@@ -63,6 +73,7 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     ignore_hangup_signal()?;
     let options = LayoutOptions {
         preferred_http_port: Some(args.port),
+        deployments: args.deployments.clone(),
         ..Default::default()
     };
     let mut cluster = LocalCluster::prepare(&args.cluster, &config, options)?;
@@ -100,7 +111,11 @@ async fn supervise_cluster(
     if let Err(error) = print_summary(cluster) {
         tracing::warn!(%error, "cannot write to standard output");
     }
-    let mut roster_polled_at = Instant::now();
+    let (ready_at, mut rollout) = (
+        Instant::now(),
+        Rollout::new(&args.deployments, cluster, false),
+    );
+    let mut roster_polled_at = ready_at;
     loop {
         tokio::time::sleep(EXIT_POLL_INTERVAL).await;
         if volume_error.is_some() && cluster.finish_launch().await.is_ok() {
@@ -108,7 +123,11 @@ async fn supervise_cluster(
             write_log_line("the schedulers have saved their logs, and accept deletions");
         }
         cluster.retry_manifest_update();
+        rollout.advance(cluster, ready_at.elapsed()).await?;
         for (index, status) in cluster.collect_exits() {
+            if rollout.is_replacing(cluster, index) {
+                continue;
+            }
             write_log_line(cluster.describe_exit(index, status));
             if args.restart {
                 cluster.restart_node(index)?;

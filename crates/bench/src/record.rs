@@ -155,6 +155,9 @@ pub struct RequestRecord {
     /// An error's message, which the caller may set.
     pub message: Option<String>,
     pub verdict: Verdict,
+    /// The `model.version` that the answer names, against which it is verified.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<Box<str>>,
 }
 
 impl RequestRecord {
@@ -185,6 +188,7 @@ impl RequestRecord {
             extra_event_count: 0,
             message: None,
             verdict: Verdict::Unchecked,
+            version: None,
         }
     }
 

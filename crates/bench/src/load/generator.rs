@@ -11,7 +11,8 @@ use tokio::task::JoinSet;
 
 use super::verifier::Verifier;
 use super::{Corpus, LoadJob};
-use crate::{Outcome, RequestRecord, RetryPolicy, ScheduledRequest, Workload};
+use crate::{DeploymentOptions, Outcome, RequestRecord, RetryPolicy, ScheduledRequest, Workload};
+use kvfleet_model::ModelConfig;
 
 /// Ended requests are verified together, because each hand-over costs two thread switches.
 const VERIFICATION_INTERVAL: Duration = Duration::from_millis(25);
@@ -34,7 +35,9 @@ struct Generator<Sink> {
     client: CompletionClient,
     retry_policy: RetryPolicy,
     corpus: Corpus,
-    model_name: String,
+    deployments: DeploymentOptions,
+    /// [`DeploymentOptions::list_models`].
+    models: Vec<ModelConfig>,
     /// The priority and the API key of each tenant entry.
     tenants: Vec<(i32, Option<String>)>,
     origin: Instant,
@@ -62,10 +65,11 @@ pub async fn generate_load(
         client: CompletionClient::new(&job.client)?,
         retry_policy: job.plan.retry_policy,
         corpus: Corpus::new(job.config.model.vocab_size),
-        model_name: job.config.model.name.clone(),
+        deployments: job.workload.deployments.clone(),
+        models: job.workload.deployments.list_models(&job.config.model),
         tenants: tenants.collect(),
         origin: job.get_origin()?,
-        verifier: Verifier::new(&job.config.model),
+        verifier: Verifier::new(),
         handle_record,
     });
     let (mut requests, mut verifications) = (JoinSet::new(), JoinSet::new());
@@ -95,10 +99,14 @@ pub async fn generate_load(
 }
 
 impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
+    fn get_model(&self, arrival: &ScheduledRequest) -> &ModelConfig {
+        &self.models[self.deployments.select_model(arrival)]
+    }
+
     async fn run_request(self: Arc<Self>, arrival: ScheduledRequest) -> EndedRequest {
         let (priority, api_key) = self.tenants[usize::from(arrival.tenant_index)].clone();
         let mut request = CompletionRequest {
-            model: self.model_name.clone(),
+            model: self.get_model(&arrival).name.clone(),
             prompt: self.corpus.encode_prompt(&arrival.prompt),
             limits: arrival.limits,
             timeout: arrival.timeout,
@@ -158,6 +166,7 @@ impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
             }
             CompletionEvent::AttemptStarted { gateway_index } => {
                 refused_at = None;
+                record.version.take_if(|_| tokens.is_empty());
                 record.record_attempt(self.origin.elapsed(), gateway_index)
             }
             CompletionEvent::Sent(sent_at) => record.record_sent(sent_at - self.origin),
@@ -167,6 +176,11 @@ impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
                 record.record_refusal_time(head.refused_after);
                 record.record_response(head.request_id, head.admitted_after, head.is_refusal())
             }
+            // The version of the first token must give the whole answer.
+            CompletionEvent::Version(version) if tokens.is_empty() => {
+                record.version = Some(version.into())
+            }
+            CompletionEvent::Version(_) => {}
             CompletionEvent::Interrupted { cause } => {
                 record.record_interruption();
                 record.message = Some(cause.to_owned());
@@ -193,7 +207,13 @@ impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
     fn verify_request(&self, mut request: EndedRequest) {
         if !request.tokens.is_empty() || request.finish_reason.is_some() {
             let ScheduledRequest { prompt, limits, .. } = &request.arrival;
-            let expected = self.verifier.compute_answer(&self.corpus, prompt, *limits);
+            let model = ModelConfig {
+                version: request.record.version.as_deref().map(str::to_owned),
+                ..self.get_model(&request.arrival).clone()
+            };
+            let expected = self
+                .verifier
+                .compute_answer(&model, &self.corpus, prompt, *limits);
             (request.record).check_answer(&request.tokens, request.finish_reason, &expected);
         }
         (self.handle_record)(request.record);

@@ -1,7 +1,7 @@
 //! Computes expected answers from the prompts' tokens alone.
 
 use kvfleet_model::{ModelConfig, PrefixState, Sequence, mix, split_blocks};
-use kvfleet_protocol::{FinishReason, OutputLimits};
+use kvfleet_protocol::{DeploymentId, FinishReason, OutputLimits};
 use quick_cache::sync::Cache;
 
 use super::Corpus;
@@ -20,32 +20,32 @@ struct Checkpoint {
 /// Resumes from its own results for earlier prompts, since hashing a document again for each
 /// follow-up would be most of its work. See `journal/load-generator.md`.
 pub(super) struct Verifier {
-    model: ModelConfig,
-    /// The latest checkpoint at the end of a segment, by a hash of its content id and of all
-    /// earlier segments.
-    checkpoints: Cache<u64, Checkpoint>,
+    /// The latest checkpoint at the end of a segment, by its deployment and a hash of its content id
+    /// and of all earlier segments.
+    checkpoints: Cache<(DeploymentId, u64), Checkpoint>,
 }
 
 impl Verifier {
-    pub fn new(model: &ModelConfig) -> Self {
+    pub fn new() -> Self {
         Self {
-            model: model.clone(),
             checkpoints: Cache::new(MAX_CHECKPOINT_COUNT),
         }
     }
 
     pub fn compute_answer(
         &self,
+        model: &ModelConfig,
         corpus: &Corpus,
         prompt: &PromptContent,
         limits: OutputLimits,
     ) -> (Vec<u32>, FinishReason) {
-        let block_tokens = self.model.block_tokens;
-        let digest_block = |seed| self.model.derive_block_digest(seed);
+        let (deployment, block_tokens) = (model.get_deployment().get_id(), model.block_tokens);
+        let digest_block = |seed| model.derive_block_digest(seed);
         let segment_ends = list_segment_ends(prompt);
         let mut checkpoint = (segment_ends.iter().rev())
             .find_map(|(key, end)| {
-                (self.checkpoints.get(key)).filter(|found| found.token_count <= *end)
+                (self.checkpoints.get(&(deployment, *key)))
+                    .filter(|found| found.token_count <= *end)
             })
             .unwrap_or_default();
         let mut tail = Vec::with_capacity(block_tokens as usize);
@@ -58,13 +58,12 @@ impl Verifier {
                 while let Some((key, end)) = segment_ends.next_if(|&(_, end)| end < next_block_end)
                 {
                     if checkpoint.token_count <= end {
-                        self.checkpoints.insert(key, checkpoint);
+                        self.checkpoints.insert((deployment, key), checkpoint);
                     }
                 }
             });
         });
-        Sequence::from_prefix(checkpoint.state, &tail, limits)
-            .generate_to_end(&self.model, digest_block)
+        Sequence::from_prefix(checkpoint.state, &tail, limits).generate_to_end(model, digest_block)
     }
 }
 
@@ -91,11 +90,11 @@ mod tests {
 
     #[test]
     fn resumed_answers_equal_those_from_scratch_as_segments_grow_and_shrink() {
-        let model = ModelConfig {
+        let mut model = ModelConfig {
             block_tokens: 16,
             ..ModelConfig::default()
         };
-        let (corpus, verifier) = (Corpus::new(model.vocab_size), Verifier::new(&model));
+        let (corpus, verifier) = (Corpus::new(model.vocab_size), Verifier::new());
         let limits = OutputLimits {
             max_tokens: 40,
             min_tokens: 0,
@@ -109,8 +108,9 @@ mod tests {
                     token_count: [2, 14, 16, 17, 50, 100][random.random_range(0..6)],
                 })
                 .collect();
+            model.version = random.random_bool(0.5).then(|| "v2".to_owned());
             assert_eq!(
-                verifier.compute_answer(&corpus, &prompt, limits),
+                verifier.compute_answer(&model, &corpus, &prompt, limits),
                 generate_reference(&corpus.create_tokens(&prompt), limits, &model),
                 "{prompt:?}"
             );

@@ -1,5 +1,6 @@
 //! Workloads: seeded, time-ordered streams of arrivals.
 
+mod deployments;
 mod options;
 mod random;
 mod reference_cache;
@@ -20,6 +21,9 @@ use kvfleet_protocol::OutputLimits;
 use serde::{Deserialize, Serialize};
 
 use crate::{Demand, PromptContent, RequestRecord, RetryPolicy, Segment};
+pub use deployments::{
+    DeploymentOptions, ModelShare, Replacement, RolloutPeriod, derive_next_version,
+};
 pub use options::{LoadStep, OutputStep, TenantShare, WorkloadName, WorkloadOptions};
 use reference_cache::ReferenceTiers;
 use returning::ReturningTraffic;
@@ -296,6 +300,18 @@ impl Workload {
             end <= MAX_RUN_DURATION,
             "the run ends at {end:?}, but the limit is {MAX_RUN_DURATION:?}"
         );
+        let deployments = &options.deployments;
+        deployments.validate(config, fleet, options.short_run)?;
+        if let Some(last) = deployments
+            .plan_replacements(fleet, options.short_run)
+            .last()
+        {
+            let restart_at = last.at + last.downtime;
+            ensure!(
+                restart_at <= end,
+                "--rollout restarts its last worker at {restart_at:?}, but the run ends at {end:?}"
+            );
+        }
         if let Some(burst_at) = options.burst_at.filter(|_| options.burst > 0) {
             ensure!(
                 burst_at < end,
@@ -421,6 +437,7 @@ fn create_plan(
     Ok(RunPlan {
         has_latency_promise: (options.workload, options.burst) == (WorkloadName::Rated, 0)
             && options.trace.is_none()
+            && options.deployments == DeploymentOptions::default()
             && options.output_steps.is_empty()
             && load <= 1.0
             && options.load_steps.iter().all(|step| step.load <= 1.0)

@@ -128,7 +128,7 @@ fn parse_non_negative(text: &str) -> Result<f64, String> {
     value.ok_or_else(|| format!("{text:?} is not a number from 0 to 1000000"))
 }
 
-fn parse_positive(text: &str) -> Result<f64, String> {
+pub(super) fn parse_positive(text: &str) -> Result<f64, String> {
     let value = parse_non_negative(text).ok().filter(|&value| value >= 1e-6);
     value.ok_or_else(|| format!("{text:?} is not a number from 0.000001 to 1000000"))
 }
@@ -229,6 +229,9 @@ pub struct WorkloadOptions {
     /// When the burst arrives [default: at the end of the warm-up]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub burst_at: Option<Duration>,
+    #[command(flatten)]
+    #[serde(default)]
+    pub deployments: super::DeploymentOptions,
 }
 
 impl Default for WorkloadOptions {

@@ -170,6 +170,13 @@ impl<'a, Handler: FnMut(CompletionEvent<'_>)> Call<'a, Handler> {
         self.record_resumption_headers(response.headers());
         let head = ResponseHead::new(response.status(), response.headers(), received_at);
         (self.handle_event)(CompletionEvent::Response(head));
+        if let Some(Ok(version)) = response
+            .headers()
+            .get("x-model-version")
+            .map(HeaderValue::to_str)
+        {
+            (self.handle_event)(CompletionEvent::Version(version));
+        }
         let (expiry, body) = (self.get_expiry(), response.into_body());
         // The gateway's outcome stands, whatever its connection does next.
         let mut end = None;

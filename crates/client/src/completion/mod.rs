@@ -68,6 +68,8 @@ pub enum CompletionEvent<'a> {
     /// The attempt's last byte was written at this earlier time.
     Sent(Instant),
     Response(ResponseHead),
+    /// Follows a response that names the `model.version` that answers.
+    Version(&'a str),
     /// The attempt ended with no outcome from its gateway.
     Interrupted {
         cause: &'a str,

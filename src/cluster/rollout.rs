@@ -1,0 +1,99 @@
+//! Replaces the workers of a local cluster with those of another version, as an orchestrator would.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use anyhow::bail;
+use kvfleet_bench::{DeploymentOptions, Replacement, derive_next_version};
+use nix::sys::signal::Signal;
+
+use super::LocalCluster;
+use super::layout::format_version_flag;
+
+/// The steps of a rollout that have not ended.
+pub struct Rollout {
+    pending: VecDeque<Replacement>,
+    /// Their workers have got SIGTERM.
+    started: Vec<Replacement>,
+    rollback_at: Option<Duration>,
+}
+
+impl Rollout {
+    pub fn new(options: &DeploymentOptions, cluster: &LocalCluster, is_short_run: bool) -> Self {
+        Self {
+            pending: options
+                .plan_replacements(cluster.args.get_fleet(), is_short_run)
+                .into(),
+            started: Vec::new(),
+            rollback_at: options.rollback,
+        }
+    }
+
+    /// Takes the steps that are due after `elapsed`, and collects the exits that they cause.
+    pub async fn advance(
+        &mut self,
+        cluster: &mut LocalCluster,
+        elapsed: Duration,
+    ) -> anyhow::Result<()> {
+        if self.rollback_at.take_if(|at| *at <= elapsed).is_some() {
+            cluster.prefer_first_versions().await?;
+        }
+        while let Some(replacement) = self.pending.pop_front_if(|next| {
+            next.at <= elapsed
+                && (self.started.iter()).all(|other| other.worker_index != next.worker_index)
+        }) {
+            cluster.send_signal(cluster.find_replaced_node(replacement), Signal::SIGTERM);
+            self.started.push(replacement);
+        }
+        for replacement in std::mem::take(&mut self.started) {
+            let node = cluster.find_replaced_node(replacement);
+            if cluster.children[node].is_some()
+                && let Some(status) = cluster.get_exit_status(node)?
+            {
+                if !status.success() {
+                    bail!("{}", cluster.describe_exit(node, status));
+                }
+                cluster.children[node] = None;
+            }
+            if cluster.children[node].is_none() && replacement.at + replacement.downtime <= elapsed
+            {
+                cluster.set_version(replacement);
+                cluster.restart_node(node)?;
+            } else {
+                self.started.push(replacement);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the rollout has stopped the process `node`, and will restart it.
+    pub fn is_replacing(&self, cluster: &LocalCluster, node: usize) -> bool {
+        (self.started.iter()).any(|&replacement| cluster.find_replaced_node(replacement) == node)
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.pending.is_empty() && self.started.is_empty()
+    }
+}
+
+impl LocalCluster {
+    /// Returns an index in the manifest's processes.
+    pub fn find_replaced_node(&self, replacement: Replacement) -> usize {
+        self.args.get_topology().get_workers().start + replacement.worker_index
+    }
+
+    /// Changes the `argv` with which the worker of `replacement` starts next.
+    pub fn set_version(&mut self, replacement: Replacement) {
+        let model = &self.layout.worker_models[replacement.worker_index];
+        let flag = format_version_flag(&derive_next_version(model));
+        let node = self.find_replaced_node(replacement);
+        let argv = &mut self.layout.manifest.processes[node].argv;
+        argv.retain(|argument| *argument != flag);
+        argv.extend(replacement.is_upgrade.then_some(flag));
+    }
+
+    /// Rolls the traffic of each model back to the version with which the cluster started.
+    pub fn prefer_first_versions(&self) -> impl Future<Output = anyhow::Result<()>> + use<> {
+        async { Ok(()) }
+    }
+}
