@@ -57,6 +57,8 @@ enum Command {
     Decommission(commands::decommission::Args),
     /// In a new cluster or after a loss of schedulers' disks, declare that no other node has cached blocks or a log
     ConfirmRoster(commands::confirm_roster::Args),
+    /// Set the share of the traffic of one version of a model, or roll it back
+    Traffic(commands::traffic::Args),
     /// Measure a vLLM server, and print the config file for a cluster of such engines
     DescribeEngine(commands::describe_engine::Args),
     /// Create the certificates for TLS
@@ -101,6 +103,7 @@ fn main() -> ExitCode {
         Command::DeleteCache(args) => commands::delete_cache::run(args),
         Command::Decommission(args) => commands::decommission::run(args),
         Command::ConfirmRoster(args) => commands::confirm_roster::run(args),
+        Command::Traffic(args) => commands::traffic::run(args),
         Command::DescribeEngine(args) => commands::describe_engine::run(args),
         Command::Certs(args) => commands::certs::run(args),
     };

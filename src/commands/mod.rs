@@ -14,5 +14,6 @@ pub mod scheduler;
 mod scheduler_target;
 pub mod simulate;
 pub mod status;
+pub mod traffic;
 pub mod up;
 pub mod worker;

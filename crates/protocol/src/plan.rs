@@ -264,6 +264,8 @@ pub enum PoolOrder {
         further_steps: Vec<FetchStep>,
         retention: Retention,
         owner: BlockOwner,
+        /// The size of each block, which can be of another deployment than the worker.
+        block_bytes: u64,
         /// The time since a request used the blocks. The order itself is no use of them.
         idle_for: Duration,
         /// That of the request whose blocks get a home.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use kvfleet_config::PolicyName;
-use kvfleet_protocol::{Location, LocationName, OutcomeTotals, Role};
+use kvfleet_protocol::{Location, LocationName, OutcomeTotals, Role, TrafficSummary};
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
@@ -27,6 +27,9 @@ pub struct SchedulerStatus {
     /// As the gateways see them.
     pub other_schedulers: Vec<PeerSchedulerStatus>,
     pub workers: Vec<WorkerStatus>,
+    /// Those that have workers or a fixed share, sorted by label.
+    #[serde(default)]
+    pub deployments: Vec<DeploymentStatus>,
     /// Sorted by name. Empty while all workers are in one domain.
     #[serde(default)]
     pub links: Vec<SharedLinkStatus>,
@@ -45,6 +48,26 @@ pub struct SchedulerStatus {
     pub refusals: Vec<RefusalCount>,
     /// One sample for each second, the newest last.
     pub history: Vec<TrafficSample>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DeploymentStatus {
+    /// `name@version`.
+    pub label: String,
+    /// It has workers, but no version of its model can take requests.
+    pub is_model_unavailable: bool,
+    /// Of its model's new sessions, while no version is busy.
+    pub share: f32,
+    /// As set by `kvfleet traffic`.
+    pub fixed_share: Option<f32>,
+    /// The active ones.
+    pub prefill_worker_count: u32,
+    pub decode_worker_count: u32,
+    pub needed_worker_count: u32,
+    /// The last 15 s. Only this scheduler's own refusals count.
+    pub recent_traffic: TrafficSample,
+    /// Since this scheduler learned of the deployment.
+    pub totals: TrafficSummary,
 }
 
 /// A domain's uplink, or without `domain` a zone's link to the other zones.

@@ -33,6 +33,7 @@ pub fn format_status(
         verdict,
         format_traffic(status),
         format_refusals(status),
+        format_deployments(status),
         format_schedulers(status, urls, results),
         format_gateways(status),
         format_roles(&status.workers) + &format_split(status) + &format_wear(&status.workers),
@@ -91,6 +92,53 @@ fn format_deletions(status: &DeletionStatus) -> String {
         }
     }
     text
+}
+
+/// Returns nothing for a fleet with one deployment and no fixed share.
+fn format_deployments(status: &SchedulerStatus) -> String {
+    let deployments = &status.deployments;
+    if deployments.len() <= 1
+        && deployments
+            .iter()
+            .all(|deployment| deployment.fixed_share.is_none())
+    {
+        return String::new();
+    }
+    let format_share =
+        |share: Option<f32>| share.map_or("-".to_owned(), |share| format!("{:.1}%", share * 100.0));
+    let format_seconds =
+        |seconds: Option<f32>| seconds.map_or("-".to_owned(), |seconds| format!("{seconds:.2} s"));
+    let rows = deployments.iter().map(|deployment| {
+        let traffic = deployment.recent_traffic;
+        [
+            escape_controls(&deployment.label),
+            format!(
+                "{}+{}",
+                deployment.prefill_worker_count, deployment.decode_worker_count
+            ),
+            format_share(Some(deployment.share)),
+            format_share(deployment.fixed_share),
+            format!("{:.1}", traffic.completed_rate),
+            format!("{:.1}", traffic.failed_rate),
+            format_share(traffic.good_ratio),
+            format_seconds(traffic.first_token_p50_seconds),
+            format_seconds(traffic.first_token_p99_seconds),
+            format_share(traffic.hit_ratio),
+        ]
+    });
+    let header = [
+        "DEPLOYMENT",
+        "WORKERS",
+        "SHARE",
+        "FIXED",
+        "DONE/S",
+        "FAILED/S",
+        "GOOD",
+        "P50 TTFT",
+        "P99 TTFT",
+        "HITS",
+    ];
+    format_table(header, 1, rows)
 }
 
 fn format_refusals(status: &SchedulerStatus) -> String {
@@ -448,6 +496,9 @@ fn format_workers(workers: &[WorkerStatus], is_all: bool) -> String {
             &worker.name,
         )
     });
+    let has_several_deployments = workers
+        .iter()
+        .any(|worker| worker.deployment != workers[0].deployment);
     let rows = listed.iter().map(|worker| {
         let usage = worker.usage;
         let mut row = [
@@ -464,6 +515,9 @@ fn format_workers(workers: &[WorkerStatus], is_all: bool) -> String {
             format_capacity(usage.dram_used_bytes, usage.dram_capacity_bytes),
             format_capacity(usage.ssd_used_bytes, usage.ssd_capacity_bytes),
         ];
+        if has_several_deployments {
+            row[2] += &format!(" of {}", escape_controls(&worker.deployment));
+        }
         if worker.absent_seconds.is_some() {
             row[4..].fill("-".to_owned());
         }

@@ -6,6 +6,7 @@
 
 mod decision_loop;
 mod deletion_metrics;
+mod deployment_metrics;
 mod inspector;
 mod log_writer;
 mod lookup;
@@ -14,6 +15,7 @@ mod planner_thread;
 mod relay;
 mod routes;
 mod socket_threads;
+mod traffic_rules;
 
 use std::path::PathBuf;
 
@@ -51,6 +53,7 @@ pub async fn run_scheduler(
 ) -> anyhow::Result<()> {
     let opened = data_directory.as_deref().map(LogDirectory::open);
     let (log_directory, saved_log) = opened.transpose()?.unzip();
+    let rules = traffic_rules::read_rules(data_directory.as_deref())?;
     let admin =
         AdminServer::bind(options.admin_listen, &config.security, &options.reloader).await?;
     let mut endpoint =
@@ -83,7 +86,9 @@ pub async fn run_scheduler(
     let log_writer =
         log_directory.map(|directory| log_writer::spawn_log_writer(directory, inspector.clone()));
     deletion_metrics::register_deletion_metrics(&mut registry, inspector.clone());
-    let scheduler = Scheduler::new(&config, rand::random(), clock.now(), log);
+    deployment_metrics::register_deployment_metrics(&mut registry, inspector.clone());
+    let mut scheduler = Scheduler::new(&config, rand::random(), clock.now(), log);
+    scheduler.merge_traffic_rules(&rules);
     let index = scheduler.get_index().clone();
     let (relay, relay_task) = Relay::spawn(&relay_runtime, endpoint, index);
     let decision_loop = DecisionLoop {
@@ -110,9 +115,10 @@ pub async fn run_scheduler(
             let _ = end_sender.send(());
         })?;
 
+    let rule_router = traffic_rules::create_router(inspector.clone(), data_directory, rules);
     let is_healthy = move || overview.borrow().is_ready;
     tokio::select! {
-        () = admin.serve(is_healthy, registry, routes::create_router(inspector)) => {
+        () = admin.serve(is_healthy, registry, routes::create_router(inspector).merge(rule_router)) => {
             anyhow::bail!("the admin server stopped")
         }
         result = end_receiver => result.context("the decision thread panicked")?,

@@ -39,6 +39,7 @@ const DROP_TIMEOUT: Duration = Duration::from_secs(120);
 struct HotPrefix {
     chain: Chain,
     owner: BlockOwner,
+    block_bytes: f64,
     target_copy_count: u32,
     transfer_time: Duration,
     last_hot_at: Timestamp,
@@ -82,6 +83,7 @@ impl Replicator {
             HotPrefix {
                 chain: keys.into(),
                 owner: request.get_owner(),
+                block_bytes: demand.block_bytes,
                 target_copy_count,
                 transfer_time: demand.transfer_time,
                 last_hot_at: now,
@@ -229,6 +231,7 @@ impl Pool {
                 self.orders.push_copy(
                     worker,
                     &prefix.chain,
+                    prefix.block_bytes,
                     step,
                     retention,
                     (prefix.owner, now - prefix.last_hot_at, Default::default()),

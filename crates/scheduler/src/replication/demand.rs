@@ -30,6 +30,7 @@ struct Counts {
 #[derive(Default)]
 pub(super) struct Demand {
     pub block_count: u32,
+    pub block_bytes: f64,
     /// About the number of requests in the last `SLOW_TIME_CONSTANT` seconds.
     pub recent_request_count: f64,
     /// The time that one link takes to send the prefix. Zero while no link rate is known.
@@ -96,6 +97,7 @@ impl DemandTracker {
             .map_or(0.0, |rate| f64::from(block_count) * block_bytes / rate);
         Demand {
             block_count,
+            block_bytes,
             recent_request_count: counts.slow,
             transfer_time: Duration::from_secs_f64(transfer_seconds),
             forecast_link_count: forecast_rate * transfer_seconds,

@@ -21,7 +21,7 @@ struct Entry {
 
 /// By the hash of the anchor's last key. A collision only misjudges one chain's value.
 #[derive(Default)]
-pub(super) struct HistoryTable(ShardedTable<Entry, 12>);
+pub(crate) struct HistoryTable(ShardedTable<Entry, 12>);
 
 /// Returns the anchor lengths of `chain` with their keys, the longest first.
 fn iter_anchors(chain: &[BlockKey]) -> impl Iterator<Item = (u32, u64)> + Clone {

@@ -33,7 +33,7 @@ use crate::topology::{AreaIndex, LocationIndex};
 use crate::workers::{WorkerState, WorkerTable};
 use copies::Replicator;
 use demand::DemandTracker;
-use history::HistoryTable;
+pub(crate) use history::HistoryTable;
 use homes::{HomeDirectory, Stripe, StripeState, Stripes};
 use layout::LayoutSelector;
 use placement::Placement;
@@ -73,6 +73,7 @@ impl OrderQueue {
         &mut self,
         worker: WorkerIndex,
         chain: &Chain,
+        block_bytes: f64,
         step: FetchStep,
         retention: Retention,
         (owner, idle_for, history): (BlockOwner, Duration, ChainHistory),
@@ -97,6 +98,7 @@ impl OrderQueue {
             chain: chain.clone(),
             step,
             further_steps: Vec::new(),
+            block_bytes: block_bytes as u64,
             retention,
             owner,
             idle_for,
@@ -333,6 +335,7 @@ impl Pool {
             self.orders.push_copy(
                 worker,
                 &prepared.chain,
+                prepared.block_bytes,
                 step,
                 retention,
                 (
@@ -354,8 +357,13 @@ impl Pool {
                 (self.placement.storage).record_homes(now.as_secs_f64(), stripe.worker, byte_count);
             }
         }
-        self.repair
-            .record_chain(now, prepared.chain, prepared.owner, &prepared.stripes);
+        self.repair.record_chain(
+            now,
+            prepared.chain,
+            prepared.owner,
+            prepared.block_bytes,
+            &prepared.stripes,
+        );
     }
 
     pub fn handle_cancelled(&mut self, attempt: AttemptId) {

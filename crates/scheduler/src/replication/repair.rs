@@ -24,6 +24,7 @@ const SLICE_INTERVAL: Duration = Duration::from_millis(1);
 struct RecentChain {
     chain: Chain,
     owner: BlockOwner,
+    block_bytes: f64,
     used_at: Timestamp,
     homes: SmallVec<[WorkerIndex; 10]>,
 }
@@ -44,6 +45,7 @@ impl RepairScan {
         now: Timestamp,
         chain: Chain,
         owner: BlockOwner,
+        block_bytes: f64,
         stripes: &[Stripe],
     ) {
         if self.recent_chains.len() == MAX_RECENT_CHAINS {
@@ -54,6 +56,7 @@ impl RepairScan {
         self.recent_chains.push_back(RecentChain {
             chain,
             owner,
+            block_bytes,
             used_at: now,
             homes,
         });
@@ -96,7 +99,12 @@ impl Pool {
     pub(super) fn repair_next_chains(&mut self, now: Timestamp, index: &BlockIndex) {
         for position in self.repair.find_affected_chains(now) {
             let chain = self.repair.recent_chains[position].chain.clone();
-            let RecentChain { owner, used_at, .. } = self.repair.recent_chains[position];
+            let RecentChain {
+                owner,
+                block_bytes,
+                used_at,
+                ..
+            } = self.repair.recent_chains[position];
             index.find_holdings(&chain, now.0, &mut self.lookup);
             let stripes = self.select_homes(now, &chain);
             self.repair.recent_chains[position].homes =
@@ -114,6 +122,7 @@ impl Pool {
                 self.orders.push_copy(
                     stripe.worker,
                     &chain,
+                    block_bytes,
                     step,
                     Retention::Home,
                     (owner, now - used_at, Default::default()),

@@ -5,17 +5,22 @@ use std::sync::Arc;
 
 use kvfleet_protocol::{
     DeploymentState, Message, NodeInfo, Role, RoleAuthority, Timestamp, TrafficRules,
+    TrafficSummary,
 };
 
 use super::Scheduler;
 use super::roles::RoleObserver;
 use crate::DeploymentIndex;
+use crate::status::DeploymentStatus;
+use crate::telemetry::TrafficHistory;
 use crate::versions::{VersionInput, VersionShare, compute_shares};
 
 pub(super) struct DeploymentControl {
     pub roles: RoleObserver,
     pub authority: RoleAuthority,
     pub last_planned_at: Timestamp,
+    pub traffic: TrafficHistory,
+    totals: TrafficSummary,
 }
 
 impl Scheduler {
@@ -56,7 +61,7 @@ impl Scheduler {
         self.readiness.heartbeat.is_ready && self.fleet.get_workers().has_both_roles(index)
     }
 
-    pub(super) fn update_roles(&mut self, now: Timestamp) {
+    pub(super) fn update_controls(&mut self, now: Timestamp) {
         let deployments = self.fleet.get_deployments();
         self.controls
             .retain(|&id, _| deployments.find_index(id).is_some());
@@ -69,9 +74,12 @@ impl Scheduler {
                     roles: RoleObserver::new(&self.config, index, now),
                     authority: RoleAuthority::default(),
                     last_planned_at: now,
+                    traffic: TrafficHistory::new(now),
+                    totals: TrafficSummary::default(),
                 });
             // A deployment that has left and returned since the last tick can have another index.
             control.roles.deployment = index;
+            control.traffic.handle_tick(now);
             control.roles.handle_tick(
                 now,
                 control.last_planned_at,
@@ -84,6 +92,62 @@ impl Scheduler {
                 .roles
                 .get_authority(now, control.last_planned_at, is_ready);
         }
+    }
+
+    pub(super) fn record_summary(&mut self, summary: &TrafficSummary) {
+        if let Some(control) = self.controls.get_mut(&summary.deployment) {
+            control.totals.add_summary(summary);
+            control.traffic.current.summary.add_summary(summary);
+            control.traffic.record_lost_requests(summary.failed_count);
+        }
+    }
+
+    pub fn list_deployments(&self) -> Vec<DeploymentStatus> {
+        let create_status = |label: &String| DeploymentStatus {
+            label: label.clone(),
+            fixed_share: self
+                .traffic_rules
+                .get_fixed_share(label)
+                .map(|share| share as f32),
+            ..DeploymentStatus::default()
+        };
+        let (deployments, states) = (self.fleet.get_deployments(), &self.deployment_states);
+        let mut statuses = Vec::from_iter(states.iter().filter_map(|state| {
+            let id = state.deployment.get_id();
+            let (index, control) = (deployments.find_index(id)?, self.controls.get(&id)?);
+            let [prefill_worker_count, decode_worker_count] = [Role::Prefill, Role::Decode]
+                .map(|role| self.fleet.get_workers().get_role_counts(index, role).active);
+            let roles = control.roles.manager.summary;
+            Some(DeploymentStatus {
+                is_model_unavailable: prefill_worker_count + decode_worker_count > 0
+                    && !states.iter().any(|other| {
+                        other.share > 0.0 && other.deployment.name == state.deployment.name
+                    }),
+                share: state.share,
+                prefill_worker_count,
+                decode_worker_count,
+                needed_worker_count: roles.needed_prefill_workers + roles.needed_decode_workers,
+                recent_traffic: control.traffic.summarize_recent_traffic().0,
+                totals: control.totals,
+                ..create_status(&deployments[index].label)
+            })
+        }));
+        statuses.extend(
+            self.traffic_rules
+                .0
+                .keys()
+                .map(create_status)
+                .filter(|status| status.fixed_share.is_some()),
+        );
+        // A label can also be that of a rule, or of disconnected workers with other weights.
+        statuses.sort_by_cached_key(|status| {
+            (
+                status.label.clone(),
+                status.prefill_worker_count + status.decode_worker_count == 0,
+            )
+        });
+        statuses.dedup_by(|status, previous| status.label == previous.label);
+        statuses
     }
 
     /// Gives the planner and the gateways the present shares.

@@ -201,6 +201,7 @@ impl Scheduler {
             areas: summarize_areas(&workers),
             other_schedulers: self.telemetry.gateway_monitor.list_schedulers(now),
             workers,
+            deployments: self.list_deployments(),
             role_switches: self.telemetry.switch_log.list_switches(now),
             links: self.list_shared_links(now),
             hot_prefixes: self.find_hot_prefixes(now),
@@ -257,9 +258,11 @@ impl Scheduler {
         for (prefix, request_ratio) in self.telemetry.prefix_sampler.find_hot_prefixes(now) {
             let last_index = prefix.len() - 1;
             let fingerprint = prefix[last_index].to_fingerprint();
+            let deployment = self.telemetry.prefix_sampler.find_deployment(prefix);
             let mut hot_prefix = HotPrefix {
                 id: format!("{fingerprint:08x}"),
-                token_count: prefix.len() as u64 * u64::from(self.config.model.block_tokens),
+                token_count: prefix.len() as u64
+                    * u64::from(self.fleet.get_deployments().get_block_tokens(deployment)),
                 request_ratio,
                 dram_replica_count: 0,
                 ssd_replica_count: 0,

@@ -40,6 +40,7 @@ use crate::index::{SharedIndex, StreamEvents};
 use crate::planner::{Decision, Explanation, Headroom, Planner, PlannerTask};
 use crate::prefetch::PrefetchStage;
 use crate::replication::Pool;
+use crate::versions::EstimateHistory;
 use deployments::DeploymentControl;
 use gateways::GatewayTable;
 use handover::HandoverRelay;
@@ -75,6 +76,7 @@ pub struct Scheduler {
     /// As last sent to the gateways.
     deployment_states: Arc<[DeploymentState]>,
     traffic_rules: TrafficRules,
+    estimates: EstimateHistory,
     readiness: Readiness,
     stream_settings: StreamSettings,
     telemetry: Telemetry,
@@ -87,9 +89,11 @@ pub struct Scheduler {
 impl Scheduler {
     /// `seed` must differ from that of every other process.
     pub fn new(config: &Config, seed: u64, now: Timestamp, log: Option<DurableLog>) -> Self {
+        let planner = Planner::new(config, seed);
         Self {
             config: config.clone(),
-            planner: Arc::new(Planner::new(config, seed).into()),
+            estimates: planner.versions.estimates.clone(),
+            planner: Arc::new(planner.into()),
             fleet: FleetTracker::new(config, seed, now),
             pool: Pool::new(config, !seed),
             gateways: GatewayTable::default(),
@@ -257,6 +261,11 @@ impl Scheduler {
         (self.telemetry).record_decision(now, request, plan, explanation);
         if let Some(control) = self.controls.get_mut(&request.deployment) {
             control.last_planned_at = now;
+            if let Err(reason) = plan
+                && !request.is_admitted
+            {
+                control.traffic.record_refusal(reason);
+            }
             control.roles.manager.record_decision(request, plan.err());
         }
     }
@@ -571,6 +580,7 @@ impl Scheduler {
         (self.telemetry).handle_gateway_message(now, gateway, &message, fleet, &mut self.outputs);
         match message {
             Message::PlanRequest(request) => {
+                self.estimates.record_request(now, &request);
                 let request = fleet.receive_request(now, gateway, request);
                 match self.deletions.is_obsolete(&request) {
                     true => self.send(gateway, Message::ObsoleteEpoch(request.attempt)),
@@ -586,11 +596,13 @@ impl Scheduler {
                 if let Some(control) = self.controls.get_mut(&request.deployment) {
                     control.roles.manager.record_shared_plan();
                 }
+                self.estimates.record_request(now, &request);
                 let request = fleet.receive_request(now, gateway, request);
                 if let Some(located) = fleet.locate_request(now, gateway, request) {
                     fleet.queue_task(PlannerTask::BookShared(located.into(), plan));
                 }
             }
+            Message::TrafficSummary(summary) => self.record_summary(&summary),
             Message::TrafficRules(rules) => self.merge_traffic_rules(&rules),
             Message::PlanCancelled(attempt) => {
                 self.plan_queue.cancel_attempt(attempt);
@@ -627,7 +639,7 @@ impl Scheduler {
             self.readiness
                 .update_heartbeat(now, self.fleet.get_workers(), quiet_count);
         self.planner.lock().handle_tick(now);
-        self.update_roles(now);
+        self.update_controls(now);
         self.update_shares(now);
         let (fleet, readiness) = (&self.fleet, &self.readiness);
         self.stream_settings = StreamSettings {

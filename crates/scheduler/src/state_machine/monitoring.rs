@@ -18,7 +18,6 @@ use crate::telemetry::{
 };
 
 pub(super) struct Telemetry {
-    block_tokens: u32,
     pub started_at: Timestamp,
     pub totals: Totals,
     pub decisions: DecisionLog,
@@ -33,7 +32,6 @@ pub(super) struct Telemetry {
 impl Telemetry {
     pub fn new(config: &Config, now: Timestamp) -> Self {
         Self {
-            block_tokens: config.model.block_tokens,
             started_at: now,
             totals: Totals::default(),
             decisions: DecisionLog::new(config.scheduler.decision_history, now),
@@ -68,7 +66,8 @@ impl Telemetry {
     fn record_request(&mut self, now: Timestamp, request: &PlanRequest, is_planned: bool) {
         self.traffic.current.planned_tokens +=
             u64::from(is_planned) * u64::from(request.prompt_tokens);
-        self.prefix_sampler.record_chain(now, &request.chain);
+        self.prefix_sampler
+            .record_chain(now, &request.chain, request.deployment);
     }
 
     pub fn observe_connection(&mut self, now: Timestamp, event: &NetworkEvent) {
@@ -183,7 +182,12 @@ impl Telemetry {
         let mut findings = Vec::new();
         for &request in requests {
             for record in self.decisions.find_decisions(request) {
-                let text = record.describe_decision(self.block_tokens, get_worker_name);
+                let text = record.describe_decision(
+                    fleet
+                        .get_deployments()
+                        .get_block_tokens(Some(record.deployment)),
+                    get_worker_name,
+                );
                 findings.push(LookupFinding { request, text });
             }
         }

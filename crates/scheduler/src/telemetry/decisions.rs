@@ -42,6 +42,8 @@ pub struct DecisionRecord {
     /// The scheduler's uptime.
     pub decided_at_seconds: f64,
     pub prompt_tokens: u32,
+    #[serde(skip)]
+    pub(crate) deployment: kvfleet_protocol::DeploymentId,
     pub max_tokens: u32,
     pub priority: i64,
     pub is_resumed: bool,
@@ -166,6 +168,7 @@ impl DecisionLog {
             attempt: request.attempt.number,
             decided_at_seconds: (now - self.started_at).as_secs_f64(),
             prompt_tokens: request.prompt_tokens,
+            deployment: request.deployment,
             max_tokens: request.limits.max_tokens,
             priority: request.priority,
             is_resumed: request.is_resumed(),

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kvfleet_protocol::{BlockKey, Chain, Timestamp};
+use kvfleet_protocol::{BlockKey, Chain, DeploymentId, Timestamp};
 
 use crate::chain::count_common_blocks;
 
@@ -16,7 +16,7 @@ const MAX_PREFIX_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct PrefixSampler {
-    samples: VecDeque<(Timestamp, Chain)>,
+    samples: VecDeque<(Timestamp, Chain, DeploymentId)>,
 }
 
 fn compare_chains(left: &[BlockKey], right: &[BlockKey]) -> Ordering {
@@ -25,14 +25,23 @@ fn compare_chains(left: &[BlockKey], right: &[BlockKey]) -> Ordering {
 }
 
 impl PrefixSampler {
-    pub fn record_chain(&mut self, now: Timestamp, chain: &Chain) {
-        if (self.samples.back()).is_some_and(|&(at, _)| now - at < MIN_SAMPLE_INTERVAL) {
+    pub fn record_chain(&mut self, now: Timestamp, chain: &Chain, deployment: DeploymentId) {
+        if (self.samples.back()).is_some_and(|&(at, ..)| now - at < MIN_SAMPLE_INTERVAL) {
             return;
         }
         if self.samples.len() == MAX_SAMPLE_COUNT {
             self.samples.pop_front();
         }
-        self.samples.push_back((now, chain.clone()));
+        self.samples.push_back((now, chain.clone(), deployment));
+    }
+
+    pub fn find_deployment(&self, prefix: &[BlockKey]) -> Option<DeploymentId> {
+        Some(
+            self.samples
+                .iter()
+                .find(|sample| sample.1.first() == prefix.first())?
+                .2,
+        )
     }
 
     /// Returns prefixes with the share of samples that start with each, the largest share first.
@@ -40,8 +49,8 @@ impl PrefixSampler {
         let recent = self
             .samples
             .iter()
-            .filter(|(at, _)| now - *at <= MAX_SAMPLE_AGE);
-        let mut chains: Vec<&[BlockKey]> = recent.map(|(_, chain)| &chain[..]).collect();
+            .filter(|(at, ..)| now - *at <= MAX_SAMPLE_AGE);
+        let mut chains: Vec<&[BlockKey]> = recent.map(|(_, chain, _)| &chain[..]).collect();
         chains.sort_unstable_by(|left, right| compare_chains(left, right));
 
         // The chains below one node of their prefix tree are adjacent now. The stack holds the

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use kvfleet_protocol::{OutcomeTotals, Timestamp, TrafficSummary};
+use kvfleet_protocol::{OutcomeTotals, RefusalReason, Timestamp, TrafficSummary};
 
 use crate::status::TrafficSample;
 
@@ -63,6 +63,18 @@ impl TrafficHistory {
                 total,
                 earlier,
             );
+        }
+    }
+
+    pub fn record_refusal(&mut self, reason: RefusalReason) {
+        match self.current.refused_counts.get_mut(reason.as_str()) {
+            Some(count) => *count += 1,
+            None => {
+                _ = self
+                    .current
+                    .refused_counts
+                    .insert(reason.as_str().to_owned(), 1)
+            }
         }
     }
 

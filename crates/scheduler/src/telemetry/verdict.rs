@@ -46,6 +46,16 @@ fn find_outages(status: &SchedulerStatus) -> Vec<String> {
             problems.push(format!("No {role} worker takes requests."));
         }
     }
+    if problems.is_empty() {
+        let unavailable = status
+            .deployments
+            .iter()
+            .filter(|deployment| deployment.is_model_unavailable);
+        problems.extend(describe_nodes(
+            "These models take no requests",
+            unavailable.map(|deployment| (deployment.label.as_str(), "lacks a role")),
+        ));
+    }
     if overview.are_pools_partitioned {
         problems.push("The decode workers cannot fetch from the prefill workers.".to_owned());
     }

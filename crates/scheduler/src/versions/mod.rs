@@ -4,6 +4,7 @@
 //! longest prefix of it, and leaves only for its model's one **destination**. So a session moves at
 //! most once while the destination stays the same.
 
+mod estimates;
 mod prefixes;
 mod shares;
 
@@ -14,6 +15,7 @@ use crate::DeploymentIndex;
 use crate::index::SharedIndex;
 use crate::planner::control::DeploymentUsage;
 use crate::planner::{Decision, LocatedRequest, Planner};
+pub use estimates::EstimateHistory;
 use prefixes::PrefixTable;
 pub use shares::{VersionInput, VersionShare, compute_shares};
 
@@ -27,6 +29,7 @@ pub struct VersionSelector {
     /// Keyed by [`DeploymentIndex`]. Each has the number of new sessions by which it is behind its share.
     versions: Vec<(VersionShare, f64)>,
     prefixes: PrefixTable,
+    pub estimates: EstimateHistory,
 }
 
 /// One ready version of one request.
@@ -108,7 +111,11 @@ fn create_candidate(
         .get_holdings()
         .iter()
         .map(|holding| holding.blocks.end);
-    let block_count = ends.fold(planner.count_booked_blocks(chain), u32::max) as usize;
+    let known_count = planner.versions.estimates.count_known_blocks(now, chain);
+    let block_count = ends.fold(
+        planner.count_booked_blocks(chain).max(known_count),
+        u32::max,
+    ) as usize;
     Some(Candidate {
         deployment,
         share,

@@ -83,6 +83,13 @@ impl DeploymentTable {
         Some(&self[self.find_index(id)?].deployment)
     }
 
+    /// Assumes the size of index 0 for a deployment that has left.
+    pub fn get_block_tokens(&self, id: Option<DeploymentId>) -> u32 {
+        self[id.and_then(|id| self.find_index(id)).unwrap_or(0)]
+            .deployment
+            .block_tokens
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (DeploymentIndex, &DeploymentEntry)> {
         self.entries
             .iter()

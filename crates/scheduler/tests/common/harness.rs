@@ -91,7 +91,7 @@ impl Harness {
             name,
             incarnation,
             location: Default::default(),
-            deployment: Default::default(),
+            deployment: self.config.model.get_deployment(),
         });
         self.handle_event(NetworkEvent::Connected {
             peer,

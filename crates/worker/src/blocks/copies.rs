@@ -55,6 +55,7 @@ impl Copies {
                 owner,
                 idle_for,
                 history,
+                ..
             } if ([&step].into_iter().chain(&further_steps))
                 .all(|step| is_within_chain(&step.blocks, &chain)) =>
             {

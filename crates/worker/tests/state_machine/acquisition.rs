@@ -23,6 +23,7 @@ fn order_copy(cluster: &mut Cluster, worker: usize, blocks: BlockRange, source: 
         sources: [to_node_id(source)].into_iter().collect(),
     });
     let order = PoolOrder::Copy {
+        block_bytes: 2048,
         history: Default::default(),
         owner: BlockOwner::default(),
         idle_for: Default::default(),
@@ -297,6 +298,7 @@ fn copy_order_does_not_renew_the_idle_age() {
     cluster.complete_request(Request::new(tokens, 0, &[], 1));
     cluster.run_for(milliseconds(3000));
     let order = PoolOrder::Copy {
+        block_bytes: 2048,
         history: Default::default(),
         further_steps: Vec::new(),
         step: FetchStep {

@@ -80,6 +80,7 @@ fn draw_order(random: &mut Random, cluster: &Cluster) -> PoolOrder {
     let step = draw_step(random, start, chain.len() as u32);
     if random.random_bool(0.7) {
         PoolOrder::Copy {
+            block_bytes: 2048,
             history: Default::default(),
             further_steps: Vec::new(),
             owner: BlockOwner::default(),

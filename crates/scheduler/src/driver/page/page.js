@@ -147,6 +147,27 @@ const GATEWAY_TABLE = createNodeTable(
 
 const SCHEDULER_TABLE = createNodeTable("scheduler", {}, { Workers: (node) => formatCount(node.active_worker_count) });
 
+const formatShare = (value) => (value === null ? ABSENT : `${(value * 100).toFixed(1)}%`);
+const formatLatency = (value) => (value === null ? ABSENT : formatSeconds(value));
+
+const DEPLOYMENT_TABLE = {
+  columns: {
+    Deployment: (deployment) => deployment.label,
+    Workers: (deployment) => `${deployment.prefill_worker_count}+${deployment.decode_worker_count}`,
+    Share: (deployment) => formatShare(deployment.share),
+    "Fixed share": (deployment) => formatShare(deployment.fixed_share),
+    "Completed/s": ({ recent_traffic: traffic }) => formatRate(traffic.completed_rate),
+    "Failed/s": ({ recent_traffic: traffic }) => formatRate(traffic.failed_rate),
+    Good: ({ recent_traffic: traffic }) => formatShare(traffic.good_ratio),
+    "p50 TTFT": ({ recent_traffic: traffic }) => formatLatency(traffic.first_token_p50_seconds),
+    "p99 TTFT": ({ recent_traffic: traffic }) => formatLatency(traffic.first_token_p99_seconds),
+    Hits: ({ recent_traffic: traffic }) => formatShare(traffic.hit_ratio),
+  },
+  textColumnCount: 1,
+  getKey: (deployment) => deployment.label,
+  emptyText: "",
+};
+
 const formatAvailability = (pool) => `${formatCount(pool.available_count)} of ${formatCount(pool.worker_count)}`;
 
 function formatLink(usage) {
@@ -275,6 +296,12 @@ function renderWorkers() {
   patchText(getElement("worker-caption"), `Showing ${formatCount(matches.length)} of ${formatCount(workers.length)}`);
 }
 
+function renderDeployments({ deployments }) {
+  const hasFixedShare = deployments.some((deployment) => deployment.fixed_share !== null);
+  getElement("deployment-section").hidden = deployments.length <= 1 && !hasFixedShare;
+  patchTable(getElement("deployments"), DEPLOYMENT_TABLE, deployments);
+}
+
 function renderRoles({ overview, role_switches: switches }) {
   const { roles } = overview;
   const sentences = [
@@ -328,6 +355,7 @@ function renderStatus() {
   patchTable(getElement("areas"), AREA_TABLE, latestStatus.areas.toSorted(compareAreas));
   renderWorkers();
   renderRoles(latestStatus);
+  renderDeployments(latestStatus);
   patchTable(getElement("refusals"), REFUSAL_TABLE, latestStatus.refusals);
   patchTable(getElement("prefixes"), PREFIX_TABLE, latestStatus.hot_prefixes);
 }

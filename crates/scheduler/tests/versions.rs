@@ -1,0 +1,228 @@
+//! The choice among the versions of a model.
+
+mod common;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use common::harness::{GATEWAY, Harness, get_node_id};
+use common::{create_stored_event, extend_chain};
+use kvfleet_protocol::{BlockKey, DeploymentId, Message, PlanRequest, RequestVersion, Role, Tier};
+
+const VERSIONS: [&str; 2] = ["old", "new"];
+const OLD: usize = 0;
+const NEW: usize = 1;
+
+struct Fleet {
+    harness: Harness,
+    ids: [DeploymentId; 2],
+}
+
+/// Returns the port of a version's first prefill worker. The next port is a decode worker's.
+fn get_first_port(version: usize) -> u16 {
+    100 * (1 + version as u16)
+}
+
+/// Returns the keys for `version` of the blocks of `parts`, which are pairs of a seed and a block count.
+fn create_chain(version: usize, parts: &[(u64, usize)]) -> Vec<BlockKey> {
+    parts.iter().fold(Vec::new(), |chain, &(seed, count)| {
+        extend_chain(&chain, 2 * seed + version as u64, count)
+    })
+}
+
+impl Fleet {
+    /// Each version gets its count of prefill workers, and as many decode workers.
+    fn new(pair_counts: [u16; 2]) -> Self {
+        let mut harness = Harness::new();
+        let ids = [OLD, NEW].map(|version| {
+            harness.config.model.version = Some(VERSIONS[version].to_owned());
+            for port in (0..pair_counts[version]).map(|pair| get_first_port(version) + 2 * pair) {
+                harness.start_worker(port, Role::Prefill);
+                harness.start_worker(port + 1, Role::Decode);
+            }
+            harness.config.model.get_deployment().get_id()
+        });
+        harness.advance_time(Duration::from_secs(1));
+        Self { harness, ids }
+    }
+
+    fn set_share(&mut self, version: usize, share: Option<f64>) {
+        let mut rules = self.harness.scheduler.get_traffic_rules().clone();
+        rules.set_fixed_share(&format!("kvfleet-sim@{}", VERSIONS[version]), share, 0);
+        self.harness
+            .receive_message(GATEWAY, Message::TrafficRules(rules.into()));
+        self.harness.advance_time(Duration::from_millis(100));
+    }
+
+    /// A worker of the other version holds the blocks, as one that has been replaced does.
+    fn store_blocks(&mut self, version: usize, parts: &[(u64, usize)]) {
+        let chain = create_chain(version, parts);
+        let event = create_stored_event(&chain, 0, 0..chain.len() as u32, Tier::Dram, true);
+        self.harness
+            .send_report(get_first_port(1 - version), vec![event]);
+    }
+
+    /// Returns the version of the plan, which is then cancelled. The first decode worker of `busy_version` has rejected the request.
+    fn select_version(
+        &mut self,
+        parts: &[(u64, usize)],
+        busy_version: Option<usize>,
+    ) -> Option<usize> {
+        let mut request = self.harness.create_request(&create_chain(OLD, parts));
+        let fields = Arc::make_mut(&mut request);
+        fields.deployment = self.ids[OLD];
+        fields.other_versions.push(RequestVersion {
+            deployment: self.ids[NEW],
+            chain: create_chain(NEW, parts).into(),
+            prompt_tokens: fields.prompt_tokens,
+        });
+        fields
+            .busy_workers
+            .extend(busy_version.map(|version| get_node_id(get_first_port(version) + 1)));
+        self.harness.outputs.clear();
+        let plan = self.harness.plan_request(request).ok()?;
+        let version = self
+            .harness
+            .get_messages_to(GATEWAY)
+            .find_map(|message| match message {
+                Message::PlanReply(reply) => self.ids.iter().position(|&id| id == reply.deployment),
+                _ => None,
+            })
+            .unwrap();
+        for assignment in plan.prefill.iter().chain([&plan.decode]) {
+            assert_eq!(
+                assignment.worker.to_address().port() / 100,
+                1 + version as u16
+            );
+        }
+        self.harness
+            .receive_message(GATEWAY, Message::PlanCancelled(self.harness.last_attempt));
+        Some(version)
+    }
+
+    /// Returns how many of 200 new sessions that start with `prefix` get the new version.
+    fn count_new_sessions(&mut self, prefix: &[(u64, usize)]) -> usize {
+        (1000..1200)
+            .map(|seed| {
+                self.select_version(&[prefix, &[(seed, 4)]].concat(), None)
+                    .unwrap()
+            })
+            .sum()
+    }
+}
+
+#[test]
+fn new_sessions_follow_the_capacities_unless_a_share_is_fixed() {
+    let mut fleet = Fleet::new([3, 1]);
+    for (share, expected) in [
+        (None, 50),
+        (Some(0.05), 10),
+        (Some(0.0), 0),
+        (Some(1.0), 200),
+        (None, 50),
+    ] {
+        fleet.set_share(NEW, share);
+        assert_eq!(fleet.count_new_sessions(&[]), expected, "{share:?}");
+    }
+}
+
+#[test]
+fn a_system_prompt_that_one_version_has_cached_does_not_decide_the_version() {
+    let mut fleet = Fleet::new([1, 1]);
+    fleet.store_blocks(OLD, &[(1, 40)]);
+    let count = fleet.count_new_sessions(&[(1, 40)]);
+    assert!((90..=100).contains(&count), "{count}");
+}
+
+#[test]
+fn a_session_moves_only_if_it_is_refused_and_only_to_the_growing_version() {
+    let mut fleet = Fleet::new([1, 1]);
+    fleet.store_blocks(OLD, &[(1, 20)]);
+    fleet.store_blocks(NEW, &[(2, 20)]);
+    for _ in 0..3 {
+        assert_eq!(fleet.select_version(&[(1, 21)], None), Some(OLD));
+        assert_eq!(fleet.select_version(&[(2, 21)], None), Some(NEW));
+    }
+    assert_eq!(fleet.select_version(&[(2, 21)], Some(NEW)), None);
+    assert_eq!(fleet.select_version(&[(1, 21)], Some(OLD)), Some(NEW));
+    assert_eq!(fleet.select_version(&[(1, 22)], None), Some(NEW));
+    for version in [OLD, NEW] {
+        assert_eq!(
+            fleet.select_version(&[(3, 21)], Some(version)),
+            Some(1 - version)
+        );
+    }
+}
+
+#[test]
+fn a_session_is_found_by_the_keys_of_its_last_estimate() {
+    let mut fleet = Fleet::new([1, 1]);
+    let request = PlanRequest {
+        deployment: fleet.ids[OLD],
+        estimate_chain: Some(create_chain(OLD, &[(1, 38), (2, 2)]).into()),
+        ..PlanRequest::clone(&fleet.harness.create_request(&create_chain(OLD, &[(9, 40)])))
+    };
+    fleet.harness.plan_request(request.into()).unwrap();
+    fleet
+        .harness
+        .receive_message(GATEWAY, Message::PlanCancelled(fleet.harness.last_attempt));
+    for _ in 0..4 {
+        assert_eq!(fleet.select_version(&[(1, 38), (3, 4)], None), Some(OLD));
+    }
+}
+
+#[test]
+fn a_canary_takes_no_overflow_beyond_its_share() {
+    let mut fleet = Fleet::new([1, 1]);
+    fleet.set_share(NEW, Some(0.05));
+    let versions = (0..20).filter_map(|seed| fleet.select_version(&[(seed, 4)], Some(OLD)));
+    assert_eq!(Vec::from_iter(versions), [NEW]);
+}
+
+#[test]
+fn a_rolled_back_version_serves_only_what_the_other_refuses() {
+    let mut fleet = Fleet::new([1, 1]);
+    fleet.store_blocks(NEW, &[(1, 20)]);
+    fleet.set_share(NEW, Some(0.0));
+    for seed in [1, 2] {
+        assert_eq!(fleet.select_version(&[(seed, 21)], Some(OLD)), Some(NEW));
+        assert_eq!(fleet.select_version(&[(seed, 21)], None), Some(OLD));
+    }
+    assert_eq!(fleet.select_version(&[(1, 22)], Some(OLD)), None);
+}
+
+#[test]
+fn a_deployment_leaves_with_its_last_worker_and_another_takes_its_index() {
+    let mut fleet = Fleet::new([1, 1]);
+    let model = &mut fleet.harness.config.model;
+    (model.version, model.bytes_per_token) = (Some("third".to_owned()), 8);
+    fleet.ids[NEW] = model.get_deployment().get_id();
+    let ports = [get_first_port(NEW), get_first_port(NEW) + 1];
+    ports
+        .into_iter()
+        .for_each(|port| fleet.harness.disconnect(port));
+    fleet
+        .harness
+        .advance_time(fleet.harness.config.scheduler.worker_removal_timeout * 2);
+    let list_labels = |fleet: &Fleet| {
+        Vec::from_iter(
+            fleet
+                .harness
+                .scheduler
+                .list_deployments()
+                .into_iter()
+                .map(|status| status.label),
+        )
+    };
+    assert_eq!(list_labels(&fleet), ["kvfleet-sim@old"]);
+    assert_eq!(fleet.count_new_sessions(&[]), 0);
+
+    fleet.harness.start_worker(ports[0], Role::Prefill);
+    fleet.harness.start_worker(ports[1], Role::Decode);
+    fleet.harness.advance_time(Duration::from_secs(1));
+    assert_eq!(
+        list_labels(&fleet),
+        ["kvfleet-sim@old", "kvfleet-sim@third"]
+    );
+    assert_eq!(fleet.count_new_sessions(&[]), 100);
+}

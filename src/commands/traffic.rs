@@ -1,0 +1,78 @@
+//! `kvfleet traffic`.
+
+use std::collections::BTreeSet;
+
+use anyhow::ensure;
+use http::Method;
+use kvfleet_scheduler::status::SchedulerStatus;
+use kvfleet_sim::parse_share;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+
+use super::scheduler_target::SchedulerTarget;
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("rule").required(true)))]
+pub struct Args {
+    /// A deployment, as `status` lists it
+    #[arg(value_name = "NAME[@VERSION]")]
+    label: String,
+    /// Hold it at this share of its model's new sessions, such as 5%
+    #[arg(long, value_name = "SHARE", value_parser = parse_share, group = "rule")]
+    share: Option<f64>,
+    /// Move its traffic to the other versions, as far as they have capacity. The same as --share 0
+    #[arg(long, group = "rule")]
+    roll_back: bool,
+    /// Let its share follow its capacity, which is the default
+    #[arg(long, group = "rule")]
+    follow_capacity: bool,
+    /// Accept a deployment that has no worker yet
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    target: SchedulerTarget,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let (schedulers, label) = (args.target.connect()?, &args.label);
+    let statuses = schedulers
+        .query::<SchedulerStatus>(Method::GET, "/status")
+        .await?;
+    let deployments = statuses
+        .iter()
+        .flatten()
+        .flat_map(|status| &status.deployments);
+    let labels = deployments
+        .map(|deployment| &deployment.label)
+        .collect::<BTreeSet<_>>();
+    ensure!(
+        args.force || labels.contains(&label),
+        "there is no deployment {label:?}, only {labels:?}. To set a share before its workers start, pass --force"
+    );
+    let share = args.share.or(args.roll_back.then_some(0.0));
+    let path = format!("/traffic/{}", utf8_percent_encode(label, NON_ALPHANUMERIC));
+    let results = match share {
+        Some(share) => {
+            schedulers
+                .query::<()>(Method::PUT, &format!("{path}/{share}"))
+                .await?
+        }
+        None => schedulers.query(Method::DELETE, &path).await?,
+    };
+    for error in results.iter().filter_map(|result| result.as_ref().err()) {
+        eprintln!("warning: {error:#}");
+    }
+    let effect = match share {
+        Some(0.0) => {
+            "gets only the traffic for which the other versions have no capacity".to_owned()
+        }
+        Some(share) => format!("gets {}% of the new sessions", (share * 100.0) as f32),
+        None => "gets new sessions in proportion to its capacity".to_owned(),
+    };
+    println!(
+        "{label} {effect}. {} of {} schedulers have confirmed this.",
+        results.iter().flatten().count(),
+        results.len()
+    );
+    Ok(())
+}
