@@ -66,6 +66,52 @@ fn lost_workers_fail_open_requests_explicitly_and_refuse_new_ones() {
 }
 
 #[test]
+fn only_retries_are_shed_while_prefill_has_no_spare_capacity() {
+    let (cluster, _) = start_cluster(&["hardware.prefill_tokens_per_second=100"]);
+    let url = cluster.get_gateway_url(0);
+    // The prompt computes for 5 minutes. Returns `None` once the gateway is killed.
+    let fetch_error_code = |token: u32, retry_count: Option<&str>| {
+        let mut client = Client::new(url);
+        client
+            .headers
+            .push(("x-request-timeout-ms", "3600000".to_owned()));
+        client
+            .headers
+            .extend(retry_count.map(|count| ("x-stainless-retry-count", count.to_owned())));
+        let reply = client
+            .send(
+                "POST",
+                COMPLETIONS,
+                &json!({"prompt": vec![token; 30_000]}).to_string(),
+            )
+            .ok()?;
+        let status = reply.status;
+        Some(reply.read_json(status)["error"]["code"].clone())
+    };
+    // A lack of CPU time can cause other refusals.
+    let has_expected_codes = |round: u32| {
+        [
+            (0, Some("0"), "prefill_overload"),
+            (1, Some("2"), "over_fair_share"),
+            (2, None, "prefill_overload"),
+            (2, Some("no count"), "over_fair_share"),
+        ]
+        .into_iter()
+        .all(|(index, count, code)| fetch_error_code(3 * round + index, count) == Some(json!(code)))
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| while fetch_error_code(0, Some("1")).is_some() {});
+        let is_expected = (1..300).any(|round| {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            wait_for_metric(&cluster, "open_requests 1");
+            has_expected_codes(round)
+        });
+        cluster.send_signal("gateway-0", Signal::SIGKILL);
+        assert!(is_expected);
+    });
+}
+
+#[test]
 fn request_does_not_outlive_its_timeout_header() {
     let (_cluster, mut client) = start_cluster(&[]);
     client

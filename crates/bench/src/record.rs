@@ -359,21 +359,39 @@ impl RequestRecord {
     /// the time to compute the tokens that the reference cache lacks on as many workers as a prompt
     /// may use, and to send the prompt over one link. A policy's own misses buy it no time.
     pub fn get_first_token_budget(&self, plan: &RunPlan) -> f64 {
-        let hardware = &plan.hardware;
-        let segment_count = plan.fleet.prefill_workers.min(MAX_PREFILL_SEGMENTS as u32);
-        let speedup = (f64::from(segment_count) / SPLIT_OVERHEAD).max(1.0);
-        let mut uncached_tokens = PromptTokens::default();
-        uncached_tokens.add_range(self.reference_cached_tokens, self.prompt_tokens);
-        let mut unavoidable_seconds = uncached_tokens.compute_seconds(hardware) / speedup;
-        if hardware.rate_limiters {
-            unavoidable_seconds +=
-                f64::from(self.prompt_tokens) / get_token_rate(hardware, hardware.link_rate);
-        }
+        let unavoidable_seconds = self.compute_unavoidable_seconds(plan);
         if unavoidable_seconds > MAX_GOOD_FIRST_TOKEN_SECONDS {
             MAX_GOOD_FIRST_TOKEN_SECONDS + unavoidable_seconds
         } else {
             MAX_GOOD_FIRST_TOKEN_SECONDS
         }
+    }
+
+    fn compute_unavoidable_seconds(&self, plan: &RunPlan) -> f64 {
+        let hardware = &plan.hardware;
+        let segment_count = plan.fleet.prefill_workers.min(MAX_PREFILL_SEGMENTS as u32);
+        let speedup = (f64::from(segment_count) / SPLIT_OVERHEAD).max(1.0);
+        let mut uncached_tokens = PromptTokens::default();
+        uncached_tokens.add_range(self.reference_cached_tokens, self.prompt_tokens);
+        let mut seconds = uncached_tokens.compute_seconds(hardware) / speedup;
+        if hardware.rate_limiters {
+            seconds += f64::from(self.prompt_tokens) / get_token_rate(hardware, hardware.link_rate);
+        }
+        seconds
+    }
+
+    /// Returns the time that an idle fleet needs for the tokens that the request's limits guarantee.
+    pub fn compute_idle_seconds(&self, plan: &RunPlan) -> f64 {
+        let hardware = &plan.hardware;
+        let step_count = f64::from(if self.ignore_eos {
+            self.max_tokens
+        } else {
+            self.min_tokens.max(1)
+        });
+        let context_tokens = f64::from(self.prompt_tokens) + step_count / 2.0;
+        let step_seconds = hardware.decode_step_base.as_secs_f64()
+            + context_tokens * hardware.decode_step_nanoseconds_per_token * 1e-9;
+        self.compute_unavoidable_seconds(plan) + step_count * step_seconds
     }
 
     /// Returns the first target that the request missed, or `None` if it is good.

@@ -57,7 +57,7 @@ impl Api {
             "message": message,
             "type": match error.kind {
                 ErrorKind::Invalid => "invalid_request_error",
-                ErrorKind::Refused => "request_refused",
+                ErrorKind::Refused(_) => "request_refused",
                 ErrorKind::Failed => "request_failed",
             },
             "code": error.code,

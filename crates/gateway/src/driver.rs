@@ -298,7 +298,13 @@ impl RequestContext {
                 };
                 (tokens, Some(Ok(completion)))
             }
-            RequestEvent::Refused(refusal) => (&[][..], Some(Err(refusal.into()))),
+            RequestEvent::Refused {
+                refusal,
+                retry_after,
+            } => (
+                &[][..],
+                Some(Err(ApiError::refuse_with_delay(refusal, retry_after))),
+            ),
             RequestEvent::Failed(failure) => (&[][..], Some(Err(failure.into()))),
         };
         if (self.deltas.as_ref()).is_some_and(|deltas| !deltas.record_tokens(tokens.len())) {

@@ -1,6 +1,7 @@
 //! The errors that clients receive.
 
 use std::fmt::Display;
+use std::time::Duration;
 
 use http::StatusCode;
 use kvfleet_protocol::RefusalReason;
@@ -15,7 +16,8 @@ pub(crate) const CONTEXT_LENGTH_CODE: &str = "context_length_exceeded";
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ErrorKind {
     Invalid,
-    Refused,
+    /// With the client's retry delay, if the state machine has chosen one.
+    Refused(Option<Duration>),
     Failed,
 }
 
@@ -72,6 +74,13 @@ impl ApiError {
         ))
     }
 
+    pub fn refuse_with_delay(refusal: Refusal, retry_after: Duration) -> Self {
+        Self {
+            kind: ErrorKind::Refused(Some(retry_after)),
+            ..refusal.into()
+        }
+    }
+
     /// Refuses a request because this gateway has reached the limit that `cause` names.
     pub fn refuse_locally(cause: &str) -> Self {
         Self {
@@ -116,7 +125,7 @@ impl From<Refusal> for ApiError {
         let message = format!("the request was refused: {cause} ({code})");
         Self {
             status,
-            kind: ErrorKind::Refused,
+            kind: ErrorKind::Refused(None),
             code,
             message,
         }
@@ -132,7 +141,7 @@ impl From<Failure> for ApiError {
             ),
             Failure::RetriesExhausted => (
                 StatusCode::BAD_GATEWAY,
-                "its workers were lost and no others could continue it",
+                "its workers or schedulers were lost and no others could continue it",
             ),
             Failure::EngineFailed => (
                 StatusCode::BAD_GATEWAY,

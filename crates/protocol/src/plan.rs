@@ -1,5 +1,6 @@
 //! What gateways and schedulers exchange.
 
+use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,18 @@ use crate::{
 
 /// The most prefill workers that compute one prompt.
 pub const MAX_PREFILL_SEGMENTS: usize = 8;
+/// The longest retry delay that the OpenAI and Anthropic SDKs obey.
+pub const MAX_RETRY_AFTER: Duration = Duration::from_secs(60);
+
+/// The order in which new requests get capacity. Each variant after the first gets what the earlier ones
+/// leave spare.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Precedence {
+    #[default]
+    FirstAttempt,
+    /// Its client has sent it before, and it was refused or failed.
+    Retry,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PlanRequest {
@@ -27,6 +40,8 @@ pub struct PlanRequest {
     pub log_position: Option<Arc<LogPosition>>,
     /// Lower goes first.
     pub priority: i64,
+    #[serde(default)]
+    pub precedence: Precedence,
     pub chain: Chain,
     /// The chain of the estimate on which the request was admitted. Later estimates of the same text
     /// have these keys, and none of `chain`.
@@ -204,6 +219,9 @@ pub struct PlanReply {
     /// The version that `result` is for.
     pub deployment: DeploymentId,
     pub result: Result<Arc<Plan>, RefusalReason>,
+    /// For a shed request, the forecast time until there is room for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<NonZeroU16>,
 }
 
 /// A scheduler's heartbeat to a gateway.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kvfleet_bench::{Outcome, RequestRecord, RunPlan, ScheduledRequest, ViolationKind, Violations};
 use kvfleet_client::{CompletionError, CompletionState, ResumePacer};
-use kvfleet_gateway::requests::{Failure, RETRY_AFTER_MS, RequestEvent, Submission};
+use kvfleet_gateway::requests::{Failure, RequestEvent, Submission};
 use kvfleet_model::{extend_prompt, mix};
 use kvfleet_protocol::{
     AttachCondition, BlockKey, CacheScope, FinishReason, LeaseTerms, NodeId, OutputLimits, Plan,
@@ -287,13 +287,15 @@ impl Clients {
                 }
                 return self.finish_client(now, slot, Outcome::Completed, Some(finish_reason));
             }
-            RequestEvent::Refused(refusal) => {
+            RequestEvent::Refused {
+                refusal,
+                retry_after,
+            } => {
                 client.record.record_response(Some(id), None, true);
                 *self.error_counts.entry(refusal.as_str()).or_default() += 1;
-                let milliseconds = self.retry_random.random_range(RETRY_AFTER_MS);
                 CompletionError::Refused {
                     message: refusal.as_str().to_owned(),
-                    retry_after: Some(Duration::from_millis(milliseconds.into())),
+                    retry_after: Some(retry_after),
                 }
             }
             RequestEvent::Failed(failure) => {
@@ -552,6 +554,10 @@ impl Clients {
             is_streaming: true,
             resumption: None,
             lease: client.lease.clone(),
+            retry_count: match client.state.get_resumed_after(now) {
+                Some(_) => Some(0),
+                None => (self.plan.retry_policy).get_announced_count(client.record.count_retries()),
+            },
         });
         let mut send = |delay, input| {
             self.actions.push_back(ClientAction::Send(

@@ -230,7 +230,7 @@ fn clients_retry_through_an_outage_of_the_schedulers() {
     assert!(fixed_count > 3 * sdk_count, "{fixed_count} and {sdk_count}");
 }
 
-/// Known issue: retries rank like new requests, so both are refused until the backlog has drained.
+/// Known issue: the follow-ups of refused uploads are uncached, and overload prefill for 25 s.
 #[test]
 #[should_panic(expected = "of the new arrivals are good")]
 fn new_arrivals_are_good_10_s_after_an_outage_at_rated_load_with_retries() {

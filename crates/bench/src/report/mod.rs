@@ -2,6 +2,7 @@
 
 mod ceiling;
 mod comparison;
+mod deadlines;
 mod html;
 mod plot;
 mod prediction;
@@ -25,6 +26,7 @@ use crate::{CheckReport, MissedTarget, RecoveryReport, RunPlan};
 pub use ceiling::{Ceiling, Demand};
 pub(crate) use ceiling::{PromptTokens, get_token_rate};
 pub use comparison::{Comparison, RunSummary, read_run_summaries};
+pub use deadlines::DeadlineGroup;
 pub(crate) use plot::format_number;
 pub use prediction::PredictionReport;
 pub use recorder::{FleetObservations, Recorder};
@@ -108,6 +110,9 @@ pub struct Report {
     pub by_class: Vec<NamedGroup>,
     pub by_length: Vec<NamedGroup>,
     pub by_tenant: Vec<NamedGroup>,
+    /// The requests with timeouts of up to 10 s.
+    #[serde(default)]
+    pub by_deadline: Vec<DeadlineGroup>,
     /// Simulator only: follow-ups that read blocks from an SSD.
     pub ssd_follow_ups: GroupReport,
     /// Simulator only: the copies of the hot prefix at each second.

@@ -9,6 +9,7 @@ use kvfleet_protocol::RequestId;
 use rustc_hash::FxHashSet;
 
 use super::ceiling::Demand;
+use super::deadlines::{self, DeadlineGroup};
 use super::prediction::PredictionErrors;
 use super::statistics::{GroupStatistics, LatencyHistogram, compute_share};
 use super::{AttemptReport, FleetUsage, NamedGroup, ProcessUsage, Report, SecondReport};
@@ -45,6 +46,7 @@ pub struct Recorder {
     by_class: BTreeMap<RequestClass, GroupStatistics>,
     by_length: [GroupStatistics; LENGTH_BUCKETS.len()],
     by_tenant: Vec<GroupStatistics>,
+    by_deadline: Vec<DeadlineGroup>,
     ssd_follow_ups: GroupStatistics,
     by_second: Vec<SecondReport>,
     missed_targets: BTreeMap<MissedTarget, u64>,
@@ -79,6 +81,7 @@ impl Recorder {
                 .map(|_| GroupStatistics::default())
                 .collect(),
             ssd_follow_ups: GroupStatistics::default(),
+            by_deadline: Vec::new(),
             by_second: Vec::new(),
             missed_targets: BTreeMap::new(),
             attempts: (plan.retry_policy.max_retries > 0).then(AttemptReport::default),
@@ -152,6 +155,7 @@ impl Recorder {
         if let Some(target) = missed_target {
             *self.missed_targets.entry(target).or_default() += 1;
         }
+        deadlines::add_record(&mut self.by_deadline, record, &self.plan);
         self.demand.add_record(record, &self.plan.model);
         self.prediction_errors.add_record(record);
         self.reusable_tokens += u64::from(record.reusable_tokens);
@@ -252,6 +256,7 @@ impl Recorder {
             ssd_follow_ups: self.ssd_follow_ups.create_report(),
             hot_prefix_copies: Vec::new(),
             figures: BTreeMap::new(),
+            by_deadline: self.by_deadline,
             by_second: self.by_second,
             check: self.checker.finish_check(
                 &observations.prefilled_requests,

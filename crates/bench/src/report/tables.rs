@@ -7,6 +7,7 @@ use comfy_table::{CellAlignment, presets};
 use itertools::Itertools;
 use kvfleet_model::{RATED_DRIVE_WRITES_PER_DAY, RATED_DRIVE_YEARS};
 
+use super::deadlines::create_deadline_table;
 use super::plot::format_number;
 use super::retries::{AttemptReport, create_timeline_table};
 use super::{DriveWritesPerDay, GroupReport, LatencySummary, Report, get_variant_name};
@@ -496,6 +497,7 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
         Some(Table::new("Figure|value", true, figures)),
         Some(create_process_table(report)),
         report.recovery.as_ref().map(create_fault_table),
+        (!report.by_deadline.is_empty()).then(|| create_deadline_table(&report.by_deadline)),
         report.attempts.as_ref().map(AttemptReport::create_table),
         report.attempts.map(|_| create_timeline_table(report)),
         Some(create_latency_table(report)),

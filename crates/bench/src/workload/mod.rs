@@ -18,6 +18,8 @@ use itertools::Itertools;
 use kvfleet_config::Config;
 use kvfleet_model::{HardwareProfile, ModelConfig, mix};
 use kvfleet_protocol::OutputLimits;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
 
 use crate::{Demand, PromptContent, RequestRecord, RetryPolicy, Segment};
@@ -115,6 +117,20 @@ impl ScheduledRequest {
                 .min(limits.max_tokens);
         }
         self.set_limits(limits);
+    }
+
+    /// The shortest token intervals are beyond the default profile, and the longest is the target.
+    fn shorten_deadline(&mut self, random: &mut impl Rng, has_natural_length: bool) {
+        let seconds = 10_f64.powf(random.random_range(-1.0..1.0));
+        self.timeout = Duration::from_millis((seconds * 1e3) as u64);
+        if !has_natural_length {
+            let token_count = (seconds / random.random_range(0.01..0.05)) as u32;
+            self.limits = OutputLimits {
+                max_tokens: token_count.min(self.limits.max_tokens),
+                min_tokens: 0,
+                ignore_eos: true,
+            };
+        }
     }
 }
 
@@ -230,6 +246,8 @@ pub struct Workload {
     reference_tiers: ReferenceTiers,
     /// In time order.
     output_steps: Vec<OutputStep>,
+    short_deadline_share: f64,
+    has_natural_lengths: bool,
 }
 
 impl Workload {
@@ -340,6 +358,8 @@ impl Workload {
             next_index: 0,
             namespace_indices,
             reference_tiers: ReferenceTiers::new(config, fleet),
+            short_deadline_share: options.short_deadlines,
+            has_natural_lengths: options.natural_lengths,
             output_steps: (options.output_steps.iter().copied())
                 .sorted_by_key(|step| step.at)
                 .collect(),
@@ -378,6 +398,13 @@ impl Iterator for Workload {
         let step = self.output_steps.iter().rfind(|step| step.at <= arrival.at);
         if let Some(step) = step.filter(|step| step.factor > 1.0) {
             arrival.lengthen_output(step.factor, &self.plan.model);
+        }
+        if self.short_deadline_share > 0.0 {
+            let random =
+                &mut Xoshiro256PlusPlus::seed_from_u64(mix(self.plan.seed) ^ arrival.index);
+            if random.random_bool(self.short_deadline_share) {
+                arrival.shorten_deadline(random, self.has_natural_lengths);
+            }
         }
         let namespace_index = self.namespace_indices[usize::from(arrival.tenant_index)];
         self.reference_tiers
@@ -439,6 +466,7 @@ fn create_plan(
             && options.trace.is_none()
             && options.deployments == DeploymentOptions::default()
             && options.output_steps.is_empty()
+            && options.short_deadlines == 0.0
             && load <= 1.0
             && options.load_steps.iter().all(|step| step.load <= 1.0)
             && fleet.prefill_workers >= 8

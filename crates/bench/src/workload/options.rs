@@ -133,6 +133,11 @@ pub(super) fn parse_positive(text: &str) -> Result<f64, String> {
     value.ok_or_else(|| format!("{text:?} is not a number from 0.000001 to 1000000"))
 }
 
+fn parse_share(text: &str) -> Result<f64, String> {
+    let value = parse_non_negative(text).ok().filter(|&value| value <= 1.0);
+    value.ok_or_else(|| format!("{text:?} is not a number from 0 to 1"))
+}
+
 fn parse_retry_interval(text: &str) -> Result<Duration, String> {
     let interval = parse_duration(text).map_err(|error| error.to_string())?;
     (Duration::from_millis(1)..=Duration::from_secs(120))
@@ -208,6 +213,15 @@ pub struct WorkloadOptions {
     /// Retry after this time instead, ignoring retry-after-ms and sending no retry count
     #[arg(long, value_name = "TIME", requires = "retries", value_parser = parse_retry_interval)]
     pub retry_interval: Option<Duration>,
+    /// Give this share of the requests, from 0 to 1, a log-uniform timeout of 0.1 to 10 s, and with
+    /// ignore_eos one token for every 10 to 50 ms of it
+    #[arg(long, value_name = "SHARE", default_value = "0", value_parser = parse_share)]
+    #[serde(default)]
+    pub short_deadlines: f64,
+    /// Leave those requests their own output limits
+    #[arg(long, requires = "short_deadlines")]
+    #[serde(default)]
+    pub natural_lengths: bool,
     /// When hot-prefix traffic starts [default: after a quarter of the scored time]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub hot_start: Option<Duration>,

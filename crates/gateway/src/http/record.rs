@@ -92,7 +92,7 @@ impl RequestRecord {
     pub fn respond_with_error(&mut self, api: Api, error: &ApiError) -> JsonResponse {
         self.record_error(error);
         let mut response = build_error_response(api, error);
-        if error.kind == ErrorKind::Refused {
+        if matches!(error.kind, ErrorKind::Refused(_)) {
             let refused_after = self.arrived_at.elapsed();
             insert_duration_header(response.headers_mut(), "x-refused-after-ms", refused_after);
         }
@@ -105,7 +105,7 @@ impl RequestRecord {
         self.message = (error.kind != ErrorKind::Invalid).then(|| error.message.as_str().into());
         self.outcome = match error.kind {
             ErrorKind::Invalid => "invalid",
-            ErrorKind::Refused => {
+            ErrorKind::Refused(_) => {
                 if let Some(counters) = &self.tenant_counters {
                     counters.refusals.inc();
                 }

@@ -8,7 +8,7 @@ use http_body_util::Full;
 
 use crate::api::Api;
 use crate::error::{ApiError, ErrorKind};
-use crate::requests::{Failure, RETRY_AFTER_MS};
+use crate::requests::{Failure, draw_base_retry_delay};
 
 pub(super) const ADMITTED_AFTER_HEADER: &str = "x-admitted-after-ms";
 
@@ -27,8 +27,9 @@ pub(super) fn build_error_response(api: Api, error: &ApiError) -> JsonResponse {
     let mut response = build_json_response(api.format_error(error).to_string().into());
     *response.status_mut() = error.status;
     let headers = response.headers_mut();
-    if error.kind == ErrorKind::Refused {
-        let milliseconds = rand::random_range(RETRY_AFTER_MS);
+    if let ErrorKind::Refused(retry_after) = error.kind {
+        let delay = retry_after.unwrap_or_else(|| draw_base_retry_delay(&mut rand::rng()));
+        let milliseconds = (delay.as_millis() as u64).max(1);
         headers.insert(header::RETRY_AFTER, milliseconds.div_ceil(1000).into());
         headers.insert("retry-after-ms", milliseconds.into());
     } else if error.code == Failure::EngineFailed.as_str() {

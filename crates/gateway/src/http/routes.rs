@@ -35,6 +35,8 @@ use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::monitoring::{GatewayStatus, RequestLog};
 
+/// The OpenAI and Anthropic SDKs send it. It is only a hint, so a value that is no count is ignored.
+const RETRY_COUNT_HEADER: &str = "x-stainless-retry-count";
 const TIMEOUT_HEADER: &str = "x-request-timeout-ms";
 const MAX_TIMEOUT_MS: u64 = 7 * 24 * 3_600_000;
 /// The headers in which a caller gives its own id of a request. OpenAI documents the second.
@@ -287,6 +289,8 @@ impl Router {
             timeout,
             resumption,
             resumed_version: ResumedVersion::parse(&headers),
+            retry_count: (headers.get(RETRY_COUNT_HEADER))
+                .and_then(|value| value.to_str().ok()?.parse().ok()),
             deletion_batch_count: match resumption {
                 Some(_) => 0,
                 None => self

@@ -31,7 +31,10 @@ impl<C> RequestManager<C> {
                 false => Refusal::Unavailable,
             },
         };
-        let request = Request::new(submission, prompt_state, admission, context);
+        let mut request = Request::new(submission, prompt_state, admission, context);
+        let (retries, fingerprint) = (&self.client_retries, request.fingerprint);
+        request.precedence = retries.classify_request(now, &request.submission, fingerprint);
+        let remaining_delay = retries.find_remaining_delay(now, &request.submission, fingerprint);
         let earliest_admission = now + MIN_PLACEMENT_TIME;
         let is_deadline_too_short = earliest_admission > request.get_failure_time();
         let is_past_cutoff = earliest_admission > request.get_expiry_time();
@@ -44,6 +47,9 @@ impl<C> RequestManager<C> {
                 slot,
                 Refusal::Scheduler(RefusalReason::DeadlineTooShort),
             );
+        } else if let Some(delay) = remaining_delay {
+            let refusal = Refusal::Scheduler(RefusalReason::OverFairShare);
+            self.finish_request(now, slot, QueuedEvent::Refused(refusal, delay));
         } else if is_past_cutoff {
             self.handle_cutoff(now, slot);
         } else {
@@ -89,7 +95,9 @@ impl<C> RequestManager<C> {
         let decode_time = (targets.token_interval).saturating_mul(submission.limits.max_tokens);
         self.credits
             .get(&self.select_default_version(slot))
-            .is_some_and(|credit| credit.can_admit(now, submission.scope.tenant))
+            .is_some_and(|credit| {
+                credit.can_admit(now, submission.scope.tenant, request.precedence)
+            })
             && now + targets.first_token + decode_time <= request.get_failure_time()
             && self.is_ready()
     }
@@ -124,6 +132,9 @@ impl<C> RequestManager<C> {
         if !request.is_admitted() {
             request.admission = Admission::Admitted { charged_tokens };
             request.submission.other_versions = Vec::new();
+            if let Some(fingerprint) = request.fingerprint {
+                self.client_retries.record_admission(fingerprint);
+            }
             let after = now - request.submission.arrived_at;
             self.requests.push_event(slot, QueuedEvent::Admitted(after));
         }
@@ -146,6 +157,19 @@ impl<C> RequestManager<C> {
     }
 
     pub(super) fn refuse_request(&mut self, now: Timestamp, slot: usize, refusal: Refusal) {
-        self.finish_request(now, slot, QueuedEvent::Refused(refusal));
+        self.refuse_with_forecast(now, slot, refusal, Duration::ZERO);
+    }
+
+    /// `forecast` is the time until there is room for the request.
+    pub(super) fn refuse_with_forecast(
+        &mut self,
+        now: Timestamp,
+        slot: usize,
+        refusal: Refusal,
+        forecast: Duration,
+    ) {
+        let fingerprint = self.requests[slot].fingerprint;
+        let delay = (self.client_retries).record_refusal(now, fingerprint, refusal, forecast);
+        self.finish_request(now, slot, QueuedEvent::Refused(refusal, delay));
     }
 }

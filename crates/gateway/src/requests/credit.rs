@@ -1,6 +1,6 @@
 //! The gateway's admission credit: what it may admit while its plans are late.
 
-use kvfleet_protocol::{AdmissionCredit, NodeId, TenantId, Timestamp};
+use kvfleet_protocol::{AdmissionCredit, NodeId, Precedence, TenantId, Timestamp};
 
 /// The gateway does not know what is cached, so a request is charged its whole prompt, both as
 /// prefill and as decode memory.
@@ -43,8 +43,12 @@ impl CreditAccount {
         self.unplanned_tokens > 0
     }
 
-    pub fn can_admit(&self, now: Timestamp, tenant: TenantId) -> bool {
-        self.has_balance(now) && !self.shed_tenants.contains(&tenant)
+    /// Half of a grant is reserved for first attempts.
+    pub fn can_admit(&self, now: Timestamp, tenant: TenantId, precedence: Precedence) -> bool {
+        self.has_balance(now)
+            && !self.shed_tenants.contains(&tenant)
+            && (precedence == Precedence::FirstAttempt
+                || self.unplanned_tokens + self.planned_tokens < self.granted_tokens / 2)
     }
 
     /// A charge shows that a stall began before `now`, so the grant need not outlast that stall.

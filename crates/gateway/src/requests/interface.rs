@@ -49,6 +49,8 @@ pub struct Submission {
     pub resumption: Option<Resumption>,
     /// Present if another gateway may attach to the answer, or revoke it.
     pub lease: Option<LeaseTerms>,
+    /// How often the client has sent the request before, if it says so.
+    pub retry_count: Option<u32>,
 }
 
 /// The fields of a [`Submission`] that differ between the versions of a model.
@@ -82,9 +84,6 @@ pub enum Resumption {
     /// The attempt began `elapsed` ago.
     WithoutResponse { elapsed: Duration },
 }
-
-/// The range of a refusal's `retry-after-ms`. Stock clients add no jitter to it.
-pub const RETRY_AFTER_MS: std::ops::RangeInclusive<u32> = 250..=1000;
 
 /// Why a request was not admitted. No prefill work was done for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, strum::EnumIter)]
@@ -131,7 +130,7 @@ impl Refusal {
 pub enum Failure {
     /// The answer cannot end before the deadline (HTTP 504).
     DeadlineExceeded,
-    /// Its workers failed, and the bounded retries found no others (HTTP 502).
+    /// Its workers or every scheduler failed, and the bounded retries found no others (HTTP 502).
     RetriesExhausted,
     /// Engines failed repeatedly while they ran it, so it may be the cause (HTTP 502).
     EngineFailed,
@@ -183,7 +182,10 @@ pub enum RequestEvent<'a> {
         /// More than 1 if the request moved to other workers after admission.
         started_attempt_count: u32,
     },
-    Refused(Refusal),
+    Refused {
+        refusal: Refusal,
+        retry_after: Duration,
+    },
     Failed(Failure),
 }
 

@@ -9,6 +9,7 @@
 
 mod admission;
 mod attempt;
+mod client_retries;
 mod credit;
 mod deletions;
 mod deployments;
@@ -45,6 +46,8 @@ use kvfleet_protocol::{
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use client_retries::ClientRetries;
+pub(crate) use client_retries::draw_base_retry_delay;
 use credit::CreditAccount;
 use deletions::Deletions;
 pub use deletions::{DeletedScopes, DeletionOutcome};
@@ -88,6 +91,7 @@ pub struct RequestManager<C> {
     credits: BTreeMap<DeploymentId, CreditAccount>,
     deletions: Deletions,
     retry_budget: RetryBudget,
+    client_retries: ClientRetries,
     /// When a scheduler last said that a worker is switching to an empty pool.
     last_refill_notice_at: Timestamp,
     lease_search: LeaseSearch,
@@ -120,6 +124,7 @@ impl<C> RequestManager<C> {
             credits: BTreeMap::new(),
             deletions: Deletions::default(),
             retry_budget: RetryBudget::default(),
+            client_retries: ClientRetries::new(!seed),
             last_refill_notice_at: Timestamp::ZERO,
             lease_search: LeaseSearch::default(),
             lease_tasks: VecDeque::new(),

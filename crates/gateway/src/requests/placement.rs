@@ -59,6 +59,7 @@ impl<C> RequestManager<C> {
             deletion_epoch: prompt.owner.epoch,
             log_position: prompt.log_position.clone(),
             priority: submission.priority,
+            precedence: request.precedence,
             chain: prompt.chain.clone(),
             estimate_chain: match &request.prompt_state {
                 PromptState::Exact { estimate_chain } => estimate_chain.clone(),
@@ -170,6 +171,9 @@ impl<C> RequestManager<C> {
         placement.booking_schedulers.retain(|id| *id != scheduler);
         let budget = placement.plan_request.first_token_budget;
         let narrow_fits = budget.mul_f64(OVERDUE_PLAN_BUDGET_SHARE)..budget;
+        if !matches!(reply.result, Err(RefusalReason::Unavailable)) {
+            self.client_retries.end_outage();
+        }
         match reply.result {
             Ok(plan)
                 if is_overdue
@@ -204,7 +208,15 @@ impl<C> RequestManager<C> {
                 self.abandon_attempt(now, slot);
                 self.request_plan(now, slot);
             }
-            Err(reason) => self.handle_refusal(now, slot, Refusal::Scheduler(reason)),
+            Err(reason) => match reply.retry_after_ms.filter(|_| !is_admitted) {
+                Some(milliseconds) => {
+                    self.client_retries
+                        .record_shedding(now, &request.submission);
+                    let forecast = Duration::from_millis(milliseconds.get().into());
+                    self.refuse_with_forecast(now, slot, Refusal::Scheduler(reason), forecast);
+                }
+                None => self.handle_refusal(now, slot, Refusal::Scheduler(reason)),
+            },
         }
     }
 

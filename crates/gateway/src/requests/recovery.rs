@@ -163,6 +163,12 @@ impl<C> RequestManager<C> {
     pub(super) fn retry_after_refusal(&mut self, now: Timestamp, slot: usize, refusal: Refusal) {
         let request = &mut self.requests[slot];
         match refusal {
+            // No work is lost with a request that has not started, and its client can retry elsewhere.
+            _ if request.history.started_attempt_count == 0
+                && (self.schedulers).are_all_lost(now, self.workers.grace_period.ends_at) =>
+            {
+                return self.fail_request(now, slot, Failure::RetriesExhausted);
+            }
             Refusal::Scheduler(RefusalReason::DeadlineTooShort) => {
                 return self.fail_request(now, slot, Failure::DeadlineExceeded);
             }

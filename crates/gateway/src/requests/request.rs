@@ -1,9 +1,10 @@
 //! The state of one open request.
 
-use kvfleet_protocol::{AttemptId, Chain, NodeId, StreamKey, Timestamp};
+use kvfleet_protocol::{AttemptId, Chain, NodeId, Precedence, StreamKey, Timestamp};
 use smallvec::SmallVec;
 
 use super::attempt::Attempt;
+use super::client_retries::compute_fingerprint;
 use super::leases::LeaseState;
 use super::playout::Delivery;
 use super::{Refusal, Submission, subtract_delivery_margin};
@@ -77,6 +78,9 @@ pub(super) struct AttemptHistory {
 pub(super) struct Request<C> {
     pub submission: Submission,
     pub context: C,
+    pub precedence: Precedence,
+    /// Identifies the repeats of a client that does not announce them.
+    pub fingerprint: Option<u64>,
     pub phase: Phase,
     pub phase_ends_at: Timestamp,
     /// The time of the request's valid entry among the timers.
@@ -101,6 +105,8 @@ impl<C> Request<C> {
     ) -> Self {
         Self {
             context,
+            precedence: Precedence::default(),
+            fingerprint: compute_fingerprint(&submission),
             phase: Phase::Waiting,
             phase_ends_at: Timestamp::MAX,
             timer_at: Timestamp::MAX,

@@ -171,6 +171,13 @@ impl SchedulerSet {
         }
     }
 
+    /// Returns whether every scheduler is disconnected or has stopped sending. Silence before
+    /// `grace_end` does not count.
+    pub fn are_all_lost(&self, now: Timestamp, grace_end: Timestamp) -> bool {
+        (self.links.iter())
+            .all(|link| now - link.last_received_at.max(grace_end) > HEARTBEAT_TIMEOUT)
+    }
+
     pub fn has_distant_scheduler(&self) -> bool {
         self.links.iter().any(|link| link.round_trip.is_distant())
     }

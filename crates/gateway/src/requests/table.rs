@@ -19,7 +19,7 @@ pub(super) enum QueuedEvent {
     Admitted(Duration),
     Tokens(Range<usize>),
     Completed(usize, FinishReason),
-    Refused(Refusal),
+    Refused(Refusal, Duration),
     Failed(Failure),
     Cancelled,
 }
@@ -162,7 +162,10 @@ impl<C> RequestTable<C> {
                 cached_tokens: request.get_cached_tokens(),
                 started_attempt_count: request.history.started_attempt_count,
             },
-            QueuedEvent::Refused(refusal) => RequestEvent::Refused(refusal),
+            QueuedEvent::Refused(refusal, retry_after) => RequestEvent::Refused {
+                refusal,
+                retry_after,
+            },
             QueuedEvent::Failed(failure) => RequestEvent::Failed(failure),
             QueuedEvent::Cancelled => unreachable!("the loop above consumes cancellations"),
         };

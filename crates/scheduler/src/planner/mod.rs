@@ -95,6 +95,8 @@ pub struct Explanation {
     pub admitted_rank: f32,
     /// Set for an `over_fair_share` refusal.
     pub shed_cause: Option<ShedCause>,
+    /// For a shed request, the forecast time until there is room for it.
+    pub retry_after_seconds: f32,
 }
 
 /// The demand that outranked a shed request.
@@ -107,6 +109,8 @@ pub enum ShedCause {
     TenantShare,
     /// Its tenant's requests of the same priority and at most its cost fill the pool.
     Cost,
+    /// Requests of an earlier precedence leave no spare capacity, as first attempts can for a retry.
+    Precedence,
 }
 
 /// What one deployment's requests have taught the planner. Its load is in [`Fleet::deployments`].

@@ -21,6 +21,7 @@ mod tracker;
 mod validation;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -184,11 +185,11 @@ impl Scheduler {
             Disposition::Decide => {}
             Disposition::Refuse(reason) => {
                 self.record_decision(now, &request, Err(reason), None);
-                self.send_reply(gateway, &request, Err(reason));
+                self.send_reply(gateway, &request, Err(reason), 0.0);
             }
             // Nothing is recorded. The reply only shows the gateway that this scheduler runs.
             Disposition::Expire => {
-                self.send_reply(gateway, &request, Err(RefusalReason::Unavailable))
+                self.send_reply(gateway, &request, Err(RefusalReason::Unavailable), 0.0)
             }
         }
         Some(disposition)
@@ -247,7 +248,13 @@ impl Scheduler {
         }
         let plan = decision.result.as_ref().map_err(|&reason| reason);
         self.record_decision(now, request, plan, Some(decision.explanation));
-        self.send_reply(gateway, request, decision.result.map(Arc::new));
+        let retry_after_seconds = decision.explanation.retry_after_seconds;
+        self.send_reply(
+            gateway,
+            request,
+            decision.result.map(Arc::new),
+            retry_after_seconds,
+        );
     }
 
     fn record_decision(
@@ -275,6 +282,7 @@ impl Scheduler {
         gateway: NodeId,
         request: &PlanRequest,
         result: Result<Arc<Plan>, RefusalReason>,
+        retry_after_seconds: f32,
     ) {
         let (attempt, deployment) = (request.attempt, request.deployment);
         self.send(
@@ -283,6 +291,7 @@ impl Scheduler {
                 attempt,
                 deployment,
                 result,
+                retry_after_ms: NonZeroU16::new((retry_after_seconds * 1e3).ceil() as u16),
             }),
         );
         self.gateways.grant_credit(gateway, &mut self.outputs);

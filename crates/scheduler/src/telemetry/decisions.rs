@@ -109,6 +109,7 @@ fn describe_reason(reason: RefusalReason, explanation: Option<Explanation>) -> &
             Some(ShedCause::Priority) => {
                 "the fleet was overloaded, and its tenant's requests of a higher priority went first"
             }
+            Some(ShedCause::Precedence) => "it was a retry, and the fleet had no spare capacity",
             Some(ShedCause::Cost) => {
                 "the fleet was overloaded, and requests that cost no more than this one filled it"
             }

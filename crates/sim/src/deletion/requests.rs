@@ -49,7 +49,7 @@ impl Response {
                 self.cached_tokens = Some(cached_tokens);
                 self.is_hit = Some(cached_tokens > 0);
             }
-            RequestEvent::Refused(_) | RequestEvent::Failed(_) => self.is_hit = Some(false),
+            RequestEvent::Refused { .. } | RequestEvent::Failed(_) => self.is_hit = Some(false),
         }
     }
 }
@@ -123,6 +123,7 @@ impl Requests {
             lease: None,
             is_streaming: true,
             resumption: None,
+            retry_count: Some(0),
         };
         self.0.push(Request {
             document,

@@ -230,6 +230,7 @@ impl ChoiceSubmitter<'_> {
             has_stop_condition: options.text.has_stop_condition(),
             is_streaming: options.is_streaming,
             resumption: self.head.resumption,
+            retry_count: self.head.retry_count,
             lease: None,
             timeout: self.get_timeout(model, longest_limits),
         };

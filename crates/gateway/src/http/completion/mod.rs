@@ -58,6 +58,7 @@ pub(super) struct RequestHead {
     pub timeout: Option<Duration>,
     pub resumption: Option<Resumption>,
     pub resumed_version: Option<ResumedVersion>,
+    pub retry_count: Option<u32>,
     /// The tokenizer's count when the headers arrived. 0 for a resumption, whose first request may
     /// have preceded any deletion.
     pub deletion_batch_count: u64,

@@ -139,15 +139,31 @@ fn credit_outlasts_a_stall_that_starts_just_before_the_next_grant() {
     assert_eq!(harness.events, [Observed::Admitted]);
 }
 
-/// Known issue: by the cutoff, a gateway cannot tell dead schedulers from stalled ones.
 #[test]
-#[should_panic(expected = "RetriesExhausted")]
-fn a_request_is_not_admitted_when_every_scheduler_has_just_died() {
+fn a_credited_request_fails_within_a_second_if_every_scheduler_has_died() {
+    for is_disconnected in [false, true] {
+        let mut harness = Harness::new();
+        grant_credit(&mut harness, 0, 1, &[]);
+        assert_eq!(submit_unanswered(&mut harness, 7), [Observed::Admitted]);
+        for rank in (0..3).filter(|_| is_disconnected) {
+            harness.handle_event(NetworkEvent::Disconnected(get_scheduler(rank)));
+        }
+        harness.advance_milliseconds(if is_disconnected { 100 } else { 960 });
+        assert_eq!(
+            harness.events,
+            [Observed::Failed(Failure::RetriesExhausted)]
+        );
+    }
+}
+
+#[test]
+fn a_credited_request_outlasts_the_longest_stall_that_credit_covers() {
     let mut harness = Harness::new();
     grant_credit(&mut harness, 0, 1, &[]);
+    harness.advance_milliseconds(100);
     harness.submit(REQUEST);
-    harness.advance_milliseconds(12_000);
-    assert_eq!(harness.events, [REFUSED]);
+    harness.advance_milliseconds(400);
+    assert_eq!(harness.events, [Observed::Admitted]);
 }
 
 /// Known issue: a request that arrives while its gateway is paused is decided only after the pause.

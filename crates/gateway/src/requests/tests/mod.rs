@@ -1,6 +1,7 @@
 //! Drives the state machine with scripted schedulers and workers.
 
 mod admission;
+mod client_retries;
 mod credit;
 mod engine_failures;
 mod epochs;
@@ -75,6 +76,7 @@ struct Harness {
     commands: Vec<NetworkCommand>,
     events: Vec<Observed>,
     last_event_at: Timestamp,
+    last_retry_after: Duration,
     /// The workers that send heartbeats while time advances.
     live_workers: Vec<NodeId>,
 }
@@ -95,6 +97,7 @@ impl Harness {
             commands: Vec::new(),
             events: Vec::new(),
             last_event_at: Timestamp::ZERO,
+            last_retry_after: Duration::ZERO,
             live_workers: list_workers(),
         };
         for rank in 0..3 {
@@ -135,7 +138,13 @@ impl Harness {
                     tokens: tokens.to_vec(),
                     cached_tokens,
                 },
-                RequestEvent::Refused(refusal) => Observed::Refused(refusal),
+                RequestEvent::Refused {
+                    refusal,
+                    retry_after,
+                } => {
+                    self.last_retry_after = retry_after;
+                    Observed::Refused(refusal)
+                }
                 RequestEvent::Failed(failure) => Observed::Failed(failure),
             });
         }
@@ -182,6 +191,7 @@ impl Harness {
             deployment: Default::default(),
             attempt,
             result: Err(reason),
+            retry_after_ms: None,
         };
         self.receive(get_scheduler(rank), Message::PlanReply(reply));
     }
@@ -212,6 +222,7 @@ impl Harness {
             deployment: Default::default(),
             attempt,
             result: Ok(Arc::new(plan)),
+            retry_after_ms: None,
         };
         self.receive(get_scheduler(rank), Message::PlanReply(reply));
     }
@@ -261,6 +272,7 @@ impl Harness {
             other_versions: Vec::new(),
             resumption: None,
             lease: None,
+            retry_count: Some(0),
             id,
             arrived_at: self.now,
             prompt: Arc::new(create_prompt(&[])),

@@ -10,6 +10,7 @@ mod load_view;
 mod locality;
 mod placement;
 mod real_engine;
+mod retries;
 mod shared_links;
 mod slow_links;
 
@@ -190,14 +191,19 @@ impl Harness {
         )
     }
 
-    /// Returns a plan that no gateway has admitted.
-    fn propose_plan(&mut self, request: &PlanRequest) -> Result<Arc<Plan>, RefusalReason> {
+    fn decide_request(&mut self, request: &PlanRequest) -> Box<Decision> {
         let decision = Decision::new(self.locate_request(request)).into();
-        let PlannerTask::Decide(_, mut decision) =
+        let PlannerTask::Decide(_, decision) =
             self.execute_task(PlannerTask::Decide(get_id(0), decision))
         else {
             unreachable!("a task keeps its kind");
         };
+        decision
+    }
+
+    /// Returns a plan that no gateway has admitted.
+    fn propose_plan(&mut self, request: &PlanRequest) -> Result<Arc<Plan>, RefusalReason> {
+        let mut decision = self.decide_request(request);
         if let (Ok(plan), Some(prices)) = (&mut decision.result, &decision.prices) {
             let lookup = &decision.located.lookup;
             (self.pool).prepare_plan(self.now, request, lookup, prices, &self.workers, plan);

@@ -4,15 +4,18 @@
 //! resource's backlog at a level at which long prompts still fit. Bookings move the backlog at once,
 //! so the loop has no delay and does not oscillate. See journal/cost-model.md.
 
-use kvfleet_protocol::{PlanRequest, RefusalReason, Role, TenantId};
+mod precedence;
+
+use kvfleet_protocol::{MAX_RETRY_AFTER, PlanRequest, Precedence, RefusalReason, Role, TenantId};
 use rand::Rng;
 
 use super::cost::price_utilization;
 use super::counted_costs::CountedCosts;
 use super::demand::{Class, DemandTable, PerResource, Resource};
+use super::retry_forecast::RetryForecast;
 use super::stalled::StalledBudget;
 use crate::planner::context::PlanContext;
-use crate::planner::load::{FleetView, RecentSamples};
+use crate::planner::load::{DecayingRate, FleetView, RecentSamples};
 use crate::planner::{DemandTotals, Explanation, PlannerRng, ShedCause};
 
 /// Beyond the first-token target, an excess of this many typical requests still counts as a burst.
@@ -115,6 +118,9 @@ pub struct Admission {
     counted_costs: CountedCosts,
     excess: PerResource<ExcessDemand>,
     stalled_budget: StalledBudget,
+    retry_forecast: RetryForecast,
+    /// The share of the fleet that admitted retries use.
+    retry_share: DecayingRate,
     prompt_lengths: RecentSamples,
     /// 1 for each admitted request and 0 for each refused one.
     outcomes: RecentSamples,
@@ -154,6 +160,8 @@ impl Admission {
             counted_costs: CountedCosts::default(),
             excess: PerResource::default(),
             stalled_budget: StalledBudget::new(first_token_target),
+            retry_forecast: RetryForecast::default(),
+            retry_share: DecayingRate::new(MAX_RETRY_AFTER.as_secs_f64() / 4.0),
             prompt_lengths: RecentSamples::default(),
             outcomes: RecentSamples::default(),
             refusal_balance: RecentSamples::default(),
@@ -203,8 +211,8 @@ impl Admission {
         }
     }
 
-    /// Counts a new request. Refuses it if the demand that outranks it fills an overloaded resource.
-    pub fn check_new_request(
+    /// Counts a first attempt. Refuses it if the demand that outranks it fills an overloaded resource.
+    fn check_first_attempt(
         &mut self,
         context: &PlanContext,
         demand: &RequestDemand,
@@ -228,11 +236,12 @@ impl Admission {
         }
         let draw = rng.random();
         for resource in Resource::ALL {
-            if !self.is_overloaded(now, resource) {
+            let overload = self.excess[resource as usize].get_overload(now, self.target);
+            if overload == 0.0 {
                 continue;
             }
             let capacity = self.get_capacity(now, context.fleet, resource);
-            let pressure = self.measure_pressure(context, resource, demand.wait_seconds);
+            let pressure = self.measure_pressure(context, resource, demand.wait_seconds, overload);
             let (pool_pressure, reason) = match get_role(resource) {
                 Role::Prefill => (
                     &mut explanation.prefill_pressure,
@@ -326,13 +335,23 @@ impl Admission {
         &mut self,
         context: &PlanContext,
         demand: &RequestDemand,
+        precedence: Precedence,
         is_admitted: bool,
     ) {
         let request = context.request;
         self.subtract_estimated_cost(request);
-        self.add_cost(demand.cost, is_admitted);
+        // Refused retries would count one request's demand many times.
+        if is_admitted || precedence == Precedence::FirstAttempt {
+            self.add_cost(demand.cost, is_admitted);
+        }
         if is_admitted && request.estimate_chain.is_none() {
             (self.counted_costs).insert(request.attempt.request, demand.cost);
+        }
+        if is_admitted {
+            self.record_usage(context, demand);
+        }
+        if precedence > Precedence::FirstAttempt {
+            return;
         }
         if !is_admitted && demand.wait_seconds > 0.0 {
             self.stalled_budget.record_refusal(context.now);
@@ -394,7 +413,10 @@ impl Admission {
                 .is_contended(context, demand.wait_seconds)
             && !self.stalled_budget.has_balance(context.now)
         {
-            true => Err(RefusalReason::PrefillOverload),
+            true => {
+                self.stalled_budget.record_deferral(context.now);
+                Err(RefusalReason::PrefillOverload)
+            }
             false => Ok(()),
         }
     }
@@ -465,15 +487,15 @@ impl Admission {
         worker_count * (1.0 - stalled_share)
     }
 
-    /// Returns the backlog of an overloaded resource over the level at which it is to be held.
+    /// Returns the backlog of a resource over the level at which it is held at `overload`, from 0 to 1.
     fn measure_pressure(
         &self,
         context: &PlanContext,
         resource: Resource,
         wait_seconds: f64,
+        overload: f64,
     ) -> f64 {
         let (now, fleet, excess) = (context.now, context.fleet, &self.excess[resource as usize]);
-        let overload = excess.get_overload(now, self.target);
         let queue_seconds = match resource {
             Resource::PrefillTime => wait_seconds,
             Resource::DecodeMemory if !is_memory_contended(fleet) => 0.0,

@@ -192,6 +192,13 @@ impl DemandTable {
         }
     }
 
+    /// Returns [`Rank::request`] for the last request of `tenant` with `priority`.
+    pub fn get_priority_rank(&self, resource: Resource, tenant: TenantId, priority: i64) -> f64 {
+        let classes = self.tenants.get(&tenant).map_or(&[][..], |classes| classes);
+        let end = classes.partition_point(|demand| demand.class.priority <= priority);
+        self.sum_capped_rates(resource, sum_rates(&classes[..end], resource))
+    }
+
     /// Returns the demand of all tenants, as a number of busy workers.
     pub fn get_total_rate(&self, now: f64, resource: Resource) -> f64 {
         // Only requests cause refreshes, so the rates of an idle fleet decay here.

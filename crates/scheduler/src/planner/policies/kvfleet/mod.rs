@@ -13,6 +13,7 @@ mod link_probe;
 mod paths;
 mod prefill;
 mod reception;
+mod retry_forecast;
 mod routes;
 mod split;
 mod stalled;
@@ -574,15 +575,22 @@ impl Policy for KvfleetPolicy {
             self.admission.replace_estimated_cost(request, &demand);
             return self.place_request(context, &mut options, unsplit, explanation);
         }
-        let result = match self
-            .admission
-            .check_new_request(context, &demand, rng, explanation)
-        {
-            Err(reason) if !request.is_credited => Err(reason),
+        let precedence = self.admission.select_precedence(context);
+        let result = match (self.admission).check_new_request(
+            context,
+            &demand,
+            precedence,
+            rng,
+            explanation,
+        ) {
+            Err(reason) if !request.is_credited => {
+                explanation.retry_after_seconds =
+                    self.admission.book_retry(context, &demand) as f32;
+                Err(reason)
+            }
             _ => self.place_request(context, &mut options, unsplit, explanation),
         };
-        self.admission
-            .record_outcome(context, &demand, result.is_ok());
+        (self.admission).record_outcome(context, &demand, precedence, result.is_ok());
         result
     }
 

@@ -36,6 +36,8 @@ pub struct StalledBudget {
     first_token_target: f64,
     /// Until this time, new requests count as short of prefill even while a worker is idle.
     contention_end_time: f64,
+    /// Until this time, a deferred request counts as waiting.
+    backlog_end_time: f64,
     /// The first and the last time at which each urgent request has asked for the plan that it lacks.
     urgent_requests: FxHashMap<RequestId, (f64, f64)>,
     next_pruning_time: f64,
@@ -48,6 +50,7 @@ impl StalledBudget {
             full_time: 0.0,
             first_token_target,
             contention_end_time: 0.0,
+            backlog_end_time: 0.0,
             urgent_requests: FxHashMap::default(),
             next_pruning_time: 0.0,
         }
@@ -56,6 +59,14 @@ impl StalledBudget {
     /// Records that a new request was refused while every prefill worker had a queue.
     pub fn record_refusal(&mut self, now: f64) {
         self.contention_end_time = now + self.first_token_target;
+    }
+
+    pub fn record_deferral(&mut self, now: f64) {
+        self.backlog_end_time = now + self.first_token_target;
+    }
+
+    pub fn has_backlog(&self, now: f64) -> bool {
+        now < self.backlog_end_time
     }
 
     /// Returns whether the bucket applies. Otherwise stalled requests only use idle time.

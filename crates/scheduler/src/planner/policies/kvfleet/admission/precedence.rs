@@ -1,0 +1,115 @@
+//! Orders new requests by their [`Precedence`]. See journal/client-retries.md.
+//!
+//! Only first attempts count as demand, so no later precedence causes their shedding. Each later one
+//! is admitted up to a lower backlog than the one before it, which leaves the rest to that one.
+
+use kvfleet_protocol::{Precedence, RefusalReason};
+
+use super::super::demand::{PerResource, Resource};
+use super::{Admission, RequestDemand};
+use crate::planner::context::PlanContext;
+use crate::planner::{Explanation, PlannerRng, ShedCause};
+
+/// Retries that use less than this share of the fleet rank as first attempts, so they do not starve.
+const MIN_RETRY_SHARE: f64 = 0.02;
+/// Leaves first attempts over half of the first-token target, and 1% of the decode memory.
+const MAX_RETRY_PRESSURE: f64 = 1.4;
+
+/// Returns the [`Admission::measure_pressure`] up to which a resource has spare capacity for
+/// `precedence`, or `None` if that is shed by its rank instead.
+fn get_max_pressure(precedence: Precedence) -> Option<f64> {
+    match precedence {
+        Precedence::FirstAttempt => None,
+        Precedence::Retry => Some(MAX_RETRY_PRESSURE),
+    }
+}
+
+impl Admission {
+    /// Returns the precedence with which the request is judged. Tenants' shares and priorities go
+    /// before the order of attempts.
+    pub fn select_precedence(&self, context: &PlanContext) -> Precedence {
+        let is_promoted = match context.request.precedence {
+            Precedence::FirstAttempt => false,
+            Precedence::Retry => {
+                self.retry_share.predict_rate(context.now, 0.0) < MIN_RETRY_SHARE
+                    || self.outranks_overload(context)
+            }
+        };
+        match is_promoted {
+            true => Precedence::FirstAttempt,
+            false => context.request.precedence,
+        }
+    }
+
+    /// Returns whether first attempts overload the fleet, but all of the request's tenant and priority fit.
+    fn outranks_overload(&self, context: &PlanContext) -> bool {
+        let (now, request) = (context.now, context.request);
+        let mut is_overloaded = false;
+        for resource in Resource::ALL {
+            let capacity = self.get_capacity(now, context.fleet, resource);
+            if self
+                .demand
+                .get_priority_rank(resource, request.tenant, request.priority)
+                > capacity
+            {
+                return false;
+            }
+            is_overloaded |= self.is_overloaded(now, resource)
+                && self.demand.get_total_rate(now, resource) > capacity;
+        }
+        is_overloaded
+    }
+
+    /// Refuses a new request if the demand that goes before it leaves no room.
+    pub fn check_new_request(
+        &mut self,
+        context: &PlanContext,
+        demand: &RequestDemand,
+        precedence: Precedence,
+        rng: &mut PlannerRng,
+        explanation: &mut Explanation,
+    ) -> Result<(), RefusalReason> {
+        let Some(max_pressure) = get_max_pressure(precedence) else {
+            return self.check_first_attempt(context, demand, rng, explanation);
+        };
+        // Of a resource that first attempts overload, only idle time is spare.
+        let has_room = |resource| {
+            let overload = self.excess[resource as usize].get_overload(context.now, self.target);
+            self.measure_pressure(context, resource, demand.wait_seconds, 1.0)
+                <= max_pressure * (1.0 - overload)
+        };
+        if !self.stalled_budget.has_backlog(context.now) && Resource::ALL.into_iter().all(has_room)
+        {
+            return Ok(());
+        }
+        explanation.shed_cause = Some(ShedCause::Precedence);
+        Err(RefusalReason::OverFairShare)
+    }
+
+    /// Returns the seconds after which a shed request should be retried.
+    pub fn book_retry(&mut self, context: &PlanContext, demand: &RequestDemand) -> f64 {
+        let cost = self.convert_to_pool_seconds(context, demand);
+        self.retry_forecast.book_retry(context.now, cost)
+    }
+
+    /// Counts an admitted request under its own precedence, whichever it was judged with.
+    pub(super) fn record_usage(&mut self, context: &PlanContext, demand: &RequestDemand) {
+        let (now, cost) = (context.now, self.convert_to_pool_seconds(context, demand));
+        match context.request.precedence {
+            Precedence::FirstAttempt => self.retry_forecast.record_first_attempt(now, cost),
+            Precedence::Retry => {
+                (self.retry_share).add_amount(now, cost.into_iter().fold(0.0, f64::max))
+            }
+        }
+    }
+
+    fn convert_to_pool_seconds(
+        &self,
+        context: &PlanContext,
+        demand: &RequestDemand,
+    ) -> PerResource {
+        Resource::ALL.map(|resource| {
+            demand.cost[resource as usize] / self.get_capacity(context.now, context.fleet, resource)
+        })
+    }
+}

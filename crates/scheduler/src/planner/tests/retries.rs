@@ -1,0 +1,89 @@
+//! Retries get spare capacity, a minimum share, and a delay that follows the backlog.
+
+use kvfleet_protocol::Precedence;
+
+use super::*;
+
+/// Offers one prefill worker `first_load` in first attempts of tenant 0 and `retry_load` in retries, for
+/// 100 s. Returns the admitted load of each over the second half.
+fn measure_admitted_loads(
+    first_load: f64,
+    retry_load: f64,
+    tenant: u64,
+    priority: i64,
+) -> [f64; 2] {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let (mut balances, mut admitted_loads) = ([0.0; 2], [0.0; 2]);
+    for step in 0..2000 {
+        harness.advance_time(Duration::from_millis(50));
+        harness.send_report(1, Duration::ZERO, &WorkerReport::default());
+        for (index, load) in [(1, retry_load), (0, first_load)] {
+            balances[index] += load;
+            while balances[index] >= 1.0 {
+                balances[index] -= 1.0;
+                // It computes for one step.
+                let mut request = harness.create_request(harness.request_count, 8000);
+                if index == 1 {
+                    (request.precedence, request.tenant, request.priority) =
+                        (Precedence::Retry, TenantId(tenant), priority);
+                }
+                admitted_loads[index] +=
+                    f64::from(harness.plan(&request).is_ok() && step >= 1000) / 1000.0;
+            }
+        }
+    }
+    admitted_loads
+}
+
+#[test]
+fn retries_fill_the_spare_capacity_and_displace_no_first_attempt() {
+    let [first_load, retry_load] = measure_admitted_loads(0.8, 2.0, 0, 0);
+    assert!(
+        first_load > 0.795 && retry_load > 0.18,
+        "{first_load}, {retry_load}"
+    );
+}
+
+#[test]
+fn retries_keep_a_minimum_share_in_overload() {
+    let [first_load, retry_load] = measure_admitted_loads(2.0, 2.0, 0, 0);
+    assert!(
+        first_load > 0.95 && retry_load > 0.015,
+        "{first_load}, {retry_load}"
+    );
+}
+
+#[test]
+fn a_light_tenant_or_a_better_priority_retries_ahead_of_an_overload() {
+    for (tenant, priority) in [(1, 0), (0, -1)] {
+        let [_, retry_load] = measure_admitted_loads(2.0, 0.2, tenant, priority);
+        assert!(retry_load > 0.195, "tenant {tenant}: {retry_load}");
+    }
+}
+
+#[test]
+fn the_retry_delay_grows_with_the_backlog_and_ends_with_it() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    for _ in 0..2 {
+        harness.advance_time(Duration::from_secs(60));
+        harness.send_report(1, Duration::ZERO, &WorkerReport::default());
+        let delays = Vec::from_iter((0..2000).filter_map(|_| {
+            let mut request = harness.create_request(harness.request_count, 8000);
+            request.precedence = Precedence::Retry;
+            Some(
+                harness
+                    .decide_request(&request)
+                    .explanation
+                    .retry_after_seconds,
+            )
+            .filter(|&seconds| seconds > 0.0)
+        }));
+        // The first 400 need 20 s of prefill.
+        assert!(
+            delays[0] <= 1.0 && (15.0..25.0).contains(&delays[400]),
+            "{}",
+            delays[400]
+        );
+        assert!(delays.iter().all(|&seconds| seconds <= 59.0));
+    }
+}
