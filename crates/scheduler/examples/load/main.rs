@@ -1,6 +1,6 @@
 //! Loads one `kvfleet scheduler` process with synthetic workers and gateways over loopback TCP.
 //!
-//! It fills the index, then measures plan latency in steady state, while 100 workers are lost at
+//! It measures plan latency while the index fills, in steady state, while 100 workers are lost at
 //! once, and while every worker resyncs. Memory and CPU figures need Linux.
 //!
 //! ```sh
@@ -34,7 +34,7 @@ const GATEWAY_COUNT: usize = 4;
 const RATED_WORKER_RATE: f64 = 3.0;
 const LOST_WORKER_COUNT: usize = 100;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Parser)]
 struct Args {
@@ -296,7 +296,6 @@ fn spawn_gateway(gateway: FakeGateway, seed: u64, mut connection: Connection) ->
 #[tokio::main(worker_threads = 8)]
 async fn main() -> Result<()> {
     let args = Args::parse();
-    let target = Target::start(&args)?;
     let (document_count, extents) = documents::distribute_documents(
         args.blocks,
         args.workers.into(),
@@ -308,9 +307,10 @@ async fn main() -> Result<()> {
         "{document_count} documents in {extent_count} extents on {} workers",
         args.workers
     );
+    let started_at = Instant::now();
+    let target = Target::start(&args)?;
     target.wait_until("the scheduler listens", |_| true).await?;
 
-    let started_at = Instant::now();
     let speedup = (args.rate / (RATED_WORKER_RATE * f64::from(args.workers))).max(1.0);
     let (mut inboxes, mut tasks) = (FxHashMap::default(), Vec::new());
     for (port, extents) in (1..).zip(extents) {
@@ -337,13 +337,6 @@ async fn main() -> Result<()> {
         );
         tasks.push(tokio::spawn(worker.run(connection)));
     }
-    let is_settled =
-        |metrics: &Metrics| metrics["queued_events"] < 1000.0 && metrics["index_complete"] == 1.0;
-    let is_full =
-        |metrics: &Metrics| is_settled(metrics) && metrics["index_blocks"] >= args.blocks as f64;
-    target.wait_until("the index is full", is_full).await?;
-    println!("the index was complete after {:.1?}", started_at.elapsed());
-
     let inboxes = Arc::new(inboxes);
     for index in 0..GATEWAY_COUNT as u16 {
         let (_, connection) = target
@@ -359,6 +352,31 @@ async fn main() -> Result<()> {
         let seed = u64::from(args.seed) << 16 | u64::from(index);
         spawn_gateway(gateway, seed, connection)?;
     }
+    let is_settled =
+        |metrics: &Metrics| metrics["queued_events"] < 1000.0 && metrics["index_complete"] == 1.0;
+    let has_share =
+        |metrics: &Metrics, share| metrics["index_blocks"] >= args.blocks as f64 * share;
+    let fill_index = async {
+        let has_admitted = |_: &Metrics| target.samples.lock().unwrap().admission_count > 0;
+        let has_dram = |metrics: &Metrics| has_share(metrics, documents::DRAM_SHARE);
+        let is_full = |metrics: &Metrics| is_settled(metrics) && has_share(metrics, 1.0);
+        for (condition, is_met) in [
+            (
+                "it admits requests",
+                &has_admitted as &dyn Fn(&Metrics) -> bool,
+            ),
+            ("it has as many blocks as DRAM holds", &has_dram),
+            ("its index is complete", &is_full),
+        ] {
+            target.wait_until(condition, is_met).await?;
+            println!(
+                "{:.1?} after the scheduler's start, {condition}",
+                started_at.elapsed()
+            );
+        }
+        Ok(())
+    };
+    target.measure_phase("start", fill_index).await?;
     let sleep = async |seconds| {
         tokio::time::sleep(Duration::from_secs(seconds)).await;
         Ok(())
