@@ -5,7 +5,7 @@
 //! know. CONTRIBUTING.md lists the changes that are compatible within one protocol version.
 
 use serde::de::{DeserializeOwned, IgnoredAny};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 /// Nodes connect only if their versions are equal. An increment rules out a rolling upgrade, so
 /// messages change in compatible ways instead.
@@ -191,25 +191,6 @@ pub fn decode_frame<T: DeserializeOwned>(
         }
         Err(error) => Err(FrameError::Malformed(error.to_string())),
     }
-}
-
-/// Deserializes a list of enum values without those that this build does not know.
-pub(crate) fn skip_unknown_variants<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
-    deserializer: D,
-) -> Result<Vec<T>, D::Error> {
-    #[derive(Deserialize)]
-    #[serde(untagged)]
-    enum Element<T> {
-        Known(T),
-        Unknown(IgnoredAny),
-    }
-    let elements = Vec::<Element<T>>::deserialize(deserializer)?.into_iter();
-    Ok(elements
-        .filter_map(|element| match element {
-            Element::Known(value) => Some(value),
-            Element::Unknown(_) => None,
-        })
-        .collect())
 }
 
 fn check_length(byte_count: usize, max_bytes: usize) -> Result<usize, FrameError> {

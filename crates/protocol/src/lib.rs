@@ -18,6 +18,7 @@ pub mod extent;
 pub mod framing;
 pub mod handover;
 pub mod identifiers;
+mod known_variants;
 pub mod lease;
 pub mod location;
 pub mod message;

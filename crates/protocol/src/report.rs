@@ -209,9 +209,9 @@ pub struct WorkerReport {
     pub echo: Option<PingEcho>,
     pub load: WorkerLoad,
     pub counters: WorkerCounters,
-    #[serde(deserialize_with = "crate::skip_unknown_variants")]
+    #[serde(deserialize_with = "crate::known_variants::skip_unknown_variants")]
     pub updates: Vec<AttemptUpdate>,
-    #[serde(deserialize_with = "crate::skip_unknown_variants")]
+    #[serde(deserialize_with = "crate::known_variants::skip_unknown_variants")]
     pub events: Vec<ExtentEvent>,
     pub fetches: Vec<FetchSample>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
