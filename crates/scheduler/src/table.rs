@@ -81,9 +81,13 @@ impl<T: Default> Shard<T> {
     fn rebuild(&mut self, is_expired: impl Fn(&T) -> bool) {
         let is_kept = |slot: &Slot<T>| slot.hash != 0 && !is_expired(&slot.value);
         let kept_count = self.slots.iter().filter(|slot| is_kept(slot)).count();
-        let slots = (0..kept_count * 150 / Self::MAX_LOAD_PERCENT + 4).map(|_| Slot::default());
+        let slot_count = kept_count * 150 / Self::MAX_LOAD_PERCENT + 4;
+        // The compiler would otherwise allocate zeroed pages. A probe reads such a page before it
+        // writes it, which costs two page faults and a TLB flush on every core of the process.
+        let mut slots = std::hint::black_box(Vec::with_capacity(slot_count));
+        slots.resize_with(slot_count, Slot::default);
         self.entry_count = 0;
-        for slot in std::mem::replace(&mut self.slots, slots.collect()) {
+        for slot in std::mem::replace(&mut self.slots, slots.into()) {
             if is_kept(&slot) {
                 self.insert_slot(slot);
             }

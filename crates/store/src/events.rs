@@ -3,7 +3,9 @@
 //! Schedulers see runs: maximal ranges of one extent with one tier and retention. Events are the
 //! difference between an extent's runs and those last reported, so changes in between coalesce.
 
-use kvfleet_protocol::{BlockClass, BlockRange, ExtentEvent, Tier};
+use std::collections::BinaryHeap;
+
+use kvfleet_protocol::{BlockClass, BlockRange, ExtentEvent, Tier, Timestamp};
 use smallvec::SmallVec;
 
 use crate::extent::{DramState, Extent, count_blocks};
@@ -27,9 +29,11 @@ impl ReportedRun {
 }
 
 /// How far a snapshot has advanced. The default is its start.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct SnapshotCursor {
-    next_id: usize,
+    /// The unsent extents of the snapshot's start, by their last use then. Events report later ones.
+    /// Recent extents get most hits, so a scheduler can serve well long before it has the others.
+    remaining: Option<BinaryHeap<(Option<Timestamp>, ExtentId)>>,
 }
 
 #[derive(Default)]
@@ -76,24 +80,26 @@ impl ChangeLog {
         max_blocks: u32,
         events: &mut Vec<ExtentEvent>,
     ) -> bool {
-        if !self.changed_ids.is_empty() {
-            return cursor.next_id == usize::MAX;
-        }
+        let remaining = cursor.remaining.get_or_insert_with(|| {
+            let extents = table.extents.iter().map(|(id, extent)| {
+                let last_use = extent.spans.iter().map(|span| span.last_use).max();
+                (last_use, id as ExtentId)
+            });
+            extents.collect()
+        });
         let mut block_count = 0;
-        while cursor.next_id < table.extents.capacity() {
-            if let Some(extent) = table.extents.get(cursor.next_id) {
-                if block_count >= max_blocks {
-                    return false;
-                }
+        while self.changed_ids.is_empty()
+            && block_count < max_blocks
+            && let Some((_, id)) = remaining.pop()
+        {
+            if let Some(extent) = table.extents.get(id as usize) {
                 for run in &extent.reported_runs {
                     events.push(extent.build_stored_event(run, run.blocks.start));
                     block_count += count_blocks(&run.blocks);
                 }
             }
-            cursor.next_id += 1;
         }
-        cursor.next_id = usize::MAX;
-        true
+        remaining.is_empty()
     }
 }
 
