@@ -1,0 +1,16 @@
+{{- $name := .Release.Name }}
+apiVersion: v1
+kind: ConfigMap
+metadata: {name: {{ $name }}}
+data:
+  {{- (.Files.Glob "scripts/*").AsConfig | nindent 2 }}
+---
+apiVersion: v1
+kind: Service
+metadata: {name: {{ $name }}, labels: {app: {{ quote $name }}}}
+spec:
+  clusterIP: None
+  # A scheduler becomes ready only after workers have resolved its name and connected.
+  publishNotReadyAddresses: true
+  selector: {app: {{ quote $name }}}
+  ports: [{name: node, port: 7000}, {name: admin, port: 9100}]

@@ -1,0 +1,79 @@
+# Built from the repository's Dockerfile.
+image: kvfleet:0.5.0
+imagePullSecrets: []
+
+# Has config.toml, without scheduler.addresses, and its security.admin_token again as admin-token.
+configSecret: kvfleet-config
+# Has the files that `kvfleet certs` writes.
+certificateSecret: kvfleet-certs
+
+# The labels of a pod's Kubernetes node that become its --zone and --domain. A missing label sets no flag.
+topology:
+  zoneLabel: topology.kubernetes.io/zone
+  # Names a rack or pod with a non-blocking network. Kubernetes has no standard label for it.
+  domainLabel: ""
+
+scheduler:
+  replicas: 3
+  storage: 1Gi
+  storageClassName: ""
+  resources: {requests: {cpu: "2", memory: 1Gi}}
+  nodeSelector: {}
+  tolerations: []
+  extraArgs: []
+  # Secrets whose keys become environment variables.
+  envSecrets: []
+
+gateway:
+  replicas: 2
+  serviceType: ClusterIP
+  resources: {requests: {cpu: "2", memory: 1Gi}}
+  nodeSelector: {}
+  tolerations: []
+  extraArgs: []
+  envSecrets: []
+
+# One StatefulSet for each entry, which overrides workerDefaults. null removes an entry.
+workers:
+  prefill: {role: prefill, replicas: 2}
+  decode: {role: decode, replicas: 3}
+
+workerDefaults:
+  role: auto
+  replicas: 2
+  # How many workers an eviction, such as a node's drain, may stop at once.
+  maxUnavailable: 5%
+  # Each drive is a volume of this size.
+  driveCount: 1
+  storage: 1Gi
+  storageClassName: ""
+  resources: {requests: {cpu: "1", memory: 512Mi}, limits: {memory: 512Mi}}
+  nodeSelector: {}
+  tolerations: []
+  extraArgs: []
+  envSecrets: []
+  # A scaled-away worker hands its blocks over and erases its disk within this time. Other stops take under a minute.
+  terminationGracePeriodSeconds: 3600
+  vllm:
+    # With a model, each worker gets a vLLM server. Otherwise its compute is simulated.
+    model: ""
+    # Needs vLLM and the repository's Python package.
+    image: ""
+    resources: {limits: {nvidia.com/gpu: 1}}
+    extraArgs: []
+    envSecrets: []
+  # Needs KEDA, monitoring.enabled, the role auto, and no other entry in `workers`.
+  autoscaling:
+    enabled: false
+    prometheusUrl: ""
+    maxReplicas: 1000
+    # The fleet is sized so that kvfleet_scheduler_needed_workers is this share of it. `replicas` is the minimum.
+    targetUtilization: 0.9
+
+# A ServiceMonitor and alert rules. Needs the Prometheus Operator.
+monitoring:
+  enabled: false
+  # For the selectors of your Prometheus.
+  labels: {}
+  # The alert on late first tokens compares with this. Keep it equal to requests.first_token_target.
+  firstTokenTargetSeconds: 2

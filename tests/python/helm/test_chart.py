@@ -1,0 +1,217 @@
+"""The Helm chart. `helm`, `prometheus`, `promtool`, `curl` and `jq` must be on PATH."""
+
+import json
+import re
+import socket
+import ssl
+import subprocess
+import time
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import httpx
+import pytest
+import yaml
+from local_pods import ADMIN_TOKEN, API_KEY, LocalPods
+
+CHART = Path(__file__).parents[3] / "deploy/helm/kvfleet"
+ZONE_LABEL, DOMAIN_LABEL = "topology.kubernetes.io/zone", "example.com/rack"
+AUTOSCALING = {"enabled": True, "prometheusUrl": "http://prometheus:9090"}
+ELASTIC_VALUES = {
+    "monitoring": {"enabled": True},
+    "workers": {
+        "prefill": None,
+        "decode": None,
+        "gpu": {
+            "autoscaling": AUTOSCALING,
+            "vllm": {"model": "a/model", "image": "engine", "extraArgs": ["--seed", 1]},
+        },
+    },
+}
+
+
+def run_helm(values, *arguments):
+    return subprocess.run(
+        ["helm", *arguments, CHART, "--namespace=serving", "--values=-"],
+        input=json.dumps(values),
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+
+
+def render_chart(values):
+    lint, result = (
+        run_helm(values, "lint", "--strict"),
+        run_helm(values, "template", "kvfleet"),
+    )
+    assert (lint.returncode, result.returncode) == (0, 0), lint.stdout + result.stderr
+    objects = filter(None, yaml.safe_load_all(result.stdout))
+    return {(value["kind"], value["metadata"]["name"]): value for value in objects}
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 60
+    while True:
+        with suppress(httpx.HTTPError):
+            if condition():
+                return
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+class Fleet(LocalPods):
+    def start_fleet(self):
+        context = ssl.create_default_context(cafile=self.certificates / "ca.pem")
+        self.client = self.stack.enter_context(
+            httpx.Client(verify=context, trust_env=False, timeout=60)
+        )
+        for pod in self.pods.values():
+            self.start_pod(
+                pod, {ZONE_LABEL: "east", DOMAIN_LABEL: f"rack-{pod.name[-1]}"}
+            )
+        for pod in self.pods.values():
+            self.wait_until_ready(pod)
+        pod = self.pods["kvfleet-scheduler-0"]
+        notes = (CHART / "templates/NOTES.txt").read_text()
+        command = notes.split(" -- ")[1].split()
+        assert self.start_command(pod, pod.spec["containers"][0], command).wait() == 0
+
+    def wait_until_ready(self, pod):
+        path = pod.spec["containers"][0]["readinessProbe"]["httpGet"]["path"]
+        wait_until(
+            lambda: self.client.get(f"http://{pod.address}:9100{path}").is_success
+        )
+
+    def read_scheduler(self, path):
+        url = f"http://{self.pods['kvfleet-scheduler-0'].address}:9100{path}"
+        headers = {"Authorization": f"Bearer {ADMIN_TOKEN}"}
+        return self.client.get(url, headers=headers).raise_for_status().json()
+
+    def send_request(self, method, path, body=None):
+        url = f"https://{self.pods['kvfleet-gateway-0'].address}:8000{path}"
+        headers = {"Authorization": f"Bearer {API_KEY}"}
+        return self.client.request(method, url, headers=headers, json=body)
+
+    def complete_prompt(self):
+        body = {"prompt": list(range(5000)), "max_tokens": 2}
+        wait_until(
+            lambda: self.send_request("POST", "/v1/completions", body).is_success
+        )
+
+
+@pytest.fixture(scope="module")
+def fleet(tmp_path_factory):
+    values = {"topology": {"domainLabel": DOMAIN_LABEL}}
+    with ExitStack() as stack:
+        fleet = Fleet(render_chart(values), tmp_path_factory.mktemp("pods"), stack)
+        fleet.start_fleet()
+        yield fleet
+
+
+def test_workers_serve_with_the_locations_of_their_nodes(fleet):
+    fleet.complete_prompt()
+    workers = fleet.read_scheduler("/status")["workers"]
+    assert len(workers) == 5
+    for worker in workers:
+        assert (worker["zone"], worker["domain"]) == (
+            "east",
+            f"rack-{worker['name'][-1]}",
+        )
+
+
+def test_only_a_scaled_away_worker_leaves_the_roster(fleet):
+    pod = fleet.pods["kvfleet-decode-2"]
+    path = "/apis/apps/v1/namespaces/serving/statefulsets/kvfleet-decode"
+    for stateful_set, has_hook_succeeded, is_on_roster in [
+        ({"spec": {"replicas": 3}}, True, True),
+        (None, False, True),
+        ({"spec": {}}, False, True),
+        ({"spec": {"replicas": 2}}, True, False),
+    ]:
+        fleet.api.resources[path] = stateful_set
+        assert (fleet.stop_pod(pod) == 0) == has_hook_succeeded
+        assert (
+            pod.name in fleet.read_scheduler("/deletions")["roster"]
+        ) == is_on_roster
+        if not is_on_roster:
+            wait_until(
+                lambda: fleet.send_request("DELETE", "/v1/cache").status_code == 200
+            )
+        fleet.start_pod(pod, {ZONE_LABEL: "east", DOMAIN_LABEL: "rack-2"})
+        fleet.wait_until_ready(pod)
+        wait_until(lambda: pod.name in fleet.read_scheduler("/deletions")["roster"])
+
+
+def test_the_alerts_and_the_autoscaler_read_existing_series(fleet, tmp_path):
+    objects = render_chart(ELASTIC_VALUES)
+    rules = objects["PrometheusRule", "kvfleet"]["spec"]
+    (trigger,) = objects["ScaledObject", "kvfleet-gpu"]["spec"]["triggers"]
+    (endpoint,) = objects["ServiceMonitor", "kvfleet"]["spec"]["endpoints"]
+    ports = objects["Service", "kvfleet"]["spec"]["ports"]
+    (port,) = [port["port"] for port in ports if port["name"] == endpoint["port"]]
+    secret = endpoint["authorization"]["credentials"]
+    job = {
+        "job_name": "kvfleet",
+        "scrape_interval": "1s",
+        "authorization": {"credentials": fleet.secrets[secret["name"]][secret["key"]]},
+        "static_configs": [
+            {
+                "targets": [f"{pod.address}:{port}" for pod in fleet.pods.values()],
+                "labels": {"namespace": "serving"},
+            }
+        ],
+    }
+    (tmp_path / "rules.yml").write_text(json.dumps(rules))
+    subprocess.run(["promtool", "check", "rules", tmp_path / "rules.yml"], check=True)
+    (tmp_path / "prometheus.yml").write_text(json.dumps({"scrape_configs": [job]}))
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = "{}:{}".format(*listener.getsockname())
+    command = [
+        "prometheus",
+        f"--config.file={tmp_path / 'prometheus.yml'}",
+        f"--storage.tsdb.path={tmp_path / 'samples'}",
+        f"--web.listen-address={address}",
+    ]
+    # Without its threshold, an alert's expression has a value in a healthy fleet too.
+    queries = [
+        re.sub(r" [<=>]+ [\d.]+$", "", rule["expr"])
+        for rule in rules["groups"][0]["rules"]
+    ]
+    fleet.complete_prompt()
+    with ExitStack() as stack:
+        stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        for query in [trigger["metadata"]["query"], *queries]:
+            url = httpx.URL(f"http://{address}/api/v1/query", params={"query": query})
+            wait_until(
+                lambda url=url: (
+                    fleet.client.get(url).raise_for_status().json()["data"]["result"]
+                )
+            )
+
+
+def test_vllm_gets_the_gpu_and_outlives_its_worker():
+    objects = render_chart(ELASTIC_VALUES)
+    assert {name for kind, name in objects if kind == "PodDisruptionBudget"} == {
+        f"kvfleet-{component}" for component in ("scheduler", "gateway", "gpu")
+    }
+    pod = objects["StatefulSet", "kvfleet-gpu"]["spec"]["template"]["spec"]
+    engine = pod["initContainers"][-1]
+    assert engine["restartPolicy"] == "Always"
+    assert engine["resources"]["limits"] == {"nvidia.com/gpu": 1}
+    assert engine["args"][-2:] == ["--seed", "1"]
+    assert json.loads(engine["args"][-3])["kv_connector"] == "KvfleetWorkerConnector"
+    assert {"--engine=vllm", "--role=auto"} <= set(pod["containers"][0]["args"])
+
+
+@pytest.mark.parametrize(
+    ("workers", "expected"),
+    [
+        ({"decode": {"replica": 4}}, "workers.decode.replica is not a key"),
+        ({"decode": {"vllm": {"model": "a/model"}}}, "workers.decode.vllm.image"),
+        ({"decode": {"autoscaling": AUTOSCALING}}, "needs the role auto"),
+        ({"gateway": {"replicas": 1}}, "that name is reserved"),
+    ],
+)
+def test_invalid_values_name_their_key(workers, expected):
+    assert expected in run_helm({"workers": workers}, "template", "kvfleet").stderr
