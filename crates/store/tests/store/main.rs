@@ -13,6 +13,7 @@ mod recovery_fuzz;
 mod released_values;
 mod shares;
 mod small_volume;
+mod snapshots;
 mod support;
 mod torn_writes;
 mod value_sizes;
