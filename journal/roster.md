@@ -115,6 +115,13 @@ some worker is absent anyway. So a fifth of the seeds now end with a rollback of
 A tenth of the seeds then copy running workers, let them write, wait 7 s and start a copy. Another tenth start a new or decommissioned
 worker that reaches no node, and delete what it is given. The checker now reads DRAM too.
 
+| Seeds 0..500, with one drive | False 200s |
+| --- | --- |
+| If a worker caches before it is on the roster | 20 |
+| If only the decommissioned flag is missing | 12 |
+| If writes raise no revision | 15 |
+| With every safeguard | 0 |
+
 ## A removed directory
 
 A worker whose directory was removed fails every write to its log, so it confirms nothing, and `status` advised starting it. It now

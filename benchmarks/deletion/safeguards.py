@@ -159,7 +159,7 @@ SAFEGUARDS = [
     (
         "erase-for-another-cluster",
         STORE,
-        "self.purge.forget_log(); self.invalidate_blocks(self.list_extent_ids()",
+        "self.purge.forget_log(&mut self.drives); self.invalidate_blocks(self.list_extent_ids()",
         "TEXT.into_iter().filter(|_| !REMOVED).collect()",
     ),
     (
@@ -280,4 +280,8 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    try:
+        main()
+    finally:
+        # Cargo would otherwise take the edited crates for current ones.
+        shutil.rmtree(COPY_DIRECTORY, ignore_errors=True)

@@ -45,6 +45,18 @@ pub fn remove_files(directory: &Path) -> io::Result<()> {
     list_files(directory)?.iter().try_for_each(fs::remove_file)
 }
 
+/// Leaves an empty directory in the place of `directory`, as unmounting its drive does.
+pub fn detach_directory(directory: &Path) -> io::Result<()> {
+    fs::rename(directory, directory.with_extension("detached"))?;
+    fs::create_dir(directory)
+}
+
+/// Undoes [`detach_directory`].
+pub fn attach_directory(directory: &Path) -> io::Result<()> {
+    remove_files(directory)?;
+    fs::rename(directory.with_extension("detached"), directory)
+}
+
 /// Overwrites random ranges of every file, and truncates some files.
 pub fn damage_files(directory: &Path, random: &mut impl Rng) -> io::Result<()> {
     for path in list_files(directory)? {

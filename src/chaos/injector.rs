@@ -114,6 +114,10 @@ impl<'a> Injector<'a> {
              `kvfleet decommission`"
         );
         ensure!(
+            script.kind != FaultKind::LoseDrive || self.config.hardware.ssd_count > 1,
+            "--fault {script} needs --set hardware.ssd_count=2 or more"
+        );
+        ensure!(
             script.kind != FaultKind::SlowUplink,
             "--fault {script} is for `simulate`, because a local cluster has no uplinks"
         );
@@ -382,6 +386,7 @@ impl<'a> Injector<'a> {
         effects
     }
 
+    /// Disk faults affect only the first drive of a worker.
     fn get_data_directory(&self, node: usize) -> anyhow::Result<PathBuf> {
         let ProcessEntry { name, data_dir, .. } = &self.processes[node];
         data_dir
@@ -419,6 +424,7 @@ impl<'a> Injector<'a> {
                 proxies.reset_connections(self.processes[node].host)
             }
             (FaultKind::FullDisk, _) => self.set_disk_full(node, true)?,
+            (FaultKind::LoseDrive, _) => disk::detach_directory(&self.get_data_directory(node)?)?,
             (FaultKind::DamageDisk, _) => {
                 disk::damage_files(&self.get_data_directory(node)?, random)?
             }
@@ -454,6 +460,7 @@ impl<'a> Injector<'a> {
                 self.cluster.borrow().send_signal(node, Signal::SIGCONT)
             }
             FaultKind::FullDisk => self.set_disk_full(node, false)?,
+            FaultKind::LoseDrive => disk::attach_directory(&self.get_data_directory(node)?)?,
             FaultKind::KillDamagedDisk => {
                 disk::damage_files(&self.get_data_directory(node)?, &mut random)?
             }
@@ -492,6 +499,6 @@ fn ends_process(kind: FaultKind) -> bool {
     use FaultKind::*;
     matches!(
         kind,
-        Kill | KillOldDisk | KillEmptyDisk | KillDamagedDisk | PowerLoss | Drain
+        Kill | KillOldDisk | KillEmptyDisk | KillDamagedDisk | PowerLoss | Drain | LoseDrive
     )
 }

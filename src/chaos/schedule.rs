@@ -52,6 +52,7 @@ pub(super) const SCHEDULER_DISK_FAULTS: [FaultKind; 3] = [
 /// skipped if no node of that role is idle.
 pub fn generate_faults(
     topology: Topology,
+    ssd_count: usize,
     seed: u64,
     period: Range<Duration>,
     mean_gap: Duration,
@@ -68,6 +69,12 @@ pub fn generate_faults(
         }
         if remaining_cases.is_empty() {
             remaining_cases = list_cases(topology);
+            if ssd_count > 1 {
+                remaining_cases.extend(
+                    [Role::Prefill, Role::Decode]
+                        .map(|role| (FaultKind::LoseDrive, Scope::Roles(vec![role]))),
+                );
+            }
             remaining_cases.shuffle(&mut random);
         }
         let (kind, scope) = remaining_cases.pop().expect("there is at least one case");
@@ -159,7 +166,7 @@ mod tests {
         let mut topology = Topology::new(3, 3, 8, 12);
         let period = Duration::ZERO..Duration::from_secs(600);
         let generate =
-            |seed| generate_faults(topology, seed, period.clone(), Duration::from_secs(5));
+            |seed| generate_faults(topology, 1, seed, period.clone(), Duration::from_secs(5));
         let faults = generate(1);
         assert_eq!(faults, generate(1));
         assert_ne!(faults, generate(2));
@@ -173,7 +180,7 @@ mod tests {
             assert!(faults.iter().any(is_case), "{kind}{text}");
         }
         topology.locations.zones = Some(3);
-        let faults = generate_faults(topology, 1, period, Duration::from_secs(5));
+        let faults = generate_faults(topology, 1, 1, period, Duration::from_secs(5));
         let zone = "prefill-2+prefill-5+decode-0+decode-3+decode-6+decode-9";
         assert!(faults.iter().any(|fault| fault.to_string().contains(zone)));
     }

@@ -14,6 +14,8 @@ use super::addresses::{AddressReservations, get_distinct_address};
 use super::{ClusterManifest, ProcessEntry};
 
 pub const CONFIG_FILE_NAME: &str = "generated-config.toml";
+/// Stands between the name of a worker and the index of a further drive, in the name of its directory.
+pub(super) const DRIVE_SEPARATOR: &str = "-drive-";
 pub(super) const MAX_SCHEDULERS: u32 = 9;
 const MIN_LARGE_FLEET_WORKERS: u32 = 60;
 
@@ -176,6 +178,11 @@ pub fn build_layout(
             let address = reservations.reserve_any_port(host)?;
             let admin_address = reservations.reserve_any_port(host)?;
             let data_dir = (role != Role::Gateway).then(|| state_directory.join(&name));
+            let other_data_dirs = Vec::from_iter(
+                (1..config.hardware.ssd_count)
+                    .filter(|_| role.is_worker())
+                    .map(|drive| state_directory.join(format!("{name}{DRIVE_SEPARATOR}{drive}"))),
+            );
             let subcommand = if role.is_worker() {
                 "worker"
             } else {
@@ -188,7 +195,7 @@ pub fn build_layout(
             if role.is_worker() {
                 add_flag("--role", &role.as_str());
             }
-            if let Some(data_dir) = &data_dir {
+            for data_dir in data_dir.iter().chain(&other_data_dirs) {
                 add_flag("--data-dir", &data_dir.display());
             }
             if role == Role::Auto {
@@ -267,6 +274,7 @@ pub fn build_layout(
                 address,
                 admin_url,
                 data_dir,
+                other_data_dirs,
                 argv,
             });
         }

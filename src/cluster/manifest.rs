@@ -52,6 +52,9 @@ pub struct ProcessEntry {
     pub address: std::net::SocketAddr,
     pub admin_url: String,
     pub data_dir: Option<PathBuf>,
+    /// The directories of a worker's further drives.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_data_dirs: Vec<PathBuf>,
     /// Restarts the node at the same addresses.
     pub argv: Vec<String>,
 }

@@ -3,6 +3,7 @@
 //! That holds if it runs every worker directory of the state directory, and no external worker, one
 //! that another program has started, has joined. It never confirms a log that is known to be lost.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 
 use anyhow::{Context, bail, ensure};
@@ -12,6 +13,7 @@ use kvfleet_protocol::Role;
 use kvfleet_scheduler::deletion::DeletionStatus;
 use tokio::time::{Duration, sleep, timeout};
 
+use super::layout::DRIVE_SEPARATOR;
 use super::{LocalCluster, ProcessEntry};
 
 /// Exists from an external worker's join until a confirmed roster has no such worker. It is outside
@@ -35,12 +37,23 @@ impl LocalCluster {
     pub(super) async fn update_roster(&self) -> anyhow::Result<()> {
         let (manifest, client) = (self.get_manifest(), &self.admin_client);
         let file_path = self.get_state_directory().join(EXTERNAL_WORKERS_FILE_NAME);
-        let mut local_names = self.state_directory.list_worker_names()?;
-        local_names.extend(manifest.get_workers().map(|worker| worker.name.clone()));
+        let running_directories = BTreeSet::from_iter(
+            (manifest.get_workers())
+                .flat_map(|worker| worker.data_dir.iter().chain(&worker.other_data_dirs))
+                .filter_map(|path| Some(path.file_name()?.to_string_lossy().into_owned())),
+        );
+        let local_directories =
+            &self.state_directory.list_worker_directories()? | &running_directories;
+        let mut directory_counts = BTreeMap::<&str, usize>::new();
+        for name in local_directories
+            .iter()
+            .filter_map(|name| name.split(DRIVE_SEPARATOR).next())
+        {
+            *directory_counts.entry(name).or_default() += 1;
+        }
         let has_external_worker = |status: &DeletionStatus| {
-            let local_members =
-                (local_names.iter()).filter(|name| status.roster.binary_search(name).is_ok());
-            local_members.count() < status.roster.len()
+            (status.roster.chunk_by(PartialEq::eq))
+                .any(|entries| Some(&entries.len()) > directory_counts.get(entries[0].as_str()))
         };
         let fetch_status = async |scheduler: &ProcessEntry| {
             let status: DeletionStatus =
@@ -64,7 +77,7 @@ impl LocalCluster {
             return Ok(());
         }
         let mut processes = manifest.processes.iter().zip(&self.children);
-        if local_names.len() > manifest.get_workers().count()
+        if local_directories != running_directories
             || processes.any(|(entry, child)| entry.role != Role::Gateway && child.is_none())
         {
             return Ok(());

@@ -81,7 +81,7 @@ impl StateDirectory {
     }
 
     /// Returns the workers of this and earlier runs whose directories have SSD files.
-    pub fn list_worker_names(&self) -> std::io::Result<BTreeSet<String>> {
+    pub fn list_worker_directories(&self) -> std::io::Result<BTreeSet<String>> {
         let mut names = BTreeSet::new();
         for entry in std::fs::read_dir(&self.path)? {
             let entry = entry?;

@@ -91,7 +91,13 @@ fn select_faults(args: &Args, job: &LoadJob) -> anyhow::Result<Vec<ScriptedFault
     }
     let topology = args.cluster.get_topology();
     let period = get_fault_period(job);
-    let mut faults = generate_faults(topology, args.workload.seed, period, args.fault_gap);
+    let mut faults = generate_faults(
+        topology,
+        job.plan.hardware.ssd_count,
+        args.workload.seed,
+        period,
+        args.fault_gap,
+    );
     faults.retain(|fault| !(args.packet_filter && crate::chaos::needs_proxies(fault.kind)));
     ensure!(
         !faults.is_empty(),

@@ -42,7 +42,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     let states = worker.query_states(Method::GET).await?;
     let is_connected = states.iter().flatten().any(has_connection);
-    let absent_count = (worker.count_directories().await?).saturating_sub(is_connected.into());
+    let absent_count = worker.count_absent_directories(is_connected).await?;
     if absent_count > 0 && args.absent {
         ensure!(
             is_connected || absent_count == 1 || args.force,
@@ -87,18 +87,18 @@ impl NamedWorker<'_> {
         Ok(states)
     }
 
-    async fn count_directories(&self) -> anyhow::Result<usize> {
+    async fn count_absent_directories(&self, is_connected: bool) -> anyhow::Result<usize> {
         let statuses = (self.schedulers)
             .query::<DeletionStatus>(Method::GET, "/deletions")
             .await?;
-        let counts = (statuses.iter().flatten()).map(|status| {
-            status
-                .roster
-                .iter()
-                .filter(|entry| *entry == self.name)
-                .count()
-        });
-        Ok(counts.max().unwrap_or(0))
+        let (mut total_count, mut connected_count) = (0, usize::from(is_connected));
+        for status in statuses.iter().flatten() {
+            let [count, absent_count] = [&status.roster, &status.absent_workers]
+                .map(|names| names.iter().filter(|name| *name == self.name).count());
+            total_count = total_count.max(count);
+            connected_count = connected_count.max(count.saturating_sub(absent_count));
+        }
+        Ok(total_count.saturating_sub(connected_count))
     }
 
     /// With `is_declared_absent`, a connected worker is an error.

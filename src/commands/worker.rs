@@ -9,9 +9,6 @@ use crate::allocator::{collect_heap_periodically, wipe_freed_memory};
 use crate::process::watch_shutdown_signals;
 use crate::reload::reload_on_hangup;
 
-/// Bounds the concurrent SSD jobs. A thread starts only when the others are busy.
-const MAX_BLOCKING_THREADS: usize = 8;
-
 #[derive(clap::Args)]
 pub struct Args {
     /// What computes the answers [default: model.engine]
@@ -33,8 +30,6 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     let config = args.config.load_config()?;
     wipe_freed_memory();
     let runtime = tokio::runtime::Builder::new_current_thread()
-        .max_blocking_threads(MAX_BLOCKING_THREADS)
-        .thread_name("disk")
         .enable_all()
         .build()?;
     runtime.spawn(collect_heap_periodically());

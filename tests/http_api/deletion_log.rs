@@ -1,5 +1,6 @@
 //! A deletion stays in force through restarts, and through old, empty and lost disks.
 
+mod drives;
 mod members;
 mod rollbacks;
 mod roster;

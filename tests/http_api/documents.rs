@@ -64,10 +64,10 @@ pub fn get_data_directory(worker: &Value) -> &Path {
     Path::new(worker["data_dir"].as_str().unwrap())
 }
 
-/// Identifies the model blocks whose bytes are in the worker's files: by the key in their record,
+/// Identifies the model blocks whose bytes are in the directory's files: by the key in their record,
 /// or by those bytes if the record is erased.
-fn list_disk_blocks(worker: &Value) -> Vec<Vec<u8>> {
-    let read_file = |name| std::fs::read(get_data_directory(worker).join(name)).unwrap();
+pub fn list_directory_blocks(directory: &Path) -> Vec<Vec<u8>> {
+    let read_file = |name| std::fs::read(directory.join(name)).unwrap();
     let (bytes, records) = (
         read_file("kvfleet-v2-2048.blocks"),
         read_file("kvfleet-v2-2048.records"),
@@ -80,6 +80,13 @@ fn list_disk_blocks(worker: &Value) -> Vec<Vec<u8>> {
     let get_key = |index: usize| records.get(96 * index..96 * index + 16).filter(is_written);
     slots
         .map(|(index, slot)| get_key(index).unwrap_or(slot).to_vec())
+        .collect()
+}
+
+fn list_disk_blocks(worker: &Value) -> Vec<Vec<u8>> {
+    let others = worker["other_data_dirs"].as_array().into_iter().flatten();
+    (others.chain([&worker["data_dir"]]))
+        .flat_map(|path| list_directory_blocks(path.as_str().unwrap().as_ref()))
         .collect()
 }
 

@@ -113,6 +113,13 @@ pub(crate) fn validate_hardware(
     ] {
         require(value > 0, key, value, "positive")?;
     }
+    let max_count = kvfleet_model::HardwareProfile::MAX_SSD_COUNT;
+    require(
+        (1..=max_count).contains(&hardware.ssd_count),
+        "hardware.ssd_count",
+        hardware.ssd_count,
+        &format!("from 1 to {max_count}"),
+    )?;
     if let Some(budget) = hardware.ssd_drive_writes_per_day {
         require(
             budget > 0.0,

@@ -35,7 +35,10 @@ pub struct HardwareProfile {
     /// Spare DRAM of one worker. It is lowered to at most 80% of the cgroup's or machine's memory.
     #[serde(serialize_with = "serialize_exact_size")]
     pub dram_capacity: ByteSize,
-    /// SSD space of one worker; 0 disables the tier.
+    /// The SSDs of each worker in a local or simulated cluster. Any other worker has one for each
+    /// `--data-dir`.
+    pub ssd_count: usize,
+    /// The space on each SSD; 0 disables the tier.
     #[serde(serialize_with = "serialize_exact_size")]
     pub ssd_capacity: ByteSize,
     /// Link bytes per second, in each direction.
@@ -44,19 +47,19 @@ pub struct HardwareProfile {
         deserialize_with = "deserialize_rate"
     )]
     pub link_rate: ByteSize,
-    /// SSD bytes read per second.
+    /// Bytes that each SSD reads per second.
     #[serde(
         serialize_with = "serialize_exact_size",
         deserialize_with = "deserialize_rate"
     )]
     pub ssd_read_rate: ByteSize,
-    /// SSD bytes written per second.
+    /// Bytes that each SSD writes per second.
     #[serde(
         serialize_with = "serialize_exact_size",
         deserialize_with = "deserialize_rate"
     )]
     pub ssd_write_rate: ByteSize,
-    /// The wear budget: how many times a worker may write `ssd_capacity` in any day. It writes most
+    /// The wear budget: how many times a worker may fill each SSD in any day. It writes most
     /// in the busiest hours. Unlimited by default, because a budget lowers the capacity; set it to the
     /// drive's rating if the drive must last. See journal/wear-budget.md.
     pub ssd_drive_writes_per_day: Option<f64>,
@@ -110,6 +113,7 @@ impl Default for HardwareProfile {
             role_switch_time: Duration::from_secs(10),
             full_bytes_per_token: 35_840,
             dram_capacity: ByteSize::gb(512),
+            ssd_count: 1,
             ssd_capacity: ByteSize::tb(4),
             link_rate: ByteSize::gb(50),
             ssd_read_rate: ByteSize::gb(7),
@@ -122,6 +126,9 @@ impl Default for HardwareProfile {
 }
 
 impl HardwareProfile {
+    /// The highest `ssd_count`.
+    pub const MAX_SSD_COUNT: usize = 64;
+
     /// Returns the real bytes that stand for one full-size byte.
     #[inline]
     pub fn get_scale(&self, model: &ModelConfig) -> f64 {
@@ -134,17 +141,18 @@ impl HardwareProfile {
         let scale = self.get_scale(model);
         let scale_size = |size: ByteSize| size.as_u64() as f64 * scale;
         let scale_rate = |rate: ByteSize| self.rate_limiters.then(|| scale_size(rate));
+        let sum_ssd_rates = |rate| Some(scale_rate(rate)? * self.ssd_count as f64);
         WorkerProfile {
             dram_bytes: scale_size(self.dram_capacity) as u64,
-            ssd_bytes: scale_size(self.ssd_capacity) as u64,
+            ssd_bytes: scale_size(self.ssd_capacity) as u64 * self.ssd_count as u64,
             decode_memory_tokens: self.decode_memory_tokens,
             prefill_tokens_per_second: self.prefill_tokens_per_second,
             prefill_context_tokens: self.prefill_context_tokens,
             decode_step_base: self.decode_step_base,
             decode_step_seconds_per_token: self.decode_step_nanoseconds_per_token * 1e-9,
             link_bytes_per_second: scale_rate(self.link_rate),
-            ssd_read_bytes_per_second: scale_rate(self.ssd_read_rate),
-            ssd_write_bytes_per_second: scale_rate(self.ssd_write_rate),
+            ssd_read_bytes_per_second: sum_ssd_rates(self.ssd_read_rate),
+            ssd_write_bytes_per_second: sum_ssd_rates(self.ssd_write_rate),
             engine: EngineCapabilities::SIMULATED,
         }
     }

@@ -55,8 +55,13 @@ pub struct FollowerState {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct WorkerLogState {
+    /// The first data directory that works.
     pub directory: DataDirectory,
-    /// In the first state: the earlier starts of the directory.
+    /// The others. Each has its own roster entry, and the fields below hold for all.
+    pub other_directories: Vec<WorkerId>,
+    /// The directories that the worker no longer uses. Their entries count as absent.
+    pub lost_directory_count: u32,
+    /// In the first state: the earlier starts of the working directories.
     pub earlier_starts: Vec<DirectoryStart>,
     /// The [`DirectoryStart::revision`] of this start.
     pub start_revision: u64,

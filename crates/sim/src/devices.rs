@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use kvfleet_model::FifoDevice;
 use kvfleet_protocol::Timestamp;
+use kvfleet_store::DriveIndex;
 
 use crate::FaultKind;
 use crate::event::{Event, Packet};
@@ -20,14 +21,16 @@ pub(crate) struct Devices {
     ingress: FifoDevice,
     /// The packets in `ingress`. A packet that arrives as one of them leaves must not overtake it.
     ingress_packet_count: u32,
-    ssd_reads: FifoDevice,
-    ssd_writes: FifoDevice,
+    /// By drive and [`SsdAccess`].
+    ssds: Vec<[FifoDevice; 2]>,
 }
 
 impl Devices {
     /// Returns when the queued SSD jobs end.
     pub fn get_ssd_idle_time(&self) -> Timestamp {
-        (self.ssd_reads.get_busy_until()).max(self.ssd_writes.get_busy_until())
+        (self.ssds.as_flattened().iter())
+            .map(FifoDevice::get_busy_until)
+            .fold(Timestamp::ZERO, Ord::max)
     }
 }
 
@@ -118,6 +121,7 @@ impl<E: PayloadMode> Shard<E> {
     pub(crate) fn queue_ssd_access(
         &mut self,
         node: NodeIndex,
+        drive: DriveIndex,
         access: SsdAccess,
         byte_count: u64,
     ) -> Duration {
@@ -131,10 +135,10 @@ impl<E: PayloadMode> Shard<E> {
         let share = fault.map(|fault| fault.share);
         let duration = self.compute_device_time(byte_count, rate.as_u64(), share);
         let devices = &mut self.get_node_mut(node).devices;
-        let device = match access {
-            SsdAccess::Read => &mut devices.ssd_reads,
-            SsdAccess::Write => &mut devices.ssd_writes,
-        };
+        devices
+            .ssds
+            .resize(devices.ssds.len().max(drive + 1), Default::default());
+        let device = &mut devices.ssds[drive][access as usize];
         let deadline = fault.map_or(Timestamp::MAX, |fault| fault.ends_at);
         device.queue_ssd_access(now, duration.min(device.get_spare_time(now, deadline))) - now
     }

@@ -6,11 +6,12 @@ use std::time::Duration;
 use itertools::Itertools;
 use kvfleet_bench::{Downtime, Fault};
 use kvfleet_protocol::{CacheScope, Role};
-use kvfleet_store::MemoryDisk;
+
 use rand::Rng;
 
 use crate::clients::GatewayStatus;
 use crate::degradation::Degradation;
+use crate::drives::Drives;
 use crate::event::Input;
 use crate::fabric::get_link_index;
 use crate::network::Partition;
@@ -50,7 +51,7 @@ pub(crate) struct FaultState<P> {
     peers: Vec<NodeIndex>,
     is_healed: bool,
     /// The disks of `nodes` as they were at an earlier time.
-    old_disks: Vec<MemoryDisk<P>>,
+    old_disks: Vec<Drives<P>>,
 }
 
 impl<E: PayloadMode> Simulation<E> {
@@ -174,7 +175,7 @@ impl<E: PayloadMode> Simulation<E> {
             FaultStage::Snapshot => {
                 self.faults[index].old_disks = nodes
                     .iter()
-                    .map(|&node| self.get_node(node).disk.clone())
+                    .map(|&node| self.get_node(node).drives.clone())
                     .collect();
             }
             FaultStage::Start => self.start_fault(index),
@@ -289,10 +290,11 @@ impl<E: PayloadMode> Simulation<E> {
                 }
                 FaultKind::Reset => self.break_connections(&[node], |_, _| true),
                 FaultKind::Corrupt => shard.get_node_mut(node).is_corrupting = true,
-                FaultKind::FullDisk => shard.get_node_mut(node).disk.set_full(true),
+                FaultKind::FullDisk => shard.get_node_mut(node).drives.set_full(true),
+                FaultKind::LoseDrive => shard.get_node_mut(node).drives.fail_drive(seed),
                 FaultKind::DamageDisk => shard
                     .get_node_mut(node)
-                    .disk
+                    .drives
                     .damage(seed, DAMAGED_SLOT_SHARE),
                 _ => {}
             }
@@ -351,13 +353,15 @@ impl<E: PayloadMode> Simulation<E> {
                 | FaultKind::Drain
                 | FaultKind::Decommission => {}
                 FaultKind::KillOldDisk | FaultKind::KillEmptyDisk => {
-                    host.disk = old_disks.next().unwrap_or_default();
-                    host.disk.set_full(false);
+                    host.drives = old_disks.next().unwrap_or_default();
+                    host.drives.set_full(false);
+                    host.drives.repair_drives();
                     if kind == FaultKind::KillEmptyDisk {
                         host.saved_role = Role::Auto;
                     }
                 }
-                FaultKind::KillDamagedDisk => host.disk.damage(seed, DAMAGED_SLOT_SHARE),
+                FaultKind::LoseDrive => host.drives.repair_drives(),
+                FaultKind::KillDamagedDisk => host.drives.damage(seed, DAMAGED_SLOT_SHARE),
                 _ => {
                     self.heal_running_node(node, kind);
                     continue;
@@ -373,7 +377,7 @@ impl<E: PayloadMode> Simulation<E> {
         let host = self.get_shard(node).get_node_mut(node);
         match kind {
             FaultKind::Corrupt => host.is_corrupting = false,
-            FaultKind::FullDisk => host.disk.set_full(false),
+            FaultKind::FullDisk => host.drives.set_full(false),
             FaultKind::Unreachable => {
                 (self.network_faults.unreachable_nodes).retain(|&other| other != node);
             }

@@ -9,6 +9,7 @@ mod degradation;
 mod deletion;
 mod devices;
 mod domain_router;
+mod drives;
 mod event;
 mod fabric;
 mod faults;

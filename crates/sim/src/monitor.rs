@@ -78,7 +78,7 @@ impl<E: PayloadMode> Simulation<E> {
                 .map(|worker| worker.get_store());
             let mut owners = stores
                 .flat_map(|store| store.list_owners())
-                .chain(node.disk.list_owners());
+                .chain(node.drives.list_owners());
             owners.any(|owner| deleted_owners.contains(&owner))
         })
     }

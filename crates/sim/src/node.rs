@@ -6,16 +6,17 @@ use std::time::Duration;
 use kvfleet_gateway::requests::{LeaseTask, Output, RequestCounters, RequestManager};
 use kvfleet_model::mix;
 use kvfleet_protocol::{
-    DeletionRequest, Message, NetworkCommand, NetworkEvent, PlanReply, Role, Timestamp, WorkerId,
+    DeletionRequest, Message, NetworkCommand, NetworkEvent, PlanReply, Role, Timestamp,
 };
 use kvfleet_scheduler::Scheduler;
 use kvfleet_scheduler::deletion::{DurableLog, SchedulerMetadata};
-use kvfleet_store::{MemoryDisk, SavedLog, TornWrite};
+use kvfleet_store::{SavedLog, TornWrite};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::clients::GatewayStatus;
 use crate::devices::Devices;
+use crate::drives::Drives;
 use crate::event::{ClientInput, Event, Input, Packet};
 use crate::network::PeerLink;
 use crate::payload_mode::PayloadMode;
@@ -61,7 +62,7 @@ pub(crate) struct Node<E: PayloadMode> {
     pub speed_factor: f64,
     /// The role that an elastic worker starts in, or `Role::Auto` for none.
     pub saved_role: Role,
-    pub disk: MemoryDisk<E::Payload>,
+    pub drives: Drives<E::Payload>,
     /// The process crashes in its next SSD write, of which this part reaches the disk.
     pub next_torn_write: Option<TornWrite>,
     /// The disk of a scheduler.
@@ -98,7 +99,7 @@ impl<E: PayloadMode> Node<E> {
                 1.0
             },
             saved_role: topology.get_role(node),
-            disk: MemoryDisk::default(),
+            drives: Drives::default(),
             next_torn_write: None,
             saved_log: SavedLog::default(),
             past_counters: Vec::new(),
@@ -130,6 +131,7 @@ fn is_frame(message: &Message) -> bool {
 impl<E: PayloadMode> Shard<E> {
     pub(crate) fn restart_node(&mut self, node: NodeIndex) {
         self.stop_node(node);
+        let ssd_count = self.setup.config.hardware.ssd_count;
         let host = self.get_node_mut(node);
         host.incarnation += 1;
         // A paused node without a process collects the results of its last process's jobs.
@@ -137,7 +139,7 @@ impl<E: PayloadMode> Shard<E> {
         host.next_torn_write = None;
         host.drain_phase = DrainPhase::Serving;
         let seed = host.random.random();
-        host.disk.record_start(WorkerId(seed));
+        host.drives.record_start(seed, ssd_count);
         let (config, topology) = (&self.setup.config, self.setup.scenario.topology);
         let role = topology.get_role(node);
         self.get_node_mut(node).process = Some(match role {

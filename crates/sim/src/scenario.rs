@@ -139,8 +139,9 @@ impl fmt::Display for Scenario {
         writeln!(formatter, "{:?}\n{:?}", self.topology, self.network)?;
         writeln!(
             formatter,
-            "DRAM {}, SSD {}, mean output {} tokens, stream interval {:?}, job delay up to {:?}",
+            "DRAM {}, SSD {} x {}, mean output {} tokens, stream interval {:?}, job delay up to {:?}",
             hardware.dram_capacity.display().si(),
+            hardware.ssd_count,
             hardware.ssd_capacity.display().si(),
             model.mean_output_tokens,
             worker.stream_interval,

@@ -41,6 +41,8 @@ pub enum FaultKind {
     FullDisk,
     /// Stored blocks are damaged under the running worker.
     DamageDisk,
+    /// One of each worker's drives fails. At the end it works again, and the worker is killed and restarted.
+    LoseDrive,
     /// The workers reach schedulers, gateways and each other, but no other worker.
     PartitionWorkers,
     /// The workers accept no connection, as with a wrong `--advertise`. Their own connections work.
@@ -136,6 +138,7 @@ impl FaultKind {
                 | Corrupt
                 | FullDisk
                 | DamageDisk
+                | LoseDrive
                 | PartitionWorkers
                 | Unreachable
                 | SlowDisk

@@ -23,6 +23,8 @@ const FAULT_PHASE: Duration = Duration::from_secs(12);
 const CORRELATED_SHARE: f64 = 0.4;
 /// The share of the seeds whose cluster has zones or domains.
 const LOCATED_SHARE: f64 = 0.25;
+/// The share of the seeds whose workers have several drives.
+const MULTI_DRIVE_SHARE: f64 = 0.15;
 /// The faults of nodes for each fault of a domain, and for each fault of a zone.
 const FAULTS_PER_AREA_FAULT: usize = 10;
 /// The longest fault of a seeded scenario.
@@ -78,7 +80,34 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         &mut Xoshiro256PlusPlus::seed_from_u64(mix(!seed)),
         &mut scenario,
     );
+    add_drives(
+        &mut Xoshiro256PlusPlus::seed_from_u64(mix(mix(seed))),
+        &mut scenario,
+    );
     scenario
+}
+
+/// Divides the SSD space of a share of the clusters among several drives, and makes some fail.
+fn add_drives(random: &mut impl Rng, scenario: &mut Scenario) {
+    if !random.random_bool(MULTI_DRIVE_SHARE) {
+        return;
+    }
+    let (hardware, topology) = (&mut scenario.config.hardware, scenario.topology);
+    hardware.ssd_count = pick(random, &[2, 3, 8]);
+    hardware.ssd_capacity.0 /= hardware.ssd_count as u64;
+    for _ in 0..pick(random, &[1, 3, 6]) {
+        let target = FaultTarget::Nodes {
+            names: vec![topology.get_name(random.random_range(topology.get_workers()))],
+            peers: Vec::new(),
+        };
+        scenario.faults.push(generate_timing(
+            random,
+            Duration::ZERO..FAULT_PHASE,
+            FaultKind::LoseDrive,
+            target,
+        ));
+    }
+    scenario.faults.sort_by_key(|fault| fault.trigger);
 }
 
 /// Divides a share of the clusters into zones and domains, and adds faults of those.
@@ -274,7 +303,7 @@ fn generate_faults(
     fault_count: usize,
 ) -> Vec<ScriptedFault> {
     let mut node_kinds = FaultKind::value_variants().to_vec();
-    node_kinds.retain(|&kind| kind != FaultKind::SlowUplink);
+    node_kinds.retain(|&kind| kind != FaultKind::SlowUplink && kind != FaultKind::LoseDrive);
     let mut generate_fault = || {
         let kind = pick(random, &node_kinds);
         let role = if kind == FaultKind::Delete {

@@ -67,10 +67,14 @@ impl<E: PayloadMode> WorkerProcess<E> {
 impl<E: PayloadMode> Shard<E> {
     pub(crate) fn create_worker(&self, node: NodeIndex, role: Role, seed: u64) -> WorkerProcess<E> {
         let (config, host) = (&self.setup.config, self.get_node(node));
+        let config = &mut config.clone();
+        config.hardware.ssd_count = host.drives.0.len();
         let store_options = StoreOptions::new(&config.hardware.scale_to(&config.model), config);
-        let mut recovered = host.disk.recover();
-        recovered.needs_scrub &= !self.is_planted(PlantedBug::SkipScrub);
-        let store = Store::new(store_options, recovered);
+        let mut recovered = host.drives.recover();
+        for disk in &mut recovered {
+            disk.needs_scrub &= !self.is_planted(PlantedBug::SkipScrub);
+        }
+        let store = Store::with_drives(store_options, recovered);
         let is_elastic = self.setup.scenario.topology.is_elastic(node);
         let options = WorkerOptions {
             id: to_node_id(node),
@@ -245,12 +249,18 @@ impl<E: PayloadMode> Shard<E> {
     ) {
         let max_delay = self.setup.scenario.max_job_delay;
         let disk_delay = match &input {
-            Input::SsdRead(job) => {
-                self.queue_ssd_access(node, SsdAccess::Read, job.read.get_byte_count())
-            }
-            Input::SsdWrite(job) => {
-                self.queue_ssd_access(node, SsdAccess::Write, job.get_byte_count())
-            }
+            Input::SsdRead(job) => self.queue_ssd_access(
+                node,
+                job.read.get_drive(),
+                SsdAccess::Read,
+                job.read.get_byte_count(),
+            ),
+            Input::SsdWrite(job) => self.queue_ssd_access(
+                node,
+                job.get_drive(),
+                SsdAccess::Write,
+                job.get_byte_count(),
+            ),
             _ => Default::default(),
         };
         if max_delay.is_zero() && disk_delay.is_zero() {
@@ -296,20 +306,38 @@ impl<E: PayloadMode> Shard<E> {
             Input::FlushOutbound => self.flush_blocked_replies(node, process),
             Input::EngineResult(result) => worker.handle_engine_result(now, result),
             Input::SsdRead(job) => {
-                let blocks = self.get_node(node).disk.read(&job.read);
+                let disk = self
+                    .get_node_mut(node)
+                    .drives
+                    .get_working_disk(job.read.get_drive());
+                let blocks = disk.map_or_else(Vec::new, |disk| disk.read(&job.read));
                 worker.handle_ssd_read(now, *job, blocks);
             }
             Input::SsdWrite(job) => {
-                if let Some(written_part) = self.get_node(node).next_torn_write {
+                let host = self.get_node_mut(node);
+                let Some(disk) = host.drives.get_working_disk(job.get_drive()) else {
+                    worker.handle_drive_failure(now, job.get_drive());
+                    return worker.handle_ssd_write(now, *job, false);
+                };
+                if let Some(written_part) = host.next_torn_write {
                     process.has_crashed = true;
-                    return self.get_node_mut(node).disk.tear_write(&job, written_part);
+                    return disk.tear_write(&job, written_part);
                 }
-                let is_written = self.get_node_mut(node).disk.write(&job).is_ok();
+                let is_written = disk.write(&job).is_ok();
                 worker.handle_ssd_write(now, *job, is_written);
             }
             Input::SsdErasure(job) => {
-                if !self.is_planted(PlantedBug::SkipErasure) {
-                    self.get_node_mut(node).disk.erase(&job);
+                let is_skipped = self.is_planted(PlantedBug::SkipErasure);
+                let Some(disk) = self
+                    .get_node_mut(node)
+                    .drives
+                    .get_working_disk(job.get_drive())
+                else {
+                    worker.handle_drive_failure(now, job.get_drive());
+                    return worker.handle_ssd_erasure(now, *job, false);
+                };
+                if !is_skipped {
+                    disk.erase(&job);
                 }
                 worker.handle_ssd_erasure(now, *job, true);
             }

@@ -50,6 +50,8 @@ fn main() -> anyhow::Result<()> {
         dram_bytes: args.total_size.as_u64(),
         charges_bookkeeping: true,
         ssd_bytes: args.total_size.as_u64(),
+        drive_count: 1,
+        max_outstanding_writes: u32::MAX,
         max_idle_age: std::time::Duration::MAX,
         share_protection: std::time::Duration::ZERO,
         eviction: BlockOrder::Lru,

@@ -13,6 +13,7 @@ type IndexedScope = Option<CacheScope>;
 #[derive(Default)]
 pub(crate) struct Coverage {
     pub log: DeletionLog,
+    /// Without the fields that differ between drives.
     pub identity: LogIdentity,
     /// Lets a deletion visit only the extents of its scope.
     ids_by_scope: BTreeSet<(IndexedScope, ExtentId)>,
@@ -80,8 +81,7 @@ impl Coverage {
     pub fn set_cluster(&mut self, cluster: ClusterId) {
         self.identity = LogIdentity {
             cluster: Some(cluster),
-            first_sequence_number: self.identity.first_sequence_number,
-            starts: std::mem::take(&mut self.identity.starts),
+
             ..LogIdentity::default()
         };
     }

@@ -6,6 +6,7 @@
 use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, DirectoryStart, Timestamp};
 
 use crate::disk::{LogIdentity, LogWrite};
+use crate::drives::DriveIndex;
 use crate::pin::Pin;
 use crate::ssd_space::SizedSlots;
 use crate::store::ReservedBytes;
@@ -17,6 +18,7 @@ pub const MAX_JOB_BYTES: u64 = 16 << 20;
 
 #[derive(Debug)]
 pub struct SsdRead {
+    pub(crate) drive: DriveIndex,
     pub(crate) keys: Vec<BlockKey>,
     pub(crate) slot_bytes: u32,
     pub(crate) first_slot: u32,
@@ -30,6 +32,10 @@ pub struct SsdRead {
 }
 
 impl SsdRead {
+    pub fn get_drive(&self) -> DriveIndex {
+        self.drive
+    }
+
     pub fn get_keys(&self) -> &[BlockKey] {
         &self.keys
     }
@@ -45,6 +51,7 @@ impl SsdRead {
 
 #[derive(Debug)]
 pub struct SsdWrite<P> {
+    pub(crate) drive: DriveIndex,
     pub(crate) keys: Vec<BlockKey>,
     pub(crate) payloads: Vec<P>,
     pub(crate) slot_bytes: u32,
@@ -64,6 +71,10 @@ pub struct SsdWrite<P> {
 }
 
 impl<P> SsdWrite<P> {
+    pub fn get_drive(&self) -> DriveIndex {
+        self.drive
+    }
+
     pub fn get_keys(&self) -> &[BlockKey] {
         &self.keys
     }
@@ -90,6 +101,7 @@ impl<P> SsdWrite<P> {
 /// Erases freed slots and saves new records of the deletion log.
 #[derive(Debug)]
 pub struct SsdErasure {
+    pub(crate) drive: DriveIndex,
     pub(crate) slots: Vec<SizedSlots>,
     /// Occupied slots whose records lack the owner that a request has revealed.
     pub(crate) revealed_owners: Vec<(SizedSlots, BlockOwner)>,
@@ -98,10 +110,13 @@ pub struct SsdErasure {
     pub(crate) log_write: Option<LogWrite<LogIdentity>>,
     /// A new revision to save.
     pub(crate) start: Option<DirectoryStart>,
-    pub(crate) started_at: Timestamp,
 }
 
 impl SsdErasure {
+    pub fn get_drive(&self) -> DriveIndex {
+        self.drive
+    }
+
     pub fn confirms_deletions(&self) -> bool {
         self.log_write.is_some()
     }

@@ -2,13 +2,14 @@
 //!
 //! [`Store`] does the bookkeeping of both tiers and no I/O. It hands out [`SsdRead`],
 //! [`SsdWrite`] and [`SsdErasure`] jobs, which a driver executes on a [`FileDisk`] and the simulator on a
-//! [`MemoryDisk`].
+//! [`MemoryDisk`]. Each job names one of the worker's drives.
 
 mod accounting;
 mod bisection;
 mod bookkeeping;
 mod coverage;
 mod disk;
+mod drives;
 mod events;
 mod extent;
 mod jobs;
@@ -27,8 +28,9 @@ mod wear;
 pub use accounting::StoreCounters;
 pub use disk::{
     DiskError, FileDisk, LogFile, LogIdentity, LogMetadata, LogWrite, MemoryDisk, RecoveredDisk,
-    SavedLog, TornWrite, lock_directory, open_regular_file,
+    SavedLog, TornWrite, is_drive_failure, lock_directory, open_regular_file,
 };
+pub use drives::{DriveIndex, DriveStatus};
 pub use events::SnapshotCursor;
 pub use jobs::{MAX_JOB_BYTES, SsdErasure, SsdRead, SsdWrite};
 pub use options::StoreOptions;

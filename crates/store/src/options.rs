@@ -16,11 +16,15 @@ pub struct StoreOptions {
     pub dram_bytes: u64,
     /// Whether the capacities also cover the bookkeeping of a pool client's values, as in a worker.
     pub charges_bookkeeping: bool,
+    /// The total of all drives, which have equal parts of it.
     pub ssd_bytes: u64,
+    pub drive_count: usize,
+    /// For each drive.
+    pub max_outstanding_writes: u32,
     pub max_idle_age: Duration,
     /// How much longer than plain LRU the blocks of a tenant within its share are kept.
     pub share_protection: Duration,
-    /// The most bytes that are written to the SSD in any `wear_period`.
+    /// The most bytes that are written to each drive in any `wear_period`.
     pub wear_budget_bytes: Option<u64>,
     pub wear_period: Duration,
     pub eviction: BlockOrder,
@@ -29,6 +33,7 @@ pub struct StoreOptions {
 
 impl StoreOptions {
     pub fn new(profile: &WorkerProfile, config: &Config) -> Self {
+        let drive_count = config.hardware.ssd_count;
         Self {
             eviction: config.get_eviction_order(),
             ssd_admission: config.get_admission_order(),
@@ -38,10 +43,18 @@ impl StoreOptions {
             dram_bytes: profile.dram_bytes,
             charges_bookkeeping: true,
             ssd_bytes: profile.ssd_bytes,
-            wear_budget_bytes: (config.hardware.ssd_drive_writes_per_day)
-                .map(|drive_writes| (drive_writes * profile.ssd_bytes as f64) as u64),
+            drive_count,
+            // The second keeps the device busy while the first completes.
+            max_outstanding_writes: 2,
+            wear_budget_bytes: (config.hardware.ssd_drive_writes_per_day).map(|drive_writes| {
+                (drive_writes * profile.ssd_bytes as f64 / drive_count as f64) as u64
+            }),
             wear_period: config.hardware.ssd_wear_period,
         }
+    }
+
+    pub(crate) fn get_drive_bytes(&self) -> u64 {
+        self.ssd_bytes / self.drive_count as u64
     }
 
     /// Returns the time by which the last tier orders its evictions.

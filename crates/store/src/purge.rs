@@ -5,16 +5,19 @@
 //! log. So the saved log never has a record whose blocks are still on the disk. Blocks that a
 //! covered request stores later are never announced or written, and leave with their last pin.
 //! While a scrub runs, rounds erase and save as usual, but confirm nothing.
+//!
+//! An erasure has a job for each drive with work, and succeeds only if all of them do.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kvfleet_protocol::{CacheScope, DirectoryStart, LogBounds, LogVersion, Timestamp};
+use kvfleet_protocol::{BlockOwner, CacheScope, DirectoryStart, LogBounds, LogVersion, Timestamp};
 
 use crate::coverage::Coverage;
 use crate::disk::{LogIdentity, LogWrite};
+use crate::drives::{Drive, DriveIndex, Drives};
 use crate::jobs::SsdErasure;
-use crate::ssd_space::SsdSpace;
+use crate::ssd_space::{SizedSlots, SsdSpace};
 use crate::start_revision::StartRevision;
 use crate::table::ExtentId;
 
@@ -27,16 +30,25 @@ const ERASURE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 struct DeletionRound {
     bounds: LogBounds,
-    log_write: LogWrite<LogIdentity>,
+    log_writes: BTreeMap<DriveIndex, LogWrite<LogIdentity>>,
     awaited_ids: BTreeSet<ExtentId>,
     block_counts: BTreeMap<CacheScope, u64>,
+}
+
+struct RunningErasure {
+    /// The jobs that the driver has not received.
+    queued_jobs: Vec<SsdErasure>,
+    unfinished_drives: BTreeSet<DriveIndex>,
+    has_failed: bool,
+    ends_round: bool,
+    revision: Option<u64>,
+    started_at: Timestamp,
 }
 
 #[derive(Default)]
 pub(crate) struct PurgeState {
     pub start_revision: StartRevision,
     pub has_last_erasure_failed: bool,
-    saved_bounds: LogBounds,
     confirmed_version: LogVersion,
     is_round_requested: bool,
     started_round_count: u64,
@@ -52,17 +64,14 @@ pub(crate) struct PurgeState {
     round: Option<DeletionRound>,
     erasure_due_at: Timestamp,
     erasure_allowed_at: Timestamp,
-    is_erasing: bool,
-    /// Unfinished writes. Their slots may hold covered bytes until they end.
-    write_count: u32,
+    erasure: Option<RunningErasure>,
 }
 
 impl PurgeState {
     /// Nothing is confirmed before the first round, which erases the slots that a crash left.
-    pub fn new(saved_bounds: LogBounds, needs_scrub: bool) -> Self {
+    pub fn new(needs_scrub: bool) -> Self {
         Self {
             first_confirming_round: (!needs_scrub).then_some(0),
-            saved_bounds,
             is_round_requested: true,
             ..Self::default()
         }
@@ -72,15 +81,10 @@ impl PurgeState {
     pub fn allows_write(&self, now: Timestamp) -> bool {
         let is_confirmation_due = now >= self.erasure_allowed_at
             && (self.round.as_ref()).is_some_and(|round| round.awaited_ids.is_empty());
-        !self.is_erasing && !is_confirmation_due
-    }
-
-    pub fn record_write_start(&mut self) {
-        self.write_count += 1;
+        !self.is_erasing() && !is_confirmation_due
     }
 
     pub fn record_write_end(&mut self) {
-        self.write_count -= 1;
         self.start_revision.has_new_writes = true;
     }
 
@@ -96,7 +100,7 @@ impl PurgeState {
 
     pub fn finish_scrub(&mut self) {
         if self.first_confirming_round.is_none() {
-            let is_job_waiting = self.round.is_some() && !self.is_erasing;
+            let is_job_waiting = self.round.is_some() && !self.is_erasing();
             self.first_confirming_round = Some(match is_job_waiting {
                 true => self.started_round_count,
                 false => self.request_round(),
@@ -110,20 +114,16 @@ impl PurgeState {
     }
 
     pub fn is_disk_consistent(&self, ssd_space: &SsdSpace) -> bool {
-        self.is_scrub_finished() && self.write_count == 0 && !self.is_erasure_pending(ssd_space)
+        self.is_scrub_finished() && !self.is_erasure_pending(ssd_space)
     }
 
     pub fn is_erasing(&self) -> bool {
-        self.is_erasing
+        self.erasure.is_some()
     }
 
     /// Has the next erasure save the owner of the extent.
     pub fn record_revealed_owner(&mut self, id: ExtentId) {
         self.revealed_ids.insert(id);
-    }
-
-    pub fn take_revealed_ids(&mut self) -> BTreeSet<ExtentId> {
-        std::mem::take(&mut self.revealed_ids)
     }
 
     pub fn forget_extent(&mut self, id: ExtentId) {
@@ -132,9 +132,18 @@ impl PurgeState {
         }
     }
 
+    /// Stops waiting for the drive's erasure job. [`Self::begin_erasure`] must follow.
+    pub fn forget_drive(&mut self, drive: DriveIndex) {
+        if let Some(erasure) = &mut self.erasure {
+            erasure.queued_jobs.retain(|job| job.drive != drive);
+            erasure.unfinished_drives.remove(&drive);
+        }
+    }
+
     /// Drops the progress in a log that another one replaces.
-    pub fn forget_log(&mut self) {
-        (self.saved_bounds, self.confirmed_version, self.round) = Default::default();
+    pub fn forget_log(&mut self, drives: &mut Drives) {
+        (self.confirmed_version, self.round) = Default::default();
+        (drives.all.iter_mut()).for_each(|drive| drive.saved_bounds = LogBounds::default());
     }
 
     pub fn get_confirmed_version(&self) -> &LogVersion {
@@ -150,17 +159,29 @@ impl PurgeState {
     }
 
     /// Starts a round, unless one is running or the whole log is saved.
-    pub fn start_round(&mut self, coverage: &Coverage) {
+    pub fn start_round(&mut self, coverage: &Coverage, drives: &Drives) {
         let (log, identity) = (&coverage.log, &coverage.identity);
         // An unfinished job may belong to a round that `forget_log` has dropped.
-        if self.round.is_some() || self.is_erasing {
+        if self.round.is_some() || self.is_erasing() {
             return;
         }
-        if std::mem::take(&mut self.is_round_requested) || *log.get_bounds() != self.saved_bounds {
+        if std::mem::take(&mut self.is_round_requested)
+            || drives
+                .iter_working()
+                .any(|(_, drive)| *log.get_bounds() != drive.saved_bounds)
+        {
+            let create_write = |(index, drive): (_, &Drive)| {
+                let identity = LogIdentity {
+                    starts: drive.starts.clone(),
+                    first_sequence_number: drive.first_sequence_number,
+                    ..identity.clone()
+                };
+                (index, LogWrite::new(log, &drive.saved_bounds, identity))
+            };
             self.started_round_count += 1;
             self.round = Some(DeletionRound {
                 bounds: log.get_bounds().clone(),
-                log_write: LogWrite::new(log, &self.saved_bounds, identity.clone()),
+                log_writes: drives.iter_working().map(create_write).collect(),
                 awaited_ids: coverage.get_covered_ids().clone(),
                 block_counts: std::mem::take(&mut self.covered_block_counts),
             });
@@ -172,75 +193,119 @@ impl PurgeState {
     }
 
     pub fn is_erasure_pending(&self, ssd_space: &SsdSpace) -> bool {
-        self.is_erasing
+        self.is_erasing()
             || self.start_revision.is_pending()
             || !self.revealed_ids.is_empty()
             || (self.erasure_due_at == Timestamp::ZERO && ssd_space.has_unerased_slots())
     }
 
+    /// Returns the next job of the running erasure, or of one that is due. `list_owned_slots` returns
+    /// the slots of an extent on a drive.
     pub fn begin_erasure(
         &mut self,
         now: Timestamp,
         ssd_space: &mut SsdSpace,
-        start: Option<&DirectoryStart>,
+        drives: &mut Drives,
+        list_owned_slots: impl Fn(&SsdSpace, ExtentId, DriveIndex) -> Vec<(SizedSlots, BlockOwner)>,
     ) -> Option<SsdErasure> {
-        if self.is_erasing || now < self.erasure_allowed_at {
-            return None;
+        self.end_finished_erasure(now, drives);
+        if let Some(erasure) = &mut self.erasure {
+            return erasure.queued_jobs.pop();
         }
         let round = self.round.as_ref();
         let round = round.filter(|round| round.awaited_ids.is_empty());
-        if round.is_some() && self.write_count > 0 {
+        if now < self.erasure_allowed_at || (round.is_some() && drives.is_writing()) {
             return None;
         }
-        let is_due = round.is_some() || now >= self.erasure_due_at || ssd_space.is_overcommitted();
-        let mut slots = Vec::new();
+        let is_due = round.is_some()
+            || now >= self.erasure_due_at
+            || drives
+                .iter_working()
+                .any(|(index, _)| ssd_space.is_overcommitted(index));
         if is_due {
-            slots = ssd_space.take_unerased_slots();
             self.erasure_due_at = now + ERASURE_INTERVAL;
         }
-        let start = start.and_then(|&start| {
-            let revision = self
-                .start_revision
-                .poll_revision(now, self.write_count > 0)?;
-            Some(DirectoryStart { revision, ..start })
-        });
-        if slots.is_empty() && start.is_none() && round.is_none() && self.revealed_ids.is_empty() {
-            return None;
+        let revision = (drives.has_starts())
+            .then(|| self.start_revision.poll_revision(now, drives.is_writing()))
+            .flatten();
+        let revealed_ids = std::mem::take(&mut self.revealed_ids);
+        let mut queued_jobs = Vec::new();
+        for (index, drive) in drives.iter_working() {
+            let slots = match is_due {
+                true => ssd_space.take_unerased_slots(index),
+                false => Vec::new(),
+            };
+            if !slots.is_empty()
+                || revision.is_some()
+                || round.is_some()
+                || !revealed_ids.is_empty()
+            {
+                queued_jobs.push(SsdErasure {
+                    drive: index,
+                    slots,
+                    // No write begins during the job, so none of these slots can get another block.
+                    revealed_owners: (revealed_ids.iter())
+                        .flat_map(|&id| list_owned_slots(ssd_space, id, index))
+                        .collect(),
+                    log_write: round.map(|round| round.log_writes[&index].clone()),
+                    start: (drive.starts.last().zip(revision))
+                        .map(|(&start, revision)| DirectoryStart { revision, ..start }),
+                });
+            }
         }
-        self.is_erasing = true;
-        Some(SsdErasure {
-            slots,
-            revealed_owners: Vec::new(),
-            log_write: round.map(|round| round.log_write.clone()),
-            start,
+        let unfinished_drives = queued_jobs.iter().map(|job| job.drive).collect();
+        let job = queued_jobs.pop()?;
+        self.erasure = Some(RunningErasure {
+            queued_jobs,
+            unfinished_drives,
+            has_failed: false,
+            ends_round: round.is_some(),
+            revision,
             started_at: now,
-        })
+        });
+        Some(job)
     }
 
     pub fn finish_erasure(
         &mut self,
         now: Timestamp,
         ssd_space: &mut SsdSpace,
+        drives: &mut Drives,
         job: SsdErasure,
         is_executed: bool,
     ) {
-        (self.is_erasing, self.has_last_erasure_failed) = (false, !is_executed);
-        if let Some(start) = job.start {
-            (self.start_revision).finish_revision(start.revision, is_executed);
+        if let Some(erasure) = &mut self.erasure
+            && erasure.unfinished_drives.remove(&job.drive)
+            && !is_executed
+        {
+            erasure.has_failed = true;
+            (job.slots.into_iter()).for_each(|slots| ssd_space.mark_unerased(job.drive, slots));
         }
-        if !is_executed {
-            (job.slots.into_iter()).for_each(|slots| ssd_space.mark_unerased(slots));
-            self.erasure_allowed_at = now + ERASURE_RETRY_DELAY;
-            self.request_erasure();
+        self.end_finished_erasure(now, drives);
+    }
+
+    fn end_finished_erasure(&mut self, now: Timestamp, drives: &mut Drives) {
+        let Some(erasure) = self
+            .erasure
+            .take_if(|erasure| erasure.unfinished_drives.is_empty())
+        else {
             return;
+        };
+        self.has_last_erasure_failed = erasure.has_failed;
+        if let Some(revision) = erasure.revision {
+            (self.start_revision).finish_revision(revision, !erasure.has_failed);
         }
-        self.erasure_allowed_at = now + (now - job.started_at).max(MIN_ERASURE_PAUSE);
-        if let Some(round) = self.round.take_if(|_| job.log_write.is_some()) {
+        if erasure.has_failed {
+            self.erasure_allowed_at = now + ERASURE_RETRY_DELAY;
+            return self.request_erasure();
+        }
+        self.erasure_allowed_at = now + (now - erasure.started_at).max(MIN_ERASURE_PAUSE);
+        if let Some(round) = self.round.take_if(|_| erasure.ends_round) {
             self.last_finished_round = self.started_round_count;
             if self.is_scrub_finished() {
                 self.confirmed_version = round.bounds.end.clone();
             }
-            self.saved_bounds = round.bounds;
+            (drives.all.iter_mut()).for_each(|drive| drive.saved_bounds.clone_from(&round.bounds));
             self.erased_block_counts.extend(round.block_counts);
         }
     }

@@ -68,7 +68,8 @@ impl Queue {
                     && options.get_charged_slot_bytes(compute_slot_bytes(
                         span.block_bytes,
                         options.block_bytes,
-                    )) <= options.ssd_bytes
+                    )) * options.drive_count as u64
+                        <= options.ssd_bytes
             }
             Self::Ssd => is_unpinned && span.is_on_ssd(),
             Self::SsdOnlyValue => {

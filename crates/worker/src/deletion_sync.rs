@@ -28,8 +28,8 @@ pub(crate) struct DeletionSync {
     scheduler_count: usize,
     verified_generation: Option<u32>,
     announced_version: LogVersion,
-    /// The store's start revision, and whether it has a disk error.
-    announced_disk_state: (u64, bool),
+    /// The store's start revision, whether it has a disk error, and its working drives.
+    announced_disk_state: (u64, bool, u32),
     is_decommissioned: bool,
     commands: VecDeque<NetworkCommand>,
 }
@@ -37,7 +37,10 @@ pub(crate) struct DeletionSync {
 impl DeletionSync {
     pub fn new<P: Payload>(store: &mut Store<P>) -> Self {
         store.mark_unverified();
-        Self::default()
+        Self {
+            announced_disk_state: (0, false, store.count_working_drives()),
+            ..Self::default()
+        }
     }
 
     pub fn add_scheduler<P: Payload>(
@@ -54,8 +57,10 @@ impl DeletionSync {
             scheduler,
             stream_due_at: Some(now + VERIFICATION_TIMEOUT),
         });
-        let mut earlier_starts = store.get_identity().starts.clone();
-        earlier_starts.pop();
+        let earlier_starts = (store.iter_directory_starts())
+            .filter_map(<[_]>::split_last)
+            .flat_map(|(_, earlier)| earlier.iter().copied())
+            .collect();
         let worker = WorkerLogState {
             earlier_starts,
             released_roster: store.get_identity().released_roster.clone(),
@@ -114,7 +119,11 @@ impl DeletionSync {
 
     /// Sends the worker's state if it has changed.
     pub fn announce_state<P: Payload>(&mut self, store: &mut Store<P>, is_decommissioned: bool) {
-        let disk_state = (store.get_start_revision(), store.has_disk_error());
+        let disk_state = (
+            store.get_start_revision(),
+            store.has_disk_error(),
+            store.count_working_drives(),
+        );
         if self.announced_version != *store.get_confirmed_version()
             || self.announced_disk_state != disk_state
             || (is_decommissioned && !self.is_decommissioned)
@@ -176,6 +185,11 @@ impl DeletionSync {
     fn get_worker_state<P: Payload>(&self, store: &Store<P>) -> WorkerLogState {
         WorkerLogState {
             directory: store.get_data_directory(),
+            other_directories: (store.iter_directory_starts().skip(1))
+                .filter_map(|starts| Some(starts.last()?.id))
+                .collect(),
+            lost_directory_count: store.get_options().drive_count as u32
+                - store.count_working_drives(),
             start_revision: store.get_start_revision(),
             has_disk_error: store.has_disk_error(),
             verified_generation: self.verified_generation,

@@ -9,7 +9,7 @@ use kvfleet_protocol::{
     FetchRequest, FlowMessage, HandoverMessage, Message, NetworkCommand, NetworkEvent, NodeId,
     Role, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
 };
-use kvfleet_store::{SsdErasure, SsdWrite, Store};
+use kvfleet_store::{DriveIndex, SsdErasure, SsdWrite, Store};
 
 use crate::blocks::{BlockCommand, BlockManager, FetchId, OutboundId, Put, PutError, SsdReadJob};
 use crate::decommission::Decommission;
@@ -261,16 +261,23 @@ impl<E: Engine> Worker<E> {
         self.blocks.get_store_mut().set_fragmented_bytes(byte_count);
     }
 
-    /// The volume of the SSD tier lacks `byte_count` bytes of its reserve.
-    pub fn handle_volume_shortfall(&mut self, now: Timestamp, byte_count: u64) {
+    /// The drive has failed. See [`Store::lose_drive`].
+    pub fn handle_drive_failure(&mut self, now: Timestamp, drive: DriveIndex) {
         self.apply_input(now, |worker| {
-            (worker.blocks.get_store_mut()).shrink_ssd_tier(now, byte_count)
+            worker.blocks.get_store_mut().lose_drive(drive)
         });
     }
 
-    /// The disk has written `byte_count` bytes other than payloads.
-    pub fn handle_metadata_writes(&mut self, byte_count: u64) {
-        (self.blocks.get_store_mut()).record_metadata_writes(byte_count);
+    /// The volume of `drive` lacks `byte_count` bytes of its reserve.
+    pub fn handle_volume_shortfall(&mut self, now: Timestamp, drive: DriveIndex, byte_count: u64) {
+        self.apply_input(now, |worker| {
+            (worker.blocks.get_store_mut()).shrink_ssd_tier(now, drive, byte_count)
+        });
+    }
+
+    /// The drive has written `byte_count` bytes other than payloads.
+    pub fn handle_metadata_writes(&mut self, drive: DriveIndex, byte_count: u64) {
+        (self.blocks.get_store_mut()).record_metadata_writes(drive, byte_count);
     }
 
     pub fn begin_put(

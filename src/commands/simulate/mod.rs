@@ -133,7 +133,7 @@ struct FaultArgs {
     /// kill-damaged-disk, power-loss, pause, drain, partition, partition-outbound,
     /// partition-inbound, reset, corrupt, full-disk, damage-disk, partition-workers, unreachable,
     /// slow-link=2%, packet-loss=5%, slow-disk=5%, stalls=70ms/500ms, delete, decommission,
-    /// slow-uplink=25%. TARGET is names, ranges (decode-0..4) or groups (workers, all, zone-1,
+    /// lose-drive, slow-uplink=25%. TARGET is names, ranges (decode-0..4) or groups (workers, all, zone-1,
     /// domain-4) joined by +, or hot-holder [default duration: 10s]
     #[arg(long = "fault", value_name = "WHEN:KIND:TARGET[:DURATION]")]
     scripts: Vec<ScriptedFault>,

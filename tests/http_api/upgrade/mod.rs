@@ -133,6 +133,17 @@ fn up_keeps_the_cache_and_completes_the_deletion_of_release_0_4_0() {
 }
 
 #[test]
+fn directories_of_release_0_4_0_open_as_one_of_several() {
+    let (directory, flags) = (
+        extract_fixture(),
+        [&FLAGS[..], &["--set=hardware.ssd_count=2"]].concat(),
+    );
+    let cluster = TestCluster::from_process(spawn_up(&directory, &flags), directory);
+    check_hits(&cluster);
+    check_deletion_completes(&cluster);
+}
+
+#[test]
 fn separate_nodes_keep_the_cache_and_complete_the_deletion_of_release_0_4_0() {
     // `up` only provides the nodes' addresses and command lines.
     let mut cluster = TestCluster::start(&FLAGS);

@@ -182,8 +182,9 @@ impl Demand {
     ) -> f64 {
         let scale = rate / self.request_count;
         let read_share = if hardware.rate_limiters {
-            let write_limit = worker_count * get_token_rate(hardware, hardware.ssd_write_rate);
-            let read_limit = worker_count * get_token_rate(hardware, hardware.ssd_read_rate);
+            let ssd_count = worker_count * hardware.ssd_count as f64;
+            let write_limit = ssd_count * get_token_rate(hardware, hardware.ssd_write_rate);
+            let read_limit = ssd_count * get_token_rate(hardware, hardware.ssd_read_rate);
             let written_share = write_limit / (scale * self.missed_tokens.count);
             (written_share.min(read_limit / (scale * self.ssd_tokens.count))).min(1.0)
         } else {

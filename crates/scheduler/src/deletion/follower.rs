@@ -97,6 +97,23 @@ impl Follower {
         })
     }
 
+    /// Yields [`Self::get_worker_id`], and the ids of the worker's other directories.
+    pub fn iter_roster_ids(&self) -> impl Iterator<Item = WorkerId> {
+        let other_ids = self
+            .get_worker_state()
+            .into_iter()
+            .flat_map(|state| &state.other_directories);
+        self.get_worker_id().into_iter().chain(other_ids.copied())
+    }
+
+    fn iter_entries<'a>(
+        &'a self,
+        state: &'a ClusterState,
+    ) -> impl Iterator<Item = &'a RosterEntry> {
+        self.iter_roster_ids()
+            .filter_map(|id| state.roster.get(&id))
+    }
+
     pub fn has_no_directory(&self) -> bool {
         (self.get_worker_state()).is_some_and(|state| state.directory == DataDirectory::Absent)
     }
@@ -134,9 +151,11 @@ impl Follower {
             let cluster = cluster_state.get_cluster_id();
             let state = (self.state.as_ref()).filter(|state| state.cluster == cluster)?;
             let generation = state.worker.as_ref()?.verified_generation?;
-            let entry = cluster_state.roster.get(&self.get_worker_id()?)?;
+
             // A replaced worker counts while it is connected, because it may yet raise its revision.
-            Some(!entry.is_member() && !entry.is_replaced() && entry.generation > generation)
+            Some(self.iter_entries(cluster_state).any(|entry| {
+                !entry.is_member() && !entry.is_replaced() && entry.generation > generation
+            }))
         };
         self.is_decommissioned() || is_removed() == Some(true)
     }
@@ -144,9 +163,10 @@ impl Follower {
     /// Returns the revision at which a later start has replaced this worker. Only a higher revision
     /// shows that it still runs, because any other state may be a delayed message.
     pub fn find_replacement(&self, state: &ClusterState) -> Option<u64> {
-        let entry =
-            (state.roster.get(&self.get_worker_id()?)).filter(|entry| entry.is_replaced())?;
-        Some(entry.replacement?.revision)
+        let entries = self.iter_entries(state).filter(|entry| entry.is_replaced());
+        entries
+            .filter_map(|entry| Some(entry.replacement?.revision))
+            .max()
     }
 
     /// Like [`Self::find_replacement`], but returns each revision once.
@@ -156,15 +176,19 @@ impl Follower {
     }
 
     pub fn save_start_revision(&self, storage: &mut LogStorage) {
-        if let Some((id, state)) = self.get_worker_id().zip(self.get_worker_state())
-            && (storage.get_state().roster.get(&id))
-                .is_some_and(|entry| entry.start_revision < state.start_revision)
-        {
-            let entry = RosterEntry {
-                start_revision: state.start_revision,
-                ..RosterEntry::new(self.name.clone(), 0)
-            };
-            storage.merge_roster_entry(id, entry);
+        let start_revision = self
+            .get_worker_state()
+            .map_or(0, |state| state.start_revision);
+        for id in self.iter_roster_ids() {
+            if (storage.get_state().roster.get(&id))
+                .is_some_and(|entry| entry.start_revision < start_revision)
+            {
+                let entry = RosterEntry {
+                    start_revision,
+                    ..RosterEntry::new(self.name.clone(), 0)
+                };
+                storage.merge_roster_entry(id, entry);
+            }
         }
     }
 
@@ -273,10 +297,13 @@ impl Follower {
     }
 
     pub fn save_confirmed_count(&self, storage: &mut LogStorage, saves_version: bool) {
-        if let Some(id) = self.get_worker_id()
-            && let Some(entry) = storage.get_state().roster.get(&id)
-            && let Some(version) = self.get_confirmed_version(storage.get_state().get_cluster_id())
-        {
+        let Some(version) = self.get_confirmed_version(storage.get_state().get_cluster_id()) else {
+            return;
+        };
+        for id in self.iter_roster_ids() {
+            let Some(entry) = storage.get_state().roster.get(&id) else {
+                continue;
+            };
             let mut entry = RosterEntry {
                 confirmed_count: version.count_records(),
                 // A count of 0 needs no limit, and so no change of the entry.
@@ -295,9 +322,11 @@ impl Follower {
 
     /// Makes the roster say whether this worker may hold blocks.
     pub fn update_roster(&self, storage: &mut LogStorage) {
-        let Some(id) = self.get_worker_id() else {
-            return;
-        };
+        self.iter_roster_ids()
+            .for_each(|id| self.update_entry(id, storage));
+    }
+
+    fn update_entry(&self, id: WorkerId, storage: &mut LogStorage) {
         let entry = storage.get_state().roster.get(&id);
         let current_generation = entry.map_or(0, |entry| entry.generation);
         let generation = match self.get_worker_state() {
@@ -348,12 +377,16 @@ impl Follower {
             }
             return Verification::Pulling;
         }
-        let mut generation = 0;
-        if let (Some(id), Some(state)) = (self.get_worker_id(), self.get_worker_state()) {
-            let entry = storage.get_state().roster.get(&id);
-            generation = entry.map_or(0, |entry| entry.generation & !1);
-            if state.verified_generation.is_none() && !state.is_decommissioned {
-                generation = compute_next_generation(entry);
+        // A join gives all directories of a worker one generation.
+        let entry = self
+            .iter_entries(storage.get_state())
+            .max_by_key(|entry| entry.generation);
+        let mut generation = entry.map_or(0, |entry| entry.generation & !1);
+        if (self.get_worker_state())
+            .is_some_and(|state| state.verified_generation.is_none() && !state.is_decommissioned)
+        {
+            generation = compute_next_generation(entry);
+            for id in self.iter_roster_ids() {
                 storage.merge_roster_entry(id, RosterEntry::new(self.name.clone(), generation));
             }
         }

@@ -81,7 +81,7 @@ impl Followers {
         let entries = state.roster.iter();
         let members = entries.filter_map(|(&id, entry)| entry.is_member().then_some(id));
         let mut ids = BTreeSet::from_iter(members);
-        for id in (self.iter_members(state)).filter_map(|(_, follower)| follower.get_worker_id()) {
+        for id in (self.iter_members(state)).flat_map(|(_, follower)| follower.iter_roster_ids()) {
             ids.remove(&id);
         }
         ids
@@ -105,6 +105,13 @@ impl Followers {
         };
         let mut state = state.clone();
         if let Some(worker) = &mut state.worker {
+            if (follower.get_worker_state()).is_some_and(|previous| {
+                previous.lost_directory_count != worker.lost_directory_count
+            }) {
+                // For the lost directory, this is a disconnection.
+                follower.save_start_revision(&mut replica.storage);
+                follower.save_confirmed_count(&mut replica.storage, true);
+            }
             adopt_released_roster(&follower.name, worker, &mut replica.storage);
             for start in std::mem::take(&mut worker.earlier_starts) {
                 replica.storage.replace_start(start);

@@ -38,12 +38,14 @@ pub struct DeletionStatus {
     pub missing_members: Vec<String>,
     /// The other members that have not saved a change within seconds.
     pub unresponsive_members: Vec<String>,
-    /// The workers that may hold blocks.
+    /// The workers that may hold blocks, once for each data directory.
     pub roster: Vec<String>,
     /// Those of `roster` that are not connected to this scheduler.
     pub absent_workers: Vec<String>,
     /// Those of `roster` that cannot write to their data directories.
     pub disk_error_workers: Vec<String>,
+    /// The connected workers that run without some of their data directories.
+    pub lost_drive_workers: Vec<String>,
     /// Those of `roster` that have not confirmed every accepted deletion.
     pub unconfirmed_workers: Vec<String>,
     pub is_roster_unconfirmed: bool,
@@ -124,6 +126,13 @@ impl DeletionService {
                 .map(|entry| entry.name.to_string())
                 .collect(),
             disk_error_workers: disk_error_workers
+                .map(|follower| follower.name.to_string())
+                .collect(),
+            lost_drive_workers: followers()
+                .filter(|follower| {
+                    (follower.get_worker_state())
+                        .is_some_and(|state| state.lost_directory_count > 0)
+                })
                 .map(|follower| follower.name.to_string())
                 .collect(),
             unconfirmed_workers: confirmations.unconfirmed_workers,

@@ -129,6 +129,8 @@ fn find_deletion_problems(status: &DeletionStatus) -> Vec<String> {
     let refusal =
         (status.obstacle.as_ref()).map(|cause| format!("Deletions are refused: {cause}."));
     let log_problems = [
+describe_nodes("Workers with a lost drive", status.lost_drive_workers.iter().map(|name| (name.as_str(), "serving")))
+.map(|text| format!("{text} Each logs the directory. Repair or replace it, and restart the worker.")),
         (!status.unresponsive_members.is_empty()).then(|| {
             let names = status.unresponsive_members.join(", ");
             format!("These schedulers do not save the deletion log, so check their disks and links: {names}.")

@@ -12,11 +12,12 @@ use kvfleet_protocol::{BlockKey, CacheScope, LogVersion, PlaceholderBlock, Role,
 use kvfleet_store::MemoryDisk;
 
 use super::Cluster;
-use super::disks::{DetachedDisk, DiskHistory};
+use super::drive_history::DetachedDrives;
 use super::requests::Requests;
 use super::restarts::SchedulerRestarts;
 use super::restores::RevertedDeletions;
 use crate::NodeIndex;
+use crate::drives::Drive;
 use crate::worker::SimulatedWorker;
 
 /// The disks are checked at each 200, and this often for blocks that return.
@@ -55,13 +56,12 @@ struct WorkerHistory {
     deleted_count_while_away: usize,
     /// The worker has restarted or rejoined since this many documents were deleted.
     hidden_count: usize,
-    disk: DiskHistory,
 }
 
 #[derive(Default)]
 pub(super) struct Checker {
     pub counts: DeletionCounts,
-    pub detached_disks: Vec<DetachedDisk>,
+    pub detached_drives: Vec<DetachedDrives>,
     /// At some time, most schedulers have lost their disks or were restored from a backup.
     pub is_log_lost: bool,
     /// A log or an answer has reported a loss, although a majority kept its disks.
@@ -220,33 +220,20 @@ impl Checker {
         self.deleted_keys.retain(is_kept);
     }
 
-    pub fn copy_disk_history(&self, cluster: &Cluster, node: NodeIndex) -> DiskHistory {
-        let host = cluster.get_node(node);
-        (self.workers[&node].disk).create_copy(host.process.as_ref().map(|_| host.incarnation))
-    }
-
-    /// Says that the schedulers have had the time to record a write that no copy of the disk has.
-    pub fn record_divergence(&mut self, node: NodeIndex) {
-        self.workers
-            .entry(node)
-            .or_default()
-            .disk
-            .record_divergence();
-    }
-
-    /// Puts a disk into its worker, and keeps checking the one that it replaces.
-    pub fn attach_disk(&mut self, cluster: &mut Cluster, mut disk: DetachedDisk) {
-        let (node, history) = (
-            disk.node,
-            &mut self.workers.entry(disk.node).or_default().disk,
-        );
-        std::mem::swap(&mut cluster.get_node_mut(node).disk, &mut disk.disk);
-        std::mem::swap(history, &mut disk.history);
-        disk.disk.set_full(false);
-        self.detached_disks.push(disk);
-        for detached in &mut self.detached_disks {
-            if detached.node == node && detached.history.is_backup_of(history) {
-                detached.history.current_since = Timestamp::MAX;
+    /// Puts drives into their worker, and keeps checking those that they replace.
+    pub fn attach_drives(&mut self, cluster: &mut Cluster, mut detached: DetachedDrives) {
+        let attached = &mut cluster.get_node_mut(detached.node).drives;
+        std::mem::swap(attached, &mut detached.drives);
+        attached.set_full(false);
+        attached.repair_drives();
+        self.detached_drives.push(detached);
+        for drive in (self.detached_drives.iter_mut()).flat_map(|detached| &mut detached.drives.0) {
+            if attached
+                .0
+                .iter()
+                .any(|other| drive.history.is_backup_of(&other.history))
+            {
+                drive.history.current_since = Timestamp::MAX;
             }
         }
     }
@@ -329,10 +316,10 @@ impl Checker {
     }
 
     /// After a 200 or a 202, a worker that has restarted or rejoined serves no covered block.
-    fn check_stores(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
+    fn check_stores(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
         let schedulers = cluster.setup.scenario.topology.get_nodes(Role::Scheduler);
         for (&node, history) in &mut self.workers {
-            let host = cluster.get_node(node);
+            let (now, host) = (cluster.now, cluster.get_node_mut(node));
             if std::mem::replace(&mut history.incarnation, host.incarnation) != host.incarnation {
                 history.hidden_count = self.deleted_keys.len();
             }
@@ -345,9 +332,9 @@ impl Checker {
                 .get_worker()
                 .is_some_and(|worker| worker.get_store().is_verified())
             {
-                history
-                    .disk
-                    .record_verification(cluster.now, host.incarnation);
+                for drive in host.drives.0.iter_mut().filter(|drive| !drive.has_failed) {
+                    drive.history.record_verification(now);
+                }
             }
             let mut hidden_keys =
                 (self.deleted_keys[..history.hidden_count].iter()).map(|(_, key)| key);
@@ -364,10 +351,15 @@ impl Checker {
 
     /// From a 200 on, no worker has a covered document in DRAM, even if no scheduler knows that worker.
     fn check_memory(&self, cluster: &Cluster) -> anyhow::Result<()> {
-        for (&node, history) in &self.workers {
+        for &node in self.workers.keys() {
             let host = cluster.get_node(node);
             let mut keys = (self.complete_deletions.iter())
-                .filter(|(_, deletion)| history.disk.current_since <= deletion.sent_at)
+                .filter(|(_, deletion)| {
+                    host.drives
+                        .0
+                        .iter()
+                        .all(|drive| drive.history.current_since <= deletion.sent_at)
+                })
                 .flat_map(|(_, deletion)| &deletion.keys);
             ensure!(
                 !(host.get_worker()).is_some_and(|worker| keys.any(|&key| is_served(worker, key))),
@@ -380,11 +372,17 @@ impl Checker {
 
     /// From a 200 on, no covered block is on a disk that has been current since the deletion was sent.
     fn check_disks(&self, cluster: &Cluster) -> anyhow::Result<()> {
-        let attached = (self.workers.iter())
-            .map(|(&node, history)| (node, &history.disk, &cluster.get_node(node).disk));
-        let detached = (self.detached_disks.iter())
-            .map(|detached| (detached.node, &detached.history, &detached.disk));
-        for (node, history, disk) in attached.chain(detached) {
+        let attached = self
+            .workers
+            .keys()
+            .map(|&node| (node, &cluster.get_node(node).drives));
+        let detached = self
+            .detached_drives
+            .iter()
+            .map(|detached| (detached.node, &detached.drives));
+        let drives = (attached.chain(detached))
+            .flat_map(|(node, drives)| drives.0.iter().map(move |drive| (node, drive)));
+        for (node, Drive { disk, history, .. }) in drives {
             let stored_ids = list_content_ids(disk);
             let is_stored = |key| stored_ids.contains(&get_content_id(key));
             let deletions = self.complete_deletions.iter().map(|(_, deletion)| deletion);

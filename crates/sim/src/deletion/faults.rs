@@ -1,18 +1,21 @@
 //! The faults of a deletion seed, and the operator's actions.
 
+mod drives;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kvfleet_protocol::{LogVersion, PlaceholderBlock, Role, Timestamp};
 use kvfleet_scheduler::deletion::{DeletionService, SchedulerMetadata};
-use kvfleet_store::{MemoryDisk, SavedLog, TornWrite};
+use kvfleet_store::{SavedLog, TornWrite};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::Cluster;
 use super::checker::{Checker, list_content_ids};
-use super::disks::{DetachedDisk, DiskHistory};
+use super::drive_history::DetachedDrives;
+use crate::drives::Drives;
 use crate::event::Input;
 use crate::network::{Partition, PeerLink};
 use crate::node::{Node, Process};
@@ -81,16 +84,16 @@ enum FaultEnd {
     /// With the partition's `fault_index`.
     Heal(usize),
     FreeVolume(NodeIndex),
+    RepairDrives(NodeIndex),
 }
 
-type Disks = (MemoryDisk<PlaceholderBlock>, SavedLog<SchedulerMetadata>);
+type Disks = (Drives<PlaceholderBlock>, SavedLog<SchedulerMetadata>);
 
 /// The disks of all nodes at one time.
 struct Backup {
     copied_at: Timestamp,
     unlisted_schedulers: BTreeSet<NodeIndex>,
     disks: Vec<Disks>,
-    histories: BTreeMap<NodeIndex, DiskHistory>,
 }
 
 pub(super) struct Faults {
@@ -101,6 +104,8 @@ pub(super) struct Faults {
     copies: Vec<Backup>,
     /// The workers that have had several disks. An operator declares no other worker's disk destroyed.
     replaced_workers: BTreeSet<NodeIndex>,
+    /// A drive may be on the roster under the name of its earlier worker.
+    has_moved_drive: bool,
     /// The schedulers that have not caught up since they got an old or empty disk.
     recovering_schedulers: BTreeSet<NodeIndex>,
     /// The length of the list of schedulers is between this and their number.
@@ -150,6 +155,7 @@ impl Faults {
             ends: BTreeMap::new(),
             copies: Vec::new(),
             replaced_workers: BTreeSet::new(),
+            has_moved_drive: false,
             recovering_schedulers: BTreeSet::new(),
         };
         faults.change_schedulers(cluster);
@@ -203,15 +209,15 @@ impl Faults {
             Action::Partition | Action::Disconnect => {
                 self.split_nodes(cluster, checker.counts.fault_count as usize, action);
             }
-            Action::CopyDisks => self.copy_disks(cluster, checker),
+            Action::CopyDisks => self.copy_disks(cluster),
             Action::OldDisk | Action::EmptyDisk => {
                 self.replace_disk(cluster, checker, node, action)
             }
             Action::DetachedDisk => {
-                if let Some(index) = (0..checker.detached_disks.len()).choose(&mut self.random) {
-                    let disk = checker.detached_disks.swap_remove(index);
+                if let Some(index) = (0..checker.detached_drives.len()).choose(&mut self.random) {
+                    let disk = checker.detached_drives.swap_remove(index);
                     self.kill_node(cluster, disk.node);
-                    checker.attach_disk(cluster, disk);
+                    checker.attach_drives(cluster, disk);
                 }
             }
             Action::Decommission => {
@@ -250,10 +256,10 @@ impl Faults {
                     (cluster.now, cluster.setup.config.model.get_block_bytes());
                 let is_paused = cluster.faults.paused_nodes.contains(&node);
                 let host = cluster.get_node_mut(node);
-                host.disk.set_full(true);
+                host.drives.set_full(true);
                 if !is_paused && let Some(Process::Worker(process)) = &mut host.process {
                     let byte_count = self.random.random_range(1..8) * block_bytes;
-                    process.worker.handle_volume_shortfall(now, byte_count);
+                    process.worker.handle_volume_shortfall(now, 0, byte_count);
                     cluster.ready_inputs.push_back((node, Input::Timeout));
                 }
                 self.schedule_end(cluster, FaultEnd::FreeVolume(node));
@@ -272,7 +278,11 @@ impl Faults {
                     cluster.faults.paused_nodes.retain(|&paused| paused != node);
                     cluster.resume_node(node);
                 }
-                FaultEnd::FreeVolume(node) => cluster.get_node_mut(node).disk.set_full(false),
+                FaultEnd::FreeVolume(node) => cluster.get_node_mut(node).drives.set_full(false),
+                FaultEnd::RepairDrives(node) => {
+                    cluster.get_node_mut(node).drives.repair_drives();
+                    cluster.restart_node(node);
+                }
                 FaultEnd::Heal(index) => cluster
                     .faults
                     .partitions
@@ -298,8 +308,11 @@ impl Faults {
 
     /// Destroys the detached disks, and tells the schedulers so.
     pub fn declare_losses(&self, cluster: &mut Cluster, checker: &mut Checker) {
-        checker.detached_disks.clear();
+        checker.detached_drives.clear();
         for node in self.topology.get_nodes(Role::Scheduler) {
+            if self.has_moved_drive && !self.reaches_every_worker(cluster, node) {
+                continue;
+            }
             let Some(service) = get_service(cluster, node) else {
                 continue;
             };
@@ -333,7 +346,7 @@ impl Faults {
             return;
         };
         if service.get_status().is_roster_unconfirmed {
-            checker.detached_disks.clear();
+            checker.detached_drives.clear();
         }
         service.confirm_roster();
     }
@@ -349,43 +362,62 @@ impl Faults {
             [(worker, scheduler), (scheduler, worker)]
                 .into_iter()
                 .all(has_link)
-                && (cluster.get_node(worker).disk.list_keys().next().is_none()
+                && cluster
+                    .get_node(worker)
+                    .drives
+                    .0
+                    .iter()
+                    .all(|drive| !drive.has_failed)
+                && (cluster.get_node(worker).drives.list_keys().next().is_none()
                     || get_service(cluster, scheduler)
                         .is_some_and(|service| service.find_connected_worker(&name).is_some()))
         })
     }
 
-    fn copy_disks(&mut self, cluster: &Cluster, checker: &Checker) {
+    fn copy_disks(&mut self, cluster: &Cluster) {
         let hosts = (0..self.topology.get_node_count()).map(|node| cluster.get_node(node));
         let copy_disks = |host: &Node<_>| {
-            let mut disk = host.disk.clone();
-            disk.set_full(false);
-            (disk, host.saved_log.clone())
+            let mut drives = host.drives.clone();
+            for drive in &mut drives.0 {
+                drive.history.record_copy(host.process.is_some());
+            }
+            (drives, host.saved_log.clone())
         };
         self.copies.push(Backup {
             copied_at: cluster.now,
             unlisted_schedulers: cluster.unlisted_schedulers.clone(),
             disks: hosts.map(copy_disks).collect(),
-            histories: (self.topology.get_workers())
-                .map(|node| (node, checker.copy_disk_history(cluster, node)))
-                .collect(),
         });
     }
 
-    pub fn replace_backups(&mut self, cluster: &Cluster, checker: &Checker) {
+    pub fn replace_backups(&mut self, cluster: &Cluster) {
         self.copies.clear();
-        self.copy_disks(cluster, checker);
+        self.copy_disks(cluster);
     }
 
-    /// Returns the workers whose disks have a block that the last backup lacks.
-    pub fn list_diverged_workers(&self, cluster: &Cluster) -> Vec<NodeIndex> {
-        let has_diverged = |&node: &NodeIndex| {
-            self.copies.last().is_some_and(|backup| {
-                !list_content_ids(&cluster.get_node(node).disk)
-                    .is_subset(&list_content_ids(&backup.disks[node].0))
-            })
-        };
-        self.topology.get_workers().filter(has_diverged).collect()
+    /// Returns the workers' drives that have a block which the last backup lacks.
+    pub fn list_diverged_drives(&self, cluster: &Cluster) -> Vec<(NodeIndex, usize)> {
+        let mut diverged = Vec::new();
+        for node in self.topology.get_workers() {
+            let copies = self
+                .copies
+                .last()
+                .into_iter()
+                .flat_map(|backup| &backup.disks[node].0.0);
+            for (index, (drive, copy)) in cluster
+                .get_node(node)
+                .drives
+                .0
+                .iter()
+                .zip(copies)
+                .enumerate()
+            {
+                if !list_content_ids(&drive.disk).is_subset(&list_content_ids(&copy.disk)) {
+                    diverged.push((node, index));
+                }
+            }
+        }
+        diverged
     }
 
     /// Kills a worker, and restarts it on its disk's copy in the last backup.
@@ -429,8 +461,8 @@ impl Faults {
     }
 
     /// Makes the only backup, and restarts the workers, so that the backup lacks their joins.
-    pub fn prepare_rollback(&mut self, cluster: &mut Cluster, checker: &Checker) {
-        self.replace_backups(cluster, checker);
+    pub fn prepare_rollback(&mut self, cluster: &mut Cluster) {
+        self.replace_backups(cluster);
         (self.topology.get_workers()).for_each(|node| cluster.restart_node(node));
     }
 
@@ -487,23 +519,11 @@ impl Faults {
         node: NodeIndex,
         backup: Option<&Backup>,
     ) {
-        let (disk, history) = backup
-            .map(|backup| {
-                (
-                    backup.disks[node].0.clone(),
-                    backup.histories[&node].clone(),
-                )
-            })
+        let drives = backup
+            .map(|backup| backup.disks[node].0.clone())
             .unwrap_or_default();
         self.replaced_workers.insert(node);
-        checker.attach_disk(
-            cluster,
-            DetachedDisk {
-                node,
-                history,
-                disk,
-            },
-        );
+        checker.attach_drives(cluster, DetachedDrives { node, drives });
     }
 
     /// The cube gives mostly brief faults, which race with the protocol, and some that outlast a truncation.

@@ -6,7 +6,7 @@
 
 mod caching;
 mod checker;
-mod disks;
+mod drive_history;
 mod faults;
 #[cfg(test)]
 mod regression_seeds;
@@ -36,6 +36,7 @@ use crate::shard::{Setup, Shard};
 use crate::{PlantedBug, Scenario, Topology};
 use checker::Checker;
 pub use checker::DeletionCounts;
+pub(crate) use drive_history::DriveHistory;
 use faults::{Faults, WEIGHTED_ACTIONS, WeightedActions};
 pub(crate) use requests::Response;
 
@@ -66,13 +67,17 @@ pub fn run_deletion_seed(
     seed: u64,
     planted_bug: Option<PlantedBug>,
 ) -> anyhow::Result<DeletionCounts> {
-    run_seed_with_actions(seed, planted_bug, WEIGHTED_ACTIONS)
+    // A generator of its own leaves the seeds with one drive as they are.
+    let drive_random = &mut Xoshiro256PlusPlus::seed_from_u64(!seed);
+    let ssd_count = planted_bug.map_or(pick(drive_random, &[1, 1, 1, 2, 3]), |_| 1);
+    run_seed_with_actions(seed, planted_bug, WEIGHTED_ACTIONS, ssd_count)
 }
 
 fn run_seed_with_actions(
     seed: u64,
     planted_bug: Option<PlantedBug>,
     weighted_actions: WeightedActions,
+    ssd_count: usize,
 ) -> anyhow::Result<DeletionCounts> {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
     let mut scenario = Scenario {
@@ -84,6 +89,8 @@ fn run_seed_with_actions(
         scenario.config.hardware.ssd_capacity = ByteSize::gb(2);
         scenario.config.pool.max_idle_age = Duration::from_secs(3600);
     }
+    scenario.config.hardware.ssd_count = ssd_count;
+    scenario.config.hardware.ssd_capacity.0 /= ssd_count as u64;
     let mut cluster = create_cluster(scenario)?;
     let mut run = DeletionRun {
         checker: Checker::new(&cluster),
@@ -158,6 +165,10 @@ impl DeletionRun {
                 self.faults
                     .start_fault(&mut self.cluster, &mut self.checker);
             }
+            if self.cluster.setup.config.hardware.ssd_count > 1 && self.random.random_bool(0.01) {
+                self.faults
+                    .start_drive_fault(&mut self.cluster, &mut self.checker);
+            }
             self.run_step()?;
         }
         Ok(())
@@ -168,7 +179,7 @@ impl DeletionRun {
         if !self.random.random_bool(0.2) {
             return Ok(());
         }
-        (self.faults).prepare_rollback(&mut self.cluster, &self.checker);
+        (self.faults).prepare_rollback(&mut self.cluster);
         self.repeat_operation(Self::store_document)?;
         (self.faults).roll_back_majority(&mut self.cluster, &mut self.checker);
         self.repeat_operation(Self::request_deletion)?;
@@ -180,11 +191,15 @@ impl DeletionRun {
         if !self.random.random_bool(0.1) {
             return Ok(());
         }
-        self.faults.replace_backups(&self.cluster, &self.checker);
+        self.faults.replace_backups(&self.cluster);
         self.repeat_operation(Self::store_document)?;
-        let diverged_workers = self.faults.list_diverged_workers(&self.cluster);
+        let diverged_drives = self.faults.list_diverged_drives(&self.cluster);
         self.run_steps(WRITE_RECORDING_TIME)?;
-        (diverged_workers.into_iter()).for_each(|node| self.checker.record_divergence(node));
+        for (node, index) in diverged_drives {
+            self.cluster.get_node_mut(node).drives.0[index]
+                .history
+                .record_divergence();
+        }
         (self.faults).start_last_copy(&mut self.cluster, &mut self.checker);
         self.repeat_operation(Self::request_deletion)?;
         self.recover()

@@ -22,7 +22,7 @@ const FROZEN_ACTIONS: WeightedActions = &[
 ];
 
 fn check_seed(seed: u64) {
-    if let Err(error) = run_seed_with_actions(seed, None, FROZEN_ACTIONS) {
+    if let Err(error) = run_seed_with_actions(seed, None, FROZEN_ACTIONS, 1) {
         panic!("seed {seed}: {error:#}");
     }
 }

@@ -1,7 +1,10 @@
 //! Follows the deletions that a restored backup may lack. One is exempt only while no disk has its record.
 
+use std::collections::BTreeSet;
+
 use anyhow::ensure;
-use kvfleet_protocol::{DeletionLog, Role, Timestamp};
+use kvfleet_protocol::{DeletionLog, PlaceholderBlock, Role, Timestamp};
+use kvfleet_store::MemoryDisk;
 
 use super::Cluster;
 use super::checker::{OpenDeletion, get_content_id, is_served, list_content_ids};
@@ -24,7 +27,17 @@ impl RevertedDeletion {
 
     fn iter_recording_workers(&self, cluster: &Cluster) -> impl Iterator<Item = NodeIndex> {
         (cluster.setup.scenario.topology.get_workers())
-            .filter(|&node| self.is_recorded(cluster.get_node(node).disk.get_deletion_log()))
+            .filter(|&node| self.iter_recording_disks(cluster, node).next().is_some())
+    }
+
+    fn iter_recording_disks<'a>(
+        &self,
+        cluster: &'a Cluster,
+        node: NodeIndex,
+    ) -> impl Iterator<Item = &'a MemoryDisk<PlaceholderBlock>> {
+        (cluster.get_node(node).drives.0.iter())
+            .filter(|drive| !drive.has_failed && self.is_recorded(drive.disk.get_deletion_log()))
+            .map(|drive| &drive.disk)
     }
 }
 
@@ -74,7 +87,11 @@ impl RevertedDeletions {
             let deletion = &reverted.deletion;
             for node in reverted.iter_recording_workers(cluster) {
                 let host = cluster.get_node(node);
-                let stored_ids = list_content_ids(&host.disk);
+                let stored_ids = BTreeSet::from_iter(
+                    reverted
+                        .iter_recording_disks(cluster, node)
+                        .flat_map(list_content_ids),
+                );
                 let request_keys = (deletion.request_indices.iter())
                     .flat_map(|&index| requests.iter_own_keys(index));
                 ensure!(

@@ -103,14 +103,14 @@ fn a_restarted_gateway_hits_after_a_restore_of_all_other_nodes() {
     let cluster = &mut run.cluster;
     let backups = [0, 2, 3].map(|node| {
         let host = cluster.get_node(node);
-        (node, host.disk.clone(), host.saved_log.clone())
+        (node, host.drives.clone(), host.saved_log.clone())
     });
     cluster.dispatch_input(gateway, Input::Delete(CacheScope::new("a", None)));
     run_for_seconds(cluster, 3);
     for (node, disk, saved_log) in backups {
         cluster.stop_node(node);
         let host = cluster.get_node_mut(node);
-        (host.disk, host.saved_log) = (disk, saved_log);
+        (host.drives, host.saved_log) = (disk, saved_log);
         cluster.restart_node(node);
     }
     run_for_seconds(cluster, 10);

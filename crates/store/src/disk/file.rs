@@ -21,7 +21,8 @@ use super::clean_stop;
 use super::format::parse_file_name;
 use super::log_file::LogFile;
 use super::migration::{migrate_version_1, remove_version_1_files};
-use super::recovery::{RecoveredDisk, rebuild_extents};
+use super::open::get_error_kind;
+use super::recovery::RecoveredDisk;
 use super::reserve::{VolumeSpace, is_out_of_space, retry_with_freed_space};
 use super::slot_files::{LARGE_BLOCK_BYTES, SlotFiles};
 use super::starts::StartFile;
@@ -43,6 +44,16 @@ impl DiskError {
         let path = directory.to_owned();
         Self::Io { path, source }
     }
+}
+
+/// Returns false if a job failed for lack of space, memory or file descriptors, which passes.
+pub fn is_drive_failure(error: &io::Error) -> bool {
+    use io::ErrorKind::{FileTooLarge, Interrupted, OutOfMemory, ResourceBusy};
+    !is_out_of_space(error)
+        && !matches!(
+            get_error_kind(error),
+            FileTooLarge | Interrupted | OutOfMemory | ResourceBusy
+        )
 }
 
 /// Creates and locks a data directory. The lock lasts as long as the returned file.
@@ -114,10 +125,7 @@ impl FileDisk {
         let sequence_numbers = records.iter().map(|slot| slot.record.sequence_number);
         let next_sequence_number = sequence_numbers.max().unwrap_or(0).wrapping_add(1);
         let saved_number = &mut saved.metadata.first_sequence_number;
-        let mut extents = rebuild_extents(records);
-        for extent in &mut extents {
-            extent.convert_released_owner(&saved.log, *saved_number, options.block_bytes);
-        }
+
         // The store's first round saves this, after it has erased the covered extents.
         let first_sequence_number = *saved_number.get_or_insert(next_sequence_number);
         let start_file = StartFile::create(directory, &mut saved.metadata)?;
@@ -135,7 +143,7 @@ impl FileDisk {
             next_sequence_number: next_sequence_number.max(first_sequence_number).into(),
         };
         let recovered = RecoveredDisk {
-            extents,
+            records,
             written_slots,
             wear_history: wear_file::read_history(directory).unwrap_or_default(),
             needs_scrub: !was_closed,
@@ -237,11 +245,26 @@ impl FileDisk {
         })
     }
 
+    /// Fails if the directory was removed, unmounted or replaced.
+    pub fn check_directory(&self) -> io::Result<()> {
+        let (locked, named) = (self.directory_lock.metadata()?, self.directory.metadata()?);
+        match (locked.dev(), locked.ino()) == (named.dev(), named.ino()) {
+            true => Ok(()),
+            false => Err(io::Error::other(
+                "--data-dir names another directory than at the start",
+            )),
+        }
+    }
+
     /// Returns the bytes other than payloads that were written since the last call. A hole and an
-    /// append to the log count as one page each.
+    /// append to the log count as one page each. Never waits for the device.
     pub fn take_metadata_bytes(&self) -> u64 {
-        let files = self.files_by_slot_bytes.lock().expect("no holder panics");
-        let record_bytes: u64 = files.values().map(|files| files.take_record_bytes()).sum();
+        let record_bytes = (self.files_by_slot_bytes.try_lock()).map_or(0, |files| {
+            files
+                .values()
+                .map(|files| files.take_record_bytes())
+                .sum::<u64>()
+        });
         record_bytes + self.metadata_bytes.swap(0, Ordering::Relaxed)
     }
 
@@ -267,12 +290,7 @@ impl FileDisk {
             Entry::Occupied(entry) => entry.get().clone(),
             Entry::Vacant(entry) => {
                 // The roster would not know of blocks in another directory.
-                let (locked, named) = (self.directory_lock.metadata()?, self.directory.metadata()?);
-                if (locked.dev(), locked.ino()) != (named.dev(), named.ino()) {
-                    return Err(io::Error::other(
-                        "--data-dir names another directory than at the start",
-                    ));
-                }
+                self.check_directory()?;
                 let files = SlotFiles::open(&self.directory, slot_bytes, &self.options)?;
                 entry.insert(Arc::new(files)).clone()
             }

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashSet;
 
-use super::recovery::{RecoveredDisk, SlotRecord, WrittenSlot, link_records, rebuild_extents};
+use super::recovery::{RecoveredDisk, SlotRecord, WrittenSlot, link_records};
 use super::{LogIdentity, SavedLog};
 use crate::ssd_space::SizedSlots;
 use crate::wear::WearHistory;
@@ -113,9 +113,10 @@ impl<P: Payload> MemoryDisk<P> {
         }));
         let mut saved = self.saved.clone();
         saved.metadata.starts.clone_from(&self.starts);
+        saved.metadata.first_sequence_number = Some(0);
         RecoveredDisk {
             needs_scrub: !self.hidden_blocks.is_empty(),
-            extents: rebuild_extents(records),
+            records,
             written_slots,
             saved,
             directory: (self.starts.last())

@@ -25,7 +25,20 @@ pub fn open_regular_file(path: &Path) -> io::Result<File> {
         true => Ok(file),
         false => Err(io::Error::other("it is not a regular file")),
     });
-    result.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+    result.map_err(|error| {
+        io::Error::new(
+            get_error_kind(&error),
+            format!("{}: {error}", path.display()),
+        )
+    })
+}
+
+/// The standard library has no kind for a lack of file descriptors.
+pub(super) fn get_error_kind(error: &io::Error) -> io::ErrorKind {
+    match error.raw_os_error() {
+        Some(libc::EMFILE | libc::ENFILE) => io::ErrorKind::ResourceBusy,
+        _ => error.kind(),
+    }
 }
 
 /// Returns the entries of `directory` whose names pass `is_selected`.

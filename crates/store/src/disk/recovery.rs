@@ -1,4 +1,4 @@
-//! Rebuilds extents from the records of a disk's slots.
+//! Rebuilds extents from the records of the drives' slots, and one deletion log from theirs.
 
 use std::cmp::Reverse;
 
@@ -7,7 +7,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{LogIdentity, SavedLog};
 use crate::SsdWrite;
+use crate::drives::DriveIndex;
 use crate::extent::MAX_EXTENDABLE_SPANS;
+use crate::slots::SlotRange;
 use crate::ssd_space::SizedSlots;
 use crate::wear::WearHistory;
 
@@ -25,6 +27,7 @@ pub(super) struct SlotRecord {
     pub last_use: Timestamp,
 }
 
+#[derive(Clone, Debug)]
 pub(super) struct WrittenSlot {
     pub slot_bytes: u32,
     pub slot: u32,
@@ -63,7 +66,7 @@ pub(super) fn link_records(
 /// What a disk held at startup. The default is for a worker without one.
 #[derive(Clone, Debug, Default)]
 pub struct RecoveredDisk {
-    pub(crate) extents: Vec<RecoveredExtent>,
+    pub(super) records: Vec<WrittenSlot>,
     /// The slots that may hold bytes, whether of an extent or not.
     pub(crate) written_slots: Vec<SizedSlots>,
     /// A record may describe other bytes than its slot holds.
@@ -83,6 +86,15 @@ impl RecoveredDisk {
     }
 }
 
+#[derive(Clone, Debug)]
+pub(crate) struct RecoveredRun {
+    pub drive: DriveIndex,
+    pub slot_bytes: u32,
+    pub slots: SlotRange,
+    /// Never before that of the extent's later runs.
+    pub last_use: Timestamp,
+}
+
 /// Consecutive blocks of one chain. Their bytes are checked when they are read.
 #[derive(Clone, Debug)]
 pub(crate) struct RecoveredExtent {
@@ -90,25 +102,17 @@ pub(crate) struct RecoveredExtent {
     pub first_index: u32,
     pub keys: Vec<BlockKey>,
     pub owner: Option<BlockOwner>,
-    /// The slots of `keys` in order, with their last use, which is never before that of later keys.
-    pub runs: Vec<(SizedSlots, Timestamp)>,
+    /// The slots of `keys` in order.
+    pub runs: Vec<RecoveredRun>,
     /// [`crate::extent::Extent::is_released`].
     pub is_released: bool,
-    sequence_number: u64,
+    write_order: u64,
 }
 
 impl RecoveredExtent {
     /// Applies [`DeletionLog::convert_released_owner`] if release 0.3.0 may have written the extent.
-    /// `first_sequence_number` is the saved [`LogIdentity::first_sequence_number`].
-    pub(super) fn convert_released_owner(
-        &mut self,
-        log: &DeletionLog,
-        first_sequence_number: Option<u64>,
-        block_bytes: u64,
-    ) {
-        let has_values =
-            (self.runs.iter()).any(|(run, _)| u64::from(run.slot_bytes) != block_bytes);
-        self.is_released = first_sequence_number.is_none_or(|first| self.sequence_number < first);
+    fn convert_released_owner(&mut self, log: &DeletionLog, block_bytes: u64) {
+        let has_values = (self.runs.iter()).any(|run| u64::from(run.slot_bytes) != block_bytes);
         if has_values || self.is_released {
             self.owner = (self.owner)
                 .map(|owner| log.convert_released_owner(owner, has_values, self.is_released));
@@ -116,22 +120,105 @@ impl RecoveredExtent {
     }
 }
 
-/// Links the records of distinct slots into extents, ordered from least to most recently written.
-///
-/// An evicted record stays until its slot is erased or reused, so a key may have several; the newest is used.
-pub(super) fn rebuild_extents(mut records: Vec<WrittenSlot>) -> Vec<RecoveredExtent> {
-    records.sort_by_key(|WrittenSlot { record, .. }| {
-        (record.block_index, Reverse(record.sequence_number))
+/// Returns the union of the logs of the cluster that most `disks` belong to. A disk of another
+/// cluster, or one that lacks a truncated record, loses its blocks, because any may be deleted.
+pub(crate) fn merge_logs(disks: &mut [RecoveredDisk]) -> SavedLog<LogIdentity> {
+    let clusters = || disks.iter().filter_map(|disk| disk.saved.metadata.cluster);
+    let cluster =
+        clusters().min_by_key(|&id| Reverse(clusters().filter(|&other| other == id).count()));
+    let mut log = DeletionLog::default();
+    let mut metadata = LogIdentity {
+        cluster,
+        is_decommissioned: cluster.is_some(),
+        ..LogIdentity::default()
+    };
+    for RecoveredDisk { saved, records, .. } in disks.iter_mut() {
+        let identity = &saved.metadata;
+        if identity.cluster == cluster {
+            metadata.is_decommissioned &= identity.is_decommissioned;
+            metadata.roster_version.merge(&identity.roster_version);
+        } else if identity.cluster.is_some() {
+            (saved.log, *records) = Default::default();
+        }
+        metadata.is_converted |= identity.is_converted;
+        metadata
+            .released_roster
+            .extend_from_slice(&identity.released_roster);
+        for segment in saved.log.list_segments_after(log.get_bounds()) {
+            log.merge(&segment);
+        }
+    }
+    for disk in disks {
+        if !disk
+            .saved
+            .log
+            .get_version()
+            .includes(&log.get_bounds().start)
+        {
+            disk.records.clear();
+        }
+    }
+    SavedLog { log, metadata }
+}
+
+/// Returns the extents of `disks`, from least to most recently written. `log` is from [`merge_logs`].
+pub(crate) fn rebuild_extents(
+    disks: &[RecoveredDisk],
+    log: &DeletionLog,
+    block_bytes: u64,
+) -> Vec<RecoveredExtent> {
+    let is_behind = Vec::from_iter(
+        disks
+            .iter()
+            .map(|disk| disk.saved.log.get_version() != log.get_version()),
+    );
+    let mut extents = link_extents(disks);
+    extents.retain_mut(|extent| {
+        let mut latest_use = Timestamp::ZERO;
+        for run in extent.runs.iter_mut().rev() {
+            latest_use = latest_use.max(run.last_use);
+            run.last_use = latest_use;
+        }
+        extent.convert_released_owner(log, block_bytes);
+        // The store compares blocks with new records only, and with the others at its verification.
+        // By then a record that only another disk had may be truncated.
+        !(log.is_covered(extent.owner) && extent.runs.iter().any(|run| is_behind[run.drive]))
     });
-    let mut seen_keys = FxHashSet::default();
+    extents.sort_by_key(|extent| extent.write_order);
+    extents
+}
+
+/// An evicted record stays until its slot is erased or reused, so a key may have several; the newest is used.
+fn link_extents(disks: &[RecoveredDisk]) -> Vec<RecoveredExtent> {
+    // Sequence numbers order the writes of one disk only.
+    let get_write_order = |record: &SlotRecord| match disks {
+        [_] => record.sequence_number,
+        _ => record.last_use.0,
+    };
+    let mut positions = Vec::new();
+    for (drive, disk) in disks.iter().enumerate() {
+        positions.extend(disk.records.iter().enumerate().map(
+            |(index, WrittenSlot { record, .. })| {
+                (
+                    record.block_index,
+                    Reverse(get_write_order(record)),
+                    drive as u32,
+                    index,
+                )
+            },
+        ));
+    }
+    positions.sort_unstable();
+    let mut seen_keys = FxHashSet::with_capacity_and_hasher(positions.len(), Default::default());
     let mut extents = Vec::<RecoveredExtent>::new();
     let mut extent_by_last_key = FxHashMap::<u64, usize>::default();
-    for WrittenSlot {
-        slot_bytes,
-        slot,
-        record,
-    } in records
-    {
+    for (_, Reverse(write_order), drive, index) in positions {
+        let drive = drive as DriveIndex;
+        let WrittenSlot {
+            slot_bytes,
+            slot,
+            record,
+        } = disks[drive].records[index];
         let fingerprint = record.key.to_head_fingerprint();
         if record.block_index == u32::MAX || !seen_keys.insert(fingerprint) {
             continue;
@@ -152,35 +239,31 @@ pub(super) fn rebuild_extents(mut records: Vec<WrittenSlot>) -> Vec<RecoveredExt
                 keys: Vec::new(),
                 owner: record.owner,
                 runs: Vec::new(),
-                is_released: false,
-                sequence_number: 0,
+                is_released: true,
+                write_order: 0,
             });
             extents.len() - 1
         });
         extent_by_last_key.insert(fingerprint, extent_index);
         let extent = &mut extents[extent_index];
         extent.keys.push(record.key);
-        extent.sequence_number = extent.sequence_number.max(record.sequence_number);
+        extent.write_order = extent.write_order.max(write_order);
+        extent.is_released &= (disks[drive].saved.metadata.first_sequence_number)
+            .is_none_or(|first| record.sequence_number < first);
         match extent.runs.last_mut() {
-            Some((run, last_use))
-                if (run.slot_bytes, run.slots.end, *last_use)
-                    == (slot_bytes, slot, record.last_use) =>
+            Some(run)
+                if (run.drive, run.slot_bytes, run.slots.end, run.last_use)
+                    == (drive, slot_bytes, slot, record.last_use) =>
             {
-                run.slots.end += 1;
+                run.slots.end += 1
             }
-            _ => {
-                let slots = slot..slot + 1;
-                (extent.runs).push((SizedSlots { slot_bytes, slots }, record.last_use));
-            }
+            _ => extent.runs.push(RecoveredRun {
+                drive,
+                slot_bytes,
+                slots: slot..slot + 1,
+                last_use: record.last_use,
+            }),
         }
     }
-    for extent in &mut extents {
-        let mut latest_use = Timestamp::ZERO;
-        for (_, last_use) in extent.runs.iter_mut().rev() {
-            latest_use = latest_use.max(*last_use);
-            *last_use = latest_use;
-        }
-    }
-    extents.sort_by_key(|extent| extent.sequence_number);
     extents
 }

@@ -1,8 +1,8 @@
 //! Applies the deletion log, and hides the blocks that have not been checked against a current one.
 
 use kvfleet_protocol::{
-    BatchAction, BlockKey, BlockOwner, CacheScope, DataDirectory, DeletionLog, LogBatch,
-    LogVersion, LogView, Payload,
+    BatchAction, BlockKey, BlockOwner, CacheScope, DataDirectory, DeletionLog, DirectoryStart,
+    LogBatch, LogVersion, LogView, Payload,
 };
 
 use super::Store;
@@ -35,12 +35,12 @@ impl<P: Payload> Store<P> {
     pub fn raise_start_revision(&mut self, min_revision: u64) {
         let revision = &mut self.purge.start_revision;
         revision.announced = revision.announced.max(min_revision);
-        revision.is_requested = !self.coverage.identity.starts.is_empty();
+        revision.is_requested = self.drives.has_starts();
     }
 
     /// Has a revision follow the last write, so that no earlier copy replaces this start on the roster.
     pub fn request_final_revision(&mut self) {
-        self.purge.start_revision.is_draining = !self.coverage.identity.starts.is_empty();
+        self.purge.start_revision.is_draining = self.drives.has_starts();
     }
 
     /// Returns whether the disk has failed the last erasure.
@@ -48,8 +48,20 @@ impl<P: Payload> Store<P> {
         self.purge.has_last_erasure_failed
     }
 
+    /// Returns the first directory that is not lost.
     pub fn get_data_directory(&self) -> DataDirectory {
-        self.directory
+        match self.iter_directory_starts().find_map(<[_]>::last) {
+            Some(start) => DataDirectory::Open(start.id),
+            None if self.has_unusable_directory => DataDirectory::Unusable,
+            None => DataDirectory::Absent,
+        }
+    }
+
+    /// Yields the starts of each directory that is not lost. The last is that of this process.
+    pub fn iter_directory_starts(&self) -> impl Iterator<Item = &[DirectoryStart]> {
+        self.drives
+            .iter_working()
+            .map(|(_, drive)| &drive.starts[..])
     }
 
     /// Returns the version of the log whose covered blocks have left both tiers and the disk.
@@ -75,7 +87,7 @@ impl<P: Payload> Store<P> {
             BatchAction::Ignore => return false,
             BatchAction::Replace => {
                 *log = DeletionLog::default();
-                self.purge.forget_log();
+                self.purge.forget_log(&mut self.drives);
                 self.invalidate_blocks(self.list_extent_ids());
             }
             BatchAction::Merge => {
@@ -156,7 +168,7 @@ impl<P: Payload> Store<P> {
             // The disk may exceed a capacity that was lowered. A worker that the cluster refuses
             // for a wrong configuration is never verified, and so loses nothing.
             self.enforce_ssd_limits();
-            self.purge.start_round(&self.coverage);
+            self.purge.start_round(&self.coverage, &self.drives);
         }
     }
 
@@ -197,7 +209,12 @@ impl<P: Payload> Store<P> {
             self.update_coverage(id);
         }
         self.is_verified = true;
-        self.coverage.identity.is_decommissioned = self.emptying_round.is_some();
+        let identity = &mut self.coverage.identity;
+        identity.is_decommissioned = self.emptying_round.is_some();
+        if identity.cluster.is_some() {
+            // One of several directories may be from release 0.2.0.
+            (identity.is_converted, identity.released_roster) = Default::default();
+        }
         self.set_span_verification();
         self.apply_deletions();
     }

@@ -1,12 +1,16 @@
 //! Frees DRAM and SSD space.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
 use kvfleet_protocol::{Payload, Timestamp};
 
 use super::{Store, StoreFull, UnindexedSlots};
-use crate::extent::{DramState, SsdState, count_blocks};
+use crate::drives::DriveIndex;
+use crate::extent::{DramState, Span, SsdState, count_blocks};
 use crate::queues::{Candidate, Queue};
 use crate::ssd_space::{PAGE_BYTES, SizedSlots};
-use crate::table::ExtentRange;
+use crate::table::{ExtentId, ExtentRange};
 
 /// Unexpired surplus copies beyond this share of DRAM are evicted before any home copy.
 pub(super) const SURPLUS_PERCENT: u64 = 15;
@@ -105,7 +109,54 @@ impl<P: Payload> Store<P> {
             self.ssd_space.free(unindexed.class_index, unindexed.slots);
         }
         self.evict_ssd(None, self.ssd_space.get_usable_bytes(), 0);
+        for drive in 0..self.options.drive_count {
+            self.evict_from_drive(drive, self.options.get_drive_bytes());
+        }
         while self.evict_excess_value(0).is_some() {}
+    }
+
+    /// Yields the unpinned SSD copies on `drive`. It visits every span, because the queues cover all drives.
+    pub(super) fn iter_drive_spans(
+        &self,
+        drive: DriveIndex,
+    ) -> impl Iterator<Item = (ExtentRange, &Span)> {
+        (self.table.extents.iter())
+            .flat_map(|(id, extent)| {
+                let id = id as ExtentId;
+                extent
+                    .iter_spans()
+                    .map(move |(blocks, span)| (ExtentRange { id, blocks }, span))
+            })
+            .filter(move |(_, span)| {
+                span.is_on_ssd()
+                    && span.pin_count == 0
+                    && self.ssd_space.get_drive(span.slot_class_index) == drive
+            })
+    }
+
+    /// Evicts whole spans until at most `max_used_bytes` of `drive` are used.
+    pub(super) fn evict_from_drive(&mut self, drive: DriveIndex, max_used_bytes: u64) {
+        if self.get_drive_used_bytes(drive) <= max_used_bytes {
+            return;
+        }
+        let mut victims =
+            BinaryHeap::from_iter(self.iter_drive_spans(drive).map(|(range, span)| {
+                (
+                    Reverse(self.options.get_eviction_time(span)),
+                    range.id,
+                    range.blocks.start,
+                    range.blocks.end,
+                )
+            }));
+        while self.get_drive_used_bytes(drive) > max_used_bytes
+            && let Some((_, id, start, end)) = victims.pop()
+        {
+            self.accounting.counters.evicted_ssd_blocks += u64::from(end - start);
+            let blocks = start..end;
+            self.update_spans(&ExtentRange { id, blocks }, |span| {
+                span.ssd = SsdState::Absent
+            });
+        }
     }
 
     /// Evicts one SSD-only value if their bookkeeping exceeds both its share of DRAM and

@@ -127,25 +127,33 @@ impl<P: Payload> Store<P> {
         Ok(())
     }
 
-    pub(super) fn restore_extent(&mut self, recovered: RecoveredExtent, needs_scrub: bool) {
+    pub(super) fn restore_extent(
+        &mut self,
+        recovered: RecoveredExtent,
+        needs_scrub_by_drive: &[bool],
+    ) {
+        let needs_scrub = recovered
+            .runs
+            .iter()
+            .any(|run| needs_scrub_by_drive[run.drive]);
         let mut start = recovered.first_index;
         let id = (self.table).create_extent(recovered.root, start, &recovered.keys);
         let extent = self.table.get_mut(id);
         (extent.is_recovered, extent.owner) = (true, recovered.owner);
         extent.is_released = recovered.is_released;
         self.coverage.add_extent(id, extent.get_scope());
-        for (run, last_use) in recovered.runs {
+        for run in recovered.runs {
             let blocks = start..start + count_blocks(&run.slots);
             let slot_offset = run.slots.start.wrapping_sub(start);
-            let (class_index, _) = self.ssd_space.occupy(run.slot_bytes, &run.slots);
+            let (class_index, _) = self.ssd_space.occupy(run.drive, run.slot_bytes, &run.slots);
             start = blocks.end;
             self.change_spans(&ExtentRange { id, blocks }, |span| {
                 span.ssd = SsdState::Stored;
                 span.slot_class_index = class_index;
                 span.slot_offset = slot_offset;
                 span.block_bytes = run.slot_bytes;
-                span.last_use = last_use;
-                span.needs_scrub = needs_scrub;
+                span.last_use = run.last_use;
+                span.needs_scrub = needs_scrub_by_drive[run.drive];
             });
         }
         (self.unscrubbed_ranges).extend(needs_scrub.then(|| self.table.get_whole_range(id)));

@@ -4,6 +4,7 @@
 //! `change_spans`. The parts in the fields are private to this module, and none of them uses it.
 
 mod deletion;
+mod drive_loss;
 mod eviction;
 mod handover;
 mod insertion;
@@ -21,12 +22,13 @@ use smallvec::SmallVec;
 
 pub use handover::PendingRun;
 pub use insertion::Insertion;
-use ssd_transfers::{WriteBackoff, WriteOverflow};
+use ssd_transfers::WriteOverflow;
 
 use crate::accounting::{Accounting, StoreCounters};
 use crate::bookkeeping::Bookkeeping;
 use crate::coverage::Coverage;
-use crate::disk::RecoveredDisk;
+use crate::disk::{RecoveredDisk, merge_logs, rebuild_extents};
+use crate::drives::Drives;
 use crate::events::{ChangeLog, SnapshotCursor};
 use crate::extent::{DramState, Span, SsdState, count_blocks, intersect_ranges};
 use crate::options::StoreOptions;
@@ -37,7 +39,6 @@ use crate::reuse::ReuseModel;
 use crate::slots::SlotRange;
 use crate::ssd_space::{SlotClassIndex, SsdSpace};
 use crate::table::{ExtentId, ExtentRange, ExtentRanges, ExtentTable};
-use crate::wear::WearBudget;
 
 /// Recovery keeps this much whatever the DRAM capacity, which may be a mistake.
 const MIN_RECOVERED_BOOKKEEPING_BYTES: u64 = 128 << 20;
@@ -99,9 +100,8 @@ pub struct Store<P> {
     unindexed_slots: Vec<UnindexedSlots>,
     /// The round of `purge` that erases the last block of a worker that leaves.
     emptying_round: Option<u64>,
-    directory: DataDirectory,
-    write_backoff: WriteBackoff,
-    wear: WearBudget,
+    has_unusable_directory: bool,
+    drives: Drives,
     overflow: WriteOverflow,
     /// `None` if both orders are LRU.
     reuse: Option<ReuseModel>,
@@ -117,7 +117,15 @@ impl<P: Payload> Store<P> {
     /// `recovered` comes from the disk that executes this store's jobs. Those extents appear in
     /// snapshots, not in events.
     pub fn new(options: StoreOptions, recovered: RecoveredDisk) -> Self {
-        let needs_scrub = recovered.needs_scrub && !recovered.extents.is_empty();
+        Self::with_drives(options, vec![recovered])
+    }
+
+    /// Like [`Self::new`], with `options.drive_count` disks. Those that are unusable count as lost.
+    pub fn with_drives(options: StoreOptions, mut disks: Vec<RecoveredDisk>) -> Self {
+        assert_eq!(disks.len(), options.drive_count, "each drive needs a disk");
+        let saved = merge_logs(&mut disks);
+        let extents = rebuild_extents(&disks, &saved.log, options.block_bytes);
+        let needs_scrub = disks.iter().any(|disk| disk.needs_scrub) && !extents.is_empty();
         let ranked_bytes = match options.ssd_bytes {
             0 => options.dram_bytes / 100 * (100 - eviction::SURPLUS_PERCENT),
             ssd_bytes => ssd_bytes,
@@ -130,15 +138,14 @@ impl<P: Payload> Store<P> {
             accounting: Accounting::default(),
             changes: ChangeLog::default(),
             ssd_space: SsdSpace::new(options),
-            purge: PurgeState::new(recovered.saved.log.get_bounds().clone(), needs_scrub),
-            coverage: Coverage::new(recovered.saved),
+            purge: PurgeState::new(needs_scrub),
+            coverage: Coverage::new(saved),
             is_verified: true,
             unscrubbed_ranges: Vec::new(),
             unindexed_slots: Vec::new(),
             emptying_round: None,
-            directory: recovered.directory,
-            write_backoff: WriteBackoff::default(),
-            wear: WearBudget::new(&options, recovered.wear_history),
+            has_unusable_directory: false,
+            drives: Drives::new(&options, &disks),
             overflow: WriteOverflow::default(),
             reuse: is_learning.then(|| ReuseModel::new(ranked_bytes)),
             unranked_ids: 0..0,
@@ -146,13 +153,21 @@ impl<P: Payload> Store<P> {
             next_idle_scan_at: Timestamp::ZERO,
             idle_scan_allowed_at: Timestamp::ZERO,
         };
-        (recovered.written_slots.into_iter())
-            .for_each(|slots| store.ssd_space.mark_unerased(slots));
-        for extent in recovered.extents {
-            store.restore_extent(extent, needs_scrub);
+        let needs_scrub_by_drive = Vec::from_iter(disks.iter().map(|disk| disk.needs_scrub));
+        for (drive, disk) in disks.into_iter().enumerate() {
+            (disk.written_slots.into_iter())
+                .for_each(|slots| store.ssd_space.mark_unerased(drive, slots));
+            if disk.directory == DataDirectory::Unusable {
+                store.has_unusable_directory = true;
+                store.lose_drive(drive);
+            }
+        }
+        for extent in extents {
+            store.restore_extent(extent, &needs_scrub_by_drive);
             while let Some(evicted) = store.evict_excess_value(MIN_RECOVERED_BOOKKEEPING_BYTES) {
                 let slot_bytes = store.ssd_space.get_slot_bytes(evicted.class_index);
-                store.ssd_space.occupy(slot_bytes, &evicted.slots);
+                let drive = store.ssd_space.get_drive(evicted.class_index);
+                store.ssd_space.occupy(drive, slot_bytes, &evicted.slots);
                 store.unindexed_slots.push(evicted);
             }
         }
@@ -314,8 +329,9 @@ impl<P: Payload> Store<P> {
         load.dram_home_bytes = self.accounting.home_bytes;
         load.dram_dirty_bytes = self.accounting.dirty_bytes;
         load.dram_pinned_bytes = self.accounting.pinned_bytes + self.accounting.reserved_bytes;
-        load.ssd_drive_writes_per_day =
-            (self.wear.measure_daily_bytes(now) / self.options.ssd_bytes.max(1) as f64) as f32;
+        load.ssd_drive_writes_per_day = (self.iter_drive_statuses(now))
+            .map(|drive| drive.drive_writes_per_day as f32)
+            .fold(0.0, f32::max);
         load.ssd_used_bytes = self.ssd_space.get_used_bytes();
         load.ssd_usable_bytes = self.ssd_space.get_usable_bytes();
     }
@@ -403,7 +419,7 @@ impl<P: Payload> Store<P> {
             after.normalize();
             let blocks = std::mem::replace(&mut start, before.end)..before.end;
             if !before.is_home() && after.dram == DramState::Home {
-                self.wear.record_demand(after.count_bytes(&blocks), 0);
+                self.drives.record_demand(after.count_bytes(&blocks), 0);
                 if let Some(model) = &mut self.reuse {
                     model.start_period(after.reuse, after.count_bytes(&blocks));
                     model.assign_ranks(&mut after.reuse, extent.keys[0]);

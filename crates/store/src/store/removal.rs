@@ -6,7 +6,7 @@ use super::Store;
 use crate::extent::DramState;
 use crate::jobs::SsdErasure;
 use crate::queues::Queue;
-use crate::ssd_space::SizedSlots;
+use crate::ssd_space::{SizedSlots, SsdSpace};
 use crate::table::ExtentId;
 
 /// A scan for idle blocks reads every extent, so there are at most this many in one
@@ -74,26 +74,30 @@ impl<P: Payload> Store<P> {
         self.purge.is_erasure_pending(&self.ssd_space)
     }
 
-    /// Starts an erasure if one is due.
-    /// Demotion pauses until it is passed to [`Self::finish_erasure`].
+    /// Returns the next job of an erasure, which has at most one for each drive.
+    /// Demotion pauses until all are passed to [`Self::finish_erasure`].
     pub fn begin_erasure(&mut self, now: Timestamp) -> Option<SsdErasure> {
-        let start = self.coverage.identity.starts.last();
-        let mut job = self.purge.begin_erasure(now, &mut self.ssd_space, start)?;
-        let ids = self.purge.take_revealed_ids().into_iter();
-        // No write begins during the job, so none of these slots can get another block.
-        for extent in ids.filter_map(|id| self.table.extents.get(id as usize)) {
-            for (blocks, span) in extent.iter_spans().filter(|(_, span)| span.is_on_ssd()) {
-                let slots = SizedSlots {
-                    slot_bytes: self.ssd_space.get_slot_bytes(span.slot_class_index),
-                    slots: span.get_slot(blocks.start)..span.get_slot(blocks.end),
-                };
-                job.revealed_owners.extend(Some(slots).zip(extent.owner));
-            }
-        }
-        Some(job)
+        let list_owned_slots = |space: &SsdSpace, id: ExtentId, drive| {
+            let Some(extent) = self.table.extents.get(id as usize) else {
+                return Vec::new();
+            };
+            (extent.iter_spans())
+                .filter(|(_, span)| {
+                    span.is_on_ssd() && space.get_drive(span.slot_class_index) == drive
+                })
+                .filter_map(|(blocks, span)| {
+                    let slots = SizedSlots {
+                        slot_bytes: space.get_slot_bytes(span.slot_class_index),
+                        slots: span.get_slot(blocks.start)..span.get_slot(blocks.end),
+                    };
+                    Some((slots, extent.owner?))
+                })
+                .collect()
+        };
+        (self.purge).begin_erasure(now, &mut self.ssd_space, &mut self.drives, list_owned_slots)
     }
 
     pub fn finish_erasure(&mut self, now: Timestamp, job: SsdErasure, is_executed: bool) {
-        (self.purge).finish_erasure(now, &mut self.ssd_space, job, is_executed);
+        (self.purge).finish_erasure(now, &mut self.ssd_space, &mut self.drives, job, is_executed);
     }
 }

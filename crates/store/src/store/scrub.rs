@@ -53,6 +53,6 @@ impl<P: Payload> Store<P> {
 
     /// Returns whether every record on the disk is known to describe the bytes in its slot.
     pub fn is_disk_consistent(&self) -> bool {
-        self.purge.is_disk_consistent(&self.ssd_space)
+        !self.drives.is_writing() && self.purge.is_disk_consistent(&self.ssd_space)
     }
 }

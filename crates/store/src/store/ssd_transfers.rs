@@ -4,14 +4,16 @@ use std::time::Duration;
 
 use kvfleet_config::BlockOrder;
 use kvfleet_protocol::{BlockKey, BlockRange, Payload, Timestamp};
+use smallvec::SmallVec;
 
 use super::{ReservedBytes, Store};
 use crate::StoreOptions;
+use crate::drives::DriveIndex;
 use crate::extent::{Span, SsdState, count_blocks};
 use crate::jobs::{MAX_JOB_BYTES, SsdRead, SsdWrite};
 use crate::pin::Pin;
-use crate::queues::Queue;
-use crate::ssd_space::{compute_slot_bytes, count_slots};
+use crate::queues::{Candidate, Queue};
+use crate::ssd_space::{SsdSpace, compute_slot_bytes, count_slots};
 use crate::table::ExtentRange;
 
 /// Demotion keeps this fraction of DRAM free or evictable without loss, surplus copies included.
@@ -49,12 +51,6 @@ impl WriteOverflow {
     }
 }
 
-#[derive(Default)]
-pub(super) struct WriteBackoff {
-    retry_at: Timestamp,
-    quarantine_ends_at: Option<Timestamp>,
-}
-
 impl<P: Payload> Store<P> {
     /// Starts to read a leading part of `blocks`, or returns `None` if the first is not on SSD.
     pub fn begin_ssd_read(
@@ -86,18 +82,33 @@ impl<P: Payload> Store<P> {
         Some(self.create_ssd_read(Some(now), extent_range, *first_span))
     }
 
-    /// Starts to read up to `max_blocks` of any blocks on SSD, to measure it. That is no use of them.
-    pub fn begin_probe_read(&mut self, max_blocks: u32) -> Option<SsdRead> {
-        let candidate = self
-            .peek_queue(Queue::Ssd)
-            .filter(|candidate| {
-                candidate.span.is_on_ssd() && !self.has_oversized_slots(&candidate.span)
-            })
-            // Successive probes would keep a deleted block pinned.
-            .filter(|candidate| !self.table.get(candidate.extent_range.id).is_covered)?;
-        let span = candidate.span;
-        let block_count = self.count_read_slots(&span, max_blocks);
-        Some(self.create_ssd_read(None, candidate.take_tail(block_count.into()), span))
+    /// Starts to read up to `max_blocks` of any blocks on `drive`, to measure it. That is no use of them.
+    pub fn begin_probe_read(&mut self, drive: DriveIndex, max_blocks: u32) -> Option<SsdRead> {
+        if self.get_drive_used_bytes(drive) == 0 {
+            return None;
+        }
+        let oldest = self.peek_queue(Queue::Ssd)?;
+        let (mut extent_range, span) =
+            match self.ssd_space.get_drive(oldest.span.slot_class_index) == drive {
+                true => (oldest.extent_range, oldest.span),
+                false => self
+                    .iter_drive_spans(drive)
+                    .next()
+                    .map(|(range, &span)| (range, span))?,
+            };
+        // Successive probes would keep a deleted block pinned.
+        if !span.is_on_ssd()
+            || self.has_oversized_slots(&span)
+            || self.table.get(extent_range.id).is_covered
+        {
+            return None;
+        }
+        let blocks = &mut extent_range.blocks;
+        blocks.start = blocks.end
+            - self
+                .count_read_slots(&span, max_blocks)
+                .min(count_blocks(blocks));
+        Some(self.create_ssd_read(None, extent_range, span))
     }
 
     /// Returns whether one slot of `span` exceeds the usual SSD job, for which a worker has spare memory.
@@ -137,6 +148,7 @@ impl<P: Payload> Store<P> {
         let slot_bytes = self.ssd_space.get_slot_bytes(first_span.slot_class_index);
         let blocks = &extent_range.blocks;
         let mut job = SsdRead {
+            drive: self.ssd_space.get_drive(first_span.slot_class_index),
             slot_bytes,
             used_at,
             reserved: ReservedBytes::default(),
@@ -184,17 +196,22 @@ impl<P: Payload> Store<P> {
         max_blocks: u32,
         is_draining: bool,
     ) -> Option<SsdWrite<P>> {
-        self.wear.advance_time(now);
-        let backoff = &mut self.write_backoff;
-        if now < backoff.retry_at || !self.is_verified || !self.purge.allows_write(now) {
+        (self.drives.all.iter_mut()).for_each(|drive| drive.wear.advance_time(now));
+        if !self.is_verified
+            || !self.purge.allows_write(now)
+            || self.drives.iter_writable(now).next().is_none()
+        {
             return None;
         }
-        if (backoff
-            .quarantine_ends_at
-            .take_if(|ends_at| now >= *ends_at))
-        .is_some()
-        {
-            self.ssd_space.end_quarantine();
+        for (index, drive) in self.drives.all.iter_mut().enumerate() {
+            if !drive.is_lost
+                && drive
+                    .quarantine_ends_at
+                    .take_if(|ends_at| now >= *ends_at)
+                    .is_some()
+            {
+                self.ssd_space.end_quarantine(index);
+            }
         }
         let model_bytes = self.options.block_bytes;
         let spare_bytes =
@@ -221,39 +238,40 @@ impl<P: Payload> Store<P> {
         let mut extent_range = candidate.extent_range.clone();
         let block_count = (u64::from(max_blocks) * model_bytes / u64::from(slot_bytes))
             .clamp(1, count_blocks(&extent_range.blocks).into());
-        let block_count =
-            (self.wear).limit_write(now, block_count * u64::from(slot_bytes), is_draining)
-                / u64::from(slot_bytes);
-        if block_count == 0 {
-            return None;
-        }
-        let required_bytes = block_count * charged_bytes + spare_bytes;
-        self.evict_ssd(
-            Some(&candidate),
-            self.ssd_space
-                .get_usable_bytes()
-                .saturating_sub(required_bytes),
-            spare_bytes,
-        );
-        let slots = self
-            .ssd_space
-            .find_free_slots(slot_bytes, block_count as u32)?;
-        let (class_index, empty_slot_count) = self.ssd_space.occupy(slot_bytes, &slots);
+        let limits = self.drives.iter_writable(now).filter_map(|(index, drive)| {
+            let byte_count =
+                (drive.wear).limit_write(now, block_count * u64::from(slot_bytes), is_draining);
+            Some((index, byte_count / u64::from(slot_bytes) * charged_bytes))
+                .filter(|limit| limit.1 > 0)
+        });
+        let limits = SmallVec::<[_; 8]>::from_iter(limits);
+        let required_bytes = limits.first()?.1 + spare_bytes;
+        let max_used_bytes = (self.ssd_space.get_usable_bytes()).saturating_sub(required_bytes);
+        self.evict_ssd(Some(&candidate), max_used_bytes, spare_bytes);
+        let (drive, max_bytes) =
+            self.select_drive(now, &limits, is_urgent.then_some(&candidate))?;
+        let slots = (self.ssd_space).find_free_slots(
+            drive,
+            slot_bytes,
+            (max_bytes / charged_bytes) as u32,
+        )?;
+        let (class_index, empty_slot_count) = self.ssd_space.occupy(drive, slot_bytes, &slots);
         extent_range.blocks.end = extent_range.blocks.start + count_blocks(&slots);
         self.change_spans(&extent_range, |span| {
             span.ssd = SsdState::Writing;
             span.slot_class_index = class_index;
             span.slot_offset = slots.start.wrapping_sub(extent_range.blocks.start);
         });
-        self.purge.record_write_start();
+
         let byte_count = u64::from(count_blocks(&slots)) * u64::from(slot_bytes);
-        self.wear.record_write(byte_count);
+        self.drives.record_write_start(drive, byte_count);
         self.overflow.record_bytes(byte_count, false, &self.options);
         let mut pin = Pin::default();
         self.pin_extent_range(extent_range.clone(), &mut pin);
         let extent = self.table.get(extent_range.id);
         let offsets = extent.to_offsets(&extent_range.blocks);
         Some(SsdWrite {
+            drive,
             keys: extent.keys[offsets.clone()].to_vec(),
             parent: extent.keys[..offsets.start].last().copied(),
             payloads: extent.payloads[offsets].iter().flatten().cloned().collect(),
@@ -263,16 +281,60 @@ impl<P: Payload> Store<P> {
             root: extent.root,
             owner: extent.owner,
             last_use: candidate.span.last_use,
-            wear_history: self.wear.take_unsaved_history(),
+            wear_history: self.drives.all[drive].wear.take_unsaved_history(),
             byte_count,
             extent_range,
             pin,
         })
     }
 
+    /// Returns the first of `limits`, each a drive and the bytes of its write, that has space for
+    /// them, or else the one with the most space.
+    ///
+    /// The free space may be on drives that are busy or out of budget, as after one was added. Then
+    /// `replacement` displaces up to one write on each drive.
+    fn select_drive(
+        &mut self,
+        now: Timestamp,
+        limits: &[(DriveIndex, u64)],
+        replacement: Option<&Candidate>,
+    ) -> Option<(DriveIndex, u64)> {
+        let find_best = |space: &SsdSpace| {
+            let limits = limits.iter().map(|&(drive, byte_count)| {
+                (
+                    byte_count.saturating_sub(space.get_drive_free_bytes(drive)),
+                    drive,
+                    byte_count,
+                )
+            });
+            limits.min_by_key(|&(missing_bytes, ..)| missing_bytes)
+        };
+        let (missing_bytes, drive, byte_count) = find_best(&self.ssd_space)?;
+        let drive_count = u64::from(self.count_working_drives());
+        if missing_bytes == 0
+            || drive_count == 1
+            || replacement.is_none()
+            || now < self.drives.all[drive].eviction_retry_at
+        {
+            return Some((drive, byte_count));
+        }
+        let max_used_bytes = self
+            .ssd_space
+            .get_used_bytes()
+            .saturating_sub(drive_count * byte_count);
+        self.evict_ssd(replacement, max_used_bytes, 0);
+        let (remaining_bytes, drive, byte_count) = find_best(&self.ssd_space)?;
+        if remaining_bytes == missing_bytes {
+            // Its copies may all outrank those of the other drives, which further attempts would evict.
+            self.drives.all[drive].eviction_retry_at = now + WRITE_RETRY_DELAY;
+        }
+        Some((drive, byte_count))
+    }
+
     pub fn finish_demotion(&mut self, now: Timestamp, job: SsdWrite<P>, is_written: bool) {
         self.purge.record_write_end();
-        let state = if is_written {
+        self.drives.all[job.drive].write_count -= 1;
+        let state = if is_written && !self.is_drive_lost(job.drive) {
             SsdState::Stored
         } else {
             SsdState::Absent
@@ -283,30 +345,33 @@ impl<P: Payload> Store<P> {
         }
         self.unpin_without_use(job.pin);
         if !is_written {
-            self.write_backoff.retry_at = now + WRITE_RETRY_DELAY;
-            self.quarantine_free_slots(now);
+            self.drives.all[job.drive].write_retry_at = now + WRITE_RETRY_DELAY;
+            self.quarantine_free_slots(now, job.drive);
         }
     }
 
     /// Charges the wear budget for writes that no [`SsdWrite`] counts. They never wait for it.
-    pub fn record_metadata_writes(&mut self, byte_count: u64) {
-        self.wear.record_write(byte_count);
+    pub fn record_metadata_writes(&mut self, drive: DriveIndex, byte_count: u64) {
+        self.drives.all[drive].wear.record_write(byte_count);
     }
 
     /// Returns `byte_count` bytes of the least recently used copies, and all free slots, to the
     /// volume. Does nothing during an erasure, which may already be freeing that space.
-    pub fn shrink_ssd_tier(&mut self, now: Timestamp, byte_count: u64) {
+    pub fn shrink_ssd_tier(&mut self, now: Timestamp, drive: DriveIndex, byte_count: u64) {
         if !self.purge.is_erasing() {
             // Not relative to the capacity, which may be a mistake until the worker is verified.
-            let max_used_bytes = self.ssd_space.get_used_bytes().saturating_sub(byte_count);
-            self.evict_adjacent_values(max_used_bytes);
-            self.quarantine_free_slots(now);
+            let max_used_bytes = self.get_drive_used_bytes(drive).saturating_sub(byte_count);
+            match self.options.drive_count {
+                1 => self.evict_adjacent_values(max_used_bytes),
+                _ => self.evict_from_drive(drive, max_used_bytes),
+            }
+            self.quarantine_free_slots(now, drive);
         }
     }
 
-    fn quarantine_free_slots(&mut self, now: Timestamp) {
-        self.ssd_space.begin_quarantine();
-        self.write_backoff.quarantine_ends_at = Some(now + QUARANTINE_DURATION);
+    fn quarantine_free_slots(&mut self, now: Timestamp, drive: DriveIndex) {
+        self.ssd_space.begin_quarantine(drive);
+        self.drives.all[drive].quarantine_ends_at = Some(now + QUARANTINE_DURATION);
         self.purge.request_erasure();
     }
 

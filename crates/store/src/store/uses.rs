@@ -29,7 +29,7 @@ impl<P: Payload> Store<P> {
                 reused_bytes += byte_count;
             }
         }
-        self.wear.record_demand(0, reused_bytes);
+        self.drives.record_demand(0, reused_bytes);
         let Some(model) = self.reuse.as_mut().filter(|_| reused_bytes > 0) else {
             return;
         };

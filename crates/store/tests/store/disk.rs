@@ -530,7 +530,7 @@ fn a_full_volume_costs_a_start_with_a_wrong_capacity_only_the_shortfall() {
     let directory = tempdir().unwrap();
     let mut tiers = open_with_lowered_capacity(directory.path(), 4096);
     tiers.store.mark_unverified();
-    tiers.store.shrink_ssd_tier(tiers.now, 3 * 4096);
+    tiers.store.shrink_ssd_tier(tiers.now, 0, 3 * 4096);
     assert_eq!(tiers.store.get_counters().evicted_ssd_blocks, 3);
 }
 

@@ -4,6 +4,7 @@ mod behavior;
 mod block_classes;
 mod collisions;
 mod disk;
+mod drives;
 mod interleavings;
 mod learned_order;
 mod model;

@@ -211,7 +211,7 @@ fn a_directory_drops_only_the_starts_that_a_verified_one_has_replaced() {
         if is_verified {
             tiers.purge();
         }
-        tiers.store.get_identity().starts.clone()
+        Vec::from_iter(tiers.store.iter_directory_starts().flatten().copied())
     };
     let first_id = start_worker(true)[0].id;
     let [unverified, verified] =
@@ -249,7 +249,7 @@ fn a_damaged_log_keeps_its_leading_records_and_takes_the_others_again() {
     for salt in ["x", "y", "z"] {
         delete_scope(&mut tiers, &mut log, CacheScope::new("a", Some(salt)));
     }
-    let mut last_start = tiers.store.get_identity().starts[0];
+    let mut last_start = tiers.store.iter_directory_starts().next().unwrap()[0];
     drop(tiers);
     let path = directory.path().join(LOG_FILE_NAME);
     let intact_bytes = fs::read(&path).unwrap();
@@ -260,11 +260,23 @@ fn a_damaged_log_keeps_its_leading_records_and_takes_the_others_again() {
         let mut tiers = Tiers::open(directory.path(), options);
         let record_count = tiers.store.get_deletion_log().count_retained_records();
         assert_eq!(record_count as usize, offset * 3 / intact_bytes.len());
-        assert!(tiers.store.get_identity().starts.contains(&last_start));
+        assert!(
+            tiers
+                .store
+                .iter_directory_starts()
+                .next()
+                .unwrap()
+                .contains(&last_start)
+        );
         send_log(&mut tiers, &log, 1);
         drop(tiers);
         let store = Tiers::open(directory.path(), options).store;
-        last_start = *store.get_identity().starts.last().unwrap();
+        last_start = *store
+            .iter_directory_starts()
+            .next()
+            .unwrap()
+            .last()
+            .unwrap();
         assert_eq!(store.get_deletion_log().get_version(), log.get_version());
     }
 }
@@ -481,7 +493,7 @@ fn a_probe_read_does_not_delay_expiry() {
     open_tiers(1000).write_chain(&chain);
 
     let mut tiers = open_tiers(1090);
-    let job = tiers.store.begin_probe_read(5).unwrap();
+    let job = tiers.store.begin_probe_read(0, 5).unwrap();
     assert_eq!(tiers.disk.read(&job, |length| vec![0; length]).len(), 5);
     drop(tiers);
     open_tiers(1110).purge();

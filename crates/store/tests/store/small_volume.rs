@@ -129,7 +129,9 @@ fn a_full_tier_leaves_a_reserve_and_restores_it() {
         fs::write(volume.0.path().join(&name), [1; 50_000]).unwrap();
         volume.fill_with_file(&name);
         while let byte_count @ 1.. = tiers.disk.measure_volume_shortfall().unwrap() {
-            tiers.store.shrink_ssd_tier(tiers.now, byte_count.min(1000));
+            tiers
+                .store
+                .shrink_ssd_tier(tiers.now, 0, byte_count.min(1000));
             tiers.purge();
             assert!(tiers.store.get_digest().ssd.block_count > 3 * chain_count);
         }

@@ -29,6 +29,8 @@ pub fn create_options(dram_blocks: u64, ssd_blocks: u64) -> StoreOptions {
         // The capacities of these tests are smaller than the bookkeeping of one value.
         charges_bookkeeping: false,
         ssd_bytes: ssd_blocks * BLOCK_BYTES,
+        drive_count: 1,
+        max_outstanding_writes: u32::MAX,
         max_idle_age: Duration::from_hours(24),
         share_protection: Duration::from_mins(30),
         eviction: BlockOrder::Lru,

@@ -45,7 +45,7 @@ fn the_scrub_of_a_large_value_waits_for_dram_and_a_probe_skips_it() {
     let (key, byte_count) = (extend_chain(&[], 1, 1)[0], MAX_JOB_BYTES / 8 * 9);
     Tiers::open(directory.path(), options).write_values(&[key], &[create_block(key, byte_count)]);
     let Tiers { mut store, now, .. } = Tiers::open(directory.path(), options);
-    assert!(store.begin_probe_read(1).is_none());
+    assert!(store.begin_probe_read(0, 1).is_none());
     let mut reserved = ReservedBytes::default();
     store.reserve(now, byte_count, &mut reserved).unwrap();
     assert!(store.begin_scrub_read(now, 1).is_none());
@@ -166,7 +166,7 @@ fn a_shortfall_frees_whole_pages_of_small_values_that_were_used_in_any_order() {
             .begin_ssd_read(tiers.now, &[keys[index * 617 % 1000]], 0..1);
         tiers.store.finish_ssd_read(job.unwrap(), 1);
     }
-    tiers.store.shrink_ssd_tier(tiers.now, 160 * (256 + 96));
+    tiers.store.shrink_ssd_tier(tiers.now, 0, 160 * (256 + 96));
     tiers.purge();
     assert_eq!(tiers.store.get_counters().evicted_ssd_blocks, 160);
     let bytes = std::fs::read(directory.path().join("kvfleet-v2-256.blocks")).unwrap();
@@ -194,7 +194,7 @@ fn a_shortfall_keeps_recent_small_values_that_share_no_page_with_an_old_one() {
                     keys
                 },
             );
-        tiers.store.shrink_ssd_tier(tiers.now, 400_000);
+        tiers.store.shrink_ssd_tier(tiers.now, 0, 400_000);
         let counts = [old_keys, recent_keys].map(|keys| {
             (keys.into_iter())
                 .filter_map(|key| tiers.store.begin_ssd_read(tiers.now, &[key], 0..1))
@@ -216,7 +216,7 @@ fn a_shortfall_evicts_only_the_shared_pages_of_adjacent_chains() {
     drop(tiers);
     let mut tiers = Tiers::open(directory.path(), create_charged_options(1 << 20, 1 << 20));
     tiers.purge();
-    tiers.store.shrink_ssd_tier(tiers.now, 64 * (256 + 96));
+    tiers.store.shrink_ssd_tier(tiers.now, 0, 64 * (256 + 96));
     assert_eq!(tiers.store.get_digest().ssd.block_count, 160 - 64);
 }
 

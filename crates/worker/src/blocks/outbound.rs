@@ -333,7 +333,9 @@ impl<P: Payload> OutboundStreams<P> {
                 }
             }
         }
-        if !stream.ssd_reads.is_finished() && stream.can_begin_reads() {
+        if !stream.ssd_reads.is_finished()
+            && stream.can_begin_reads(storage.store.count_working_drives())
+        {
             let used_at = stream.get_use_time(now);
             let (reader, reads) = (SsdReader::Outbound(id), &mut stream.ssd_reads);
             let unreadable =
@@ -578,7 +580,9 @@ fn claim_ssd_blocks<P: Payload>(
         settings.get_byte_count(storage.get_read_blocks()),
         max_slot_bytes,
     );
-    let buffer_blocks = (MAX_OUTSTANDING_READS + MAX_WAITING_READS) * read_blocks;
+    let buffer_blocks = (MAX_OUTSTANDING_READS + MAX_WAITING_READS)
+        * read_blocks
+        * storage.store.count_working_drives();
     let mut reserve_buffers = |block_count: u32| {
         let shortfall = (total_bytes.min(u64::from(block_count) * max_slot_bytes))
             .saturating_sub(stream.reserved_bytes.get_byte_count());

@@ -20,7 +20,7 @@ const BACKGROUND_PENDING_INTERVAL: Duration = Duration::from_millis(500);
 const READER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The slowest reader without a flow that stays connected.
 const MIN_READER_BYTES_PER_SECOND: u64 = 10_000_000;
-/// No SSD read begins while the blocks of more reads than this wait for the link.
+/// No SSD read begins while the blocks of more reads than this, for each drive, wait for the link.
 pub(super) const MAX_WAITING_READS: u32 = 2;
 /// Without a flow, a stream keeps the bytes of this many full replies in the driver.
 const UNFLUSHED_SLICES: u64 = 3;
@@ -235,10 +235,13 @@ impl<P: Payload> OutboundStream<P> {
         })
     }
 
-    pub fn can_begin_reads(&self) -> bool {
+    pub fn can_begin_reads(&self, drive_count: u32) -> bool {
         match self.ssd_reads.is_serial {
             true => !self.has_unsent_bytes(),
-            false => self.waiting.len() + self.unflushed.len() <= MAX_WAITING_READS as usize,
+            false => {
+                self.waiting.len() + self.unflushed.len()
+                    <= (MAX_WAITING_READS * drive_count) as usize
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-//! The order of SSD reads, and the rate that the disk achieves for them.
+//! The order of one drive's reads, and the rate that it achieves for them.
 //!
 //! A disk serves its queue in any order, so it gets only enough reads to stay busy.
 
@@ -36,6 +36,8 @@ pub(super) fn count_job_blocks(byte_count: u64, block_bytes: u64) -> u32 {
 pub(super) struct ReadQueue {
     /// By priority.
     waiting: VecDeque<(Priority, SsdReadJob)>,
+    /// The unfinished probes, started or not.
+    probe_count: u32,
     outstanding_count: u32,
     outstanding_bytes: u64,
     block_bytes: u64,
@@ -62,6 +64,7 @@ impl ReadQueue {
         let recent_seconds = RATE_HORIZON_SECONDS / 1000.0;
         Self {
             waiting: VecDeque::new(),
+            probe_count: 0,
             outstanding_count: 0,
             outstanding_bytes: 0,
             block_bytes: model.get_block_bytes(),
@@ -85,6 +88,10 @@ impl ReadQueue {
         (self.recent_bytes / self.recent_seconds).min(upper_bound)
     }
 
+    pub fn get_probe_count(&self) -> u32 {
+        self.probe_count
+    }
+
     pub fn is_busy(&self) -> bool {
         self.outstanding_count > 0
     }
@@ -104,6 +111,7 @@ impl ReadQueue {
     }
 
     pub fn push(&mut self, priority: Priority, job: SsdReadJob) {
+        self.probe_count += u32::from(job.reader == SsdReader::Probe);
         let index = self.waiting.partition_point(|entry| entry.0 <= priority);
         self.waiting.insert(index, (priority, job));
     }
@@ -116,9 +124,10 @@ impl ReadQueue {
         cancelled.into_iter().map(|(_, job)| job)
     }
 
+    /// The reads of a drive that `is_lost` fail at once, and must not wait for those that hang.
     #[inline]
-    pub fn start_next_read(&mut self, now: Timestamp) -> Option<SsdReadJob> {
-        if self.waiting.is_empty() || !self.has_capacity() {
+    pub fn start_next_read(&mut self, now: Timestamp, is_lost: bool) -> Option<SsdReadJob> {
+        if self.waiting.is_empty() || !(is_lost || self.has_capacity()) {
             return None;
         }
         let (_, job) = self.waiting.pop_front()?;
@@ -132,6 +141,7 @@ impl ReadQueue {
         let byte_count = job.read.get_byte_count();
         self.record_busy_time(now);
         self.outstanding_count -= 1;
+        self.probe_count -= u32::from(job.reader == SsdReader::Probe);
         self.outstanding_bytes -= byte_count;
         let elapsed =
             self.busy_time - std::mem::replace(&mut self.finished_busy_time, self.busy_time);

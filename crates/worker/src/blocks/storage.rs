@@ -1,19 +1,18 @@
 //! The store and its SSD jobs.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{BlockKey, Payload, Timestamp, WorkerCounters};
-use kvfleet_store::{SsdErasure, SsdRead, SsdWrite, Store};
+use kvfleet_store::{DriveIndex, MAX_JOB_BYTES, SsdErasure, SsdRead, SsdWrite, Store};
 
 use super::command::{BlockCommand, SsdReadJob, SsdReader};
 use super::ssd_reads::{ReadQueue, count_job_blocks};
 use crate::priority::Priority;
 use crate::range_set::RangeSet;
 
-/// Outstanding SSD writes. The second keeps the device busy while the first completes.
-const MAX_OUTSTANDING_WRITES: u32 = 2;
-/// Outstanding SSD reads of one reader.
+/// Outstanding SSD reads of one reader, for each drive.
 pub(super) const MAX_OUTSTANDING_READS: u32 = 3;
 
 /// The SSD reads of one reader.
@@ -36,9 +35,10 @@ impl SsdReads {
 
 pub(super) struct Storage<P: Payload> {
     pub store: Store<P>,
-    reads: ReadQueue,
+    /// One for each drive.
+    read_queues: Vec<ReadQueue>,
     outstanding_write_count: u32,
-    outstanding_probe_count: u32,
+
     write_blocks: u32,
     read_bytes: u64,
     written_bytes: u64,
@@ -55,13 +55,20 @@ pub(super) struct Storage<P: Payload> {
 impl<P: Payload> Storage<P> {
     pub fn new(config: &Config, block_bytes: u64, store: Store<P>) -> Self {
         let profile = config.hardware.scale_to(&config.model);
+        let mut write_bytes = profile.dram_bytes / 32;
+        if store.get_options().drive_count > 1 {
+            // A write is the unit of striping, and the outstanding reads of one reader must reach every drive.
+            write_bytes = write_bytes
+                .min((MAX_JOB_BYTES as f64 * config.hardware.get_scale(&config.model)) as u64);
+        }
         Self {
+            read_queues: (0..store.get_options().drive_count)
+                .map(|_| ReadQueue::new(config))
+                .collect(),
             store,
-            reads: ReadQueue::new(config),
             outstanding_write_count: 0,
-            outstanding_probe_count: 0,
-            write_blocks: count_job_blocks(profile.dram_bytes / 32, block_bytes)
-                .min(config.pool.stripe_blocks),
+
+            write_blocks: count_job_blocks(write_bytes, block_bytes).min(config.pool.stripe_blocks),
             read_bytes: 0,
             written_bytes: 0,
             checksum_failures: 0,
@@ -72,17 +79,32 @@ impl<P: Payload> Storage<P> {
         }
     }
 
-    /// Returns the most blocks of one read.
-    pub fn get_read_blocks(&self) -> u32 {
-        self.reads.get_read_blocks()
+    fn iter_working_queues(&self) -> impl Iterator<Item = (DriveIndex, &ReadQueue)> {
+        (self.read_queues.iter().enumerate()).filter(|&(drive, _)| !self.store.is_drive_lost(drive))
     }
 
+    /// Returns the most blocks of one read.
+    pub fn get_read_blocks(&self) -> u32 {
+        (self.iter_working_queues())
+            .map(|(_, queue)| queue.get_read_blocks())
+            .fold(u32::MAX, u32::min)
+    }
+
+    /// Returns the rate for blocks that are spread over the drives like all stored ones. The drive that
+    /// takes longest for its share limits it.
     pub fn get_read_rate(&self) -> f64 {
-        self.reads.get_rate()
+        let get_bytes = |drive| self.store.get_drive_used_bytes(drive).max(1) as f64;
+        let total_bytes: f64 = self
+            .iter_working_queues()
+            .map(|(drive, _)| get_bytes(drive))
+            .sum();
+        (self.iter_working_queues())
+            .map(|(drive, queue)| queue.get_rate() * (total_bytes / get_bytes(drive)))
+            .fold(f64::INFINITY, f64::min)
     }
 
     pub fn has_outstanding_reads(&self) -> bool {
-        self.reads.is_busy()
+        self.read_queues.iter().any(ReadQueue::is_busy)
     }
 
     pub fn has_outstanding_writes(&self) -> bool {
@@ -91,11 +113,19 @@ impl<P: Payload> Storage<P> {
 
     /// Returns the unfinished writes and probes, each of which holds a pin.
     pub fn count_own_jobs(&self) -> u32 {
-        self.outstanding_write_count + self.outstanding_probe_count
+        self.outstanding_write_count
+            + self
+                .read_queues
+                .iter()
+                .map(ReadQueue::get_probe_count)
+                .sum::<u32>()
     }
 
     pub fn get_read_backlog_bytes(&self) -> u64 {
-        self.reads.count_foreground_bytes()
+        self.read_queues
+            .iter()
+            .map(ReadQueue::count_foreground_bytes)
+            .sum()
     }
 
     pub fn fill_counters(&self, counters: &mut WorkerCounters) {
@@ -105,7 +135,12 @@ impl<P: Payload> Storage<P> {
         counters.unwritten_evicted_bytes = store_counters.unwritten_evicted_bytes;
         counters.marginal_hit_bytes = store_counters.marginal_hit_bytes;
         counters.ssd_read_bytes = self.read_bytes;
-        counters.disk_read_time = self.reads.get_busy_time();
+        counters.disk_read_time = self
+            .read_queues
+            .iter()
+            .map(ReadQueue::get_busy_time)
+            .sum::<Duration>()
+            / self.read_queues.len() as u32;
         counters.ssd_written_bytes = self.written_bytes;
         counters.checksum_failures += self.checksum_failures;
     }
@@ -124,7 +159,7 @@ impl<P: Payload> Storage<P> {
         let max_count = if reads.is_serial {
             1
         } else {
-            MAX_OUTSTANDING_READS
+            MAX_OUTSTANDING_READS * self.store.count_working_drives()
         };
         while reads.outstanding_count < max_count
             && let Some(range) = reads.pending.get_front(read_blocks)
@@ -132,7 +167,7 @@ impl<P: Payload> Storage<P> {
             if let Some(read) = self.store.begin_ssd_read(used_at, chain, range.clone()) {
                 reads.pending.remove(read.get_blocks());
                 reads.outstanding_count += 1;
-                self.reads.push(priority, SsdReadJob { read, reader });
+                self.push_read(priority, SsdReadJob { read, reader });
             } else {
                 unreadable.insert_all(&reads.pending.take_range(range.start..range.start + 1));
             }
@@ -140,17 +175,27 @@ impl<P: Payload> Storage<P> {
         unreadable
     }
 
+    fn push_read(&mut self, priority: Priority, job: SsdReadJob) {
+        self.read_queues[job.read.get_drive()].push(priority, job);
+    }
+
     /// Changes the priority of the reader's reads that the driver has not received.
     pub fn set_read_priority(&mut self, reader: SsdReader, priority: Priority) {
-        for job in self.reads.cancel_reads(reader) {
-            self.reads.push(priority, job);
+        for queue in &mut self.read_queues {
+            queue
+                .cancel_reads(reader)
+                .for_each(|job| queue.push(priority, job));
         }
     }
 
     /// Cancels the reader's reads that the driver has not received.
     pub fn cancel_reads(&mut self, reader: SsdReader, reads: &SsdReads) {
         if reads.outstanding_count > 0 {
-            for job in self.reads.cancel_reads(reader) {
+            for job in self
+                .read_queues
+                .iter_mut()
+                .flat_map(|queue| queue.cancel_reads(reader))
+            {
                 self.store.cancel_ssd_read(job.read);
             }
         }
@@ -163,22 +208,21 @@ impl<P: Payload> Storage<P> {
         job: SsdReadJob,
         verified_count: u32,
     ) -> RangeSet {
-        self.reads.finish_read(now, &job);
+        let drive = job.read.get_drive();
+        self.read_queues[drive].finish_read(now, &job);
         let range = job.read.get_blocks();
         let failed = RangeSet::from(range.start + verified_count..range.end);
-        match job.reader {
-            SsdReader::Probe => self.outstanding_probe_count -= 1,
-            _ => self.read_bytes += job.read.get_byte_count(),
+        if job.reader != SsdReader::Probe {
+            self.read_bytes += job.read.get_byte_count();
         }
-        self.checksum_failures += u64::from(!failed.is_empty());
+        self.checksum_failures += u64::from(!failed.is_empty() && !self.store.is_drive_lost(drive));
         self.store.finish_ssd_read(job.read, verified_count);
-        self.queue_own_reads(now, Store::begin_scrub_read);
+        self.queue_scrub_reads(now);
         failed
     }
 
     fn queue_demotions(&mut self, now: Timestamp) {
         while !self.is_demotion_paused
-            && self.outstanding_write_count < MAX_OUTSTANDING_WRITES
             && let Some(job) = (self.store).begin_demotion(now, self.write_blocks, self.is_draining)
         {
             self.outstanding_write_count += 1;
@@ -202,33 +246,47 @@ impl<P: Payload> Storage<P> {
 
     /// Removes covered and idle blocks, and begins the erasure and the demotions that are due.
     pub fn run_tick(&mut self, now: Timestamp) {
-        self.reads.record_busy_time(now);
+        self.read_queues
+            .iter_mut()
+            .for_each(|queue| queue.record_busy_time(now));
         self.store.apply_deletions();
         self.store.expire_blocks(now);
         self.store.update_ranks(now);
-        let erasure = self.store.begin_erasure(now).map(Box::new);
-        self.commands.extend(erasure.map(BlockCommand::EraseSsd));
+        while let Some(job) = self.store.begin_erasure(now) {
+            self.commands.push_back(BlockCommand::EraseSsd(job.into()));
+        }
         self.queue_demotions(now);
-        self.queue_own_reads(now, Store::begin_scrub_read);
-        if self.reads.is_probe_due(now) && !self.is_closed {
-            self.queue_own_reads(now, |store, _, count| store.begin_probe_read(count));
+        self.queue_scrub_reads(now);
+        for drive in 0..self.read_queues.len() {
+            if self.read_queues[drive].is_probe_due(now)
+                && !self.is_closed
+                && !self.store.is_drive_lost(drive)
+            {
+                while self.read_queues[drive].get_probe_count() < MAX_OUTSTANDING_READS
+                    && let Some(read) = self.store.begin_probe_read(drive, self.get_read_blocks())
+                {
+                    self.push_probe(now, read);
+                }
+            }
         }
     }
 
-    /// Queues background reads whose blocks nobody waits for. A scrub read counts as a probe.
-    fn queue_own_reads(
-        &mut self,
-        now: Timestamp,
-        begin_read: fn(&mut Store<P>, Timestamp, u32) -> Option<SsdRead>,
-    ) {
-        while self.outstanding_probe_count < MAX_OUTSTANDING_READS
-            && let Some(read) = begin_read(&mut self.store, now, self.reads.get_read_blocks())
+    fn queue_scrub_reads(&mut self, now: Timestamp) {
+        while self.store.get_unscrubbed_bytes() > 0
+            && (self.iter_working_queues())
+                .map(|(_, queue)| queue.get_probe_count())
+                .sum::<u32>()
+                < MAX_OUTSTANDING_READS * self.store.count_working_drives()
+            && let Some(read) = self.store.begin_scrub_read(now, self.get_read_blocks())
         {
-            self.outstanding_probe_count += 1;
-            let reader = SsdReader::Probe;
-            self.reads
-                .push(Priority::new(now, None), SsdReadJob { read, reader });
+            self.push_probe(now, read);
         }
+    }
+
+    /// Queues a background read whose blocks nobody waits for. A scrub read counts as a probe.
+    fn push_probe(&mut self, now: Timestamp, read: SsdRead) {
+        let reader = SsdReader::Probe;
+        self.push_read(Priority::new(now, None), SsdReadJob { read, reader });
     }
 
     pub fn is_closed(&self) -> bool {
@@ -252,8 +310,10 @@ impl<P: Payload> Storage<P> {
 
     #[inline]
     pub fn start_reads(&mut self, now: Timestamp) {
-        while let Some(job) = self.reads.start_next_read(now) {
-            self.commands.push_back(BlockCommand::ReadSsd(job));
+        for (drive, queue) in self.read_queues.iter_mut().enumerate() {
+            while let Some(job) = queue.start_next_read(now, self.store.is_drive_lost(drive)) {
+                self.commands.push_back(BlockCommand::ReadSsd(job));
+            }
         }
     }
 

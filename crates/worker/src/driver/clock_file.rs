@@ -37,12 +37,14 @@ fn load_reading(data_directory: &Path) -> Option<Reading> {
     })
 }
 
-/// Continues the directory's clock. Without a saved reading, it starts at the Unix time.
-pub(super) fn start_clock(data_directory: Option<&Path>) -> Clock {
-    Clock::start_at(match data_directory.and_then(load_reading) {
-        Some(saved) => saved.own_time + (get_unix_time() - saved.unix_time),
-        None => get_unix_time(),
-    })
+/// Continues the latest of the directories' clocks, so that no block expires late. Without a saved
+/// reading, it starts at the Unix time.
+pub(super) fn start_clock(data_directories: &[PathBuf]) -> Clock {
+    let readings = data_directories
+        .iter()
+        .filter_map(|directory| load_reading(directory));
+    let times = readings.map(|saved| saved.own_time + (get_unix_time() - saved.unix_time));
+    Clock::start_at(times.max().unwrap_or_else(get_unix_time))
 }
 
 /// Saves readings until `stopped` is cancelled, and checks the clocks once more then.

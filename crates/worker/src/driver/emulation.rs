@@ -66,8 +66,8 @@ pub(super) struct EmulatedDevices<I> {
     unit_bytes: u64,
     egress: DeviceQueue<BlockCommand<Block>>,
     ingress: DeviceQueue<I>,
-    ssd_reads: DeviceQueue<BlockCommand<Block>>,
-    ssd_writes: DeviceQueue<BlockCommand<Block>>,
+    /// The reads and the writes of each drive.
+    ssds: Vec<[DeviceQueue<BlockCommand<Block>>; 2]>,
     /// The entry of a closed stream stays until its slot is reused.
     send_positions: SecondaryMap<OutboundId, SendPosition>,
 }
@@ -75,13 +75,20 @@ pub(super) struct EmulatedDevices<I> {
 impl<I> EmulatedDevices<I> {
     pub fn new(config: &Config) -> Self {
         let profile = config.hardware.scale_to(&config.model);
+        let ssd_count = config.hardware.ssd_count;
+        let ssd_rates = [
+            profile.ssd_read_bytes_per_second,
+            profile.ssd_write_bytes_per_second,
+        ]
+        .map(|total| Some(total? / ssd_count as f64));
         Self {
             block_bytes: config.model.get_block_bytes(),
             unit_bytes: LinkSettings::new(config).unit_bytes,
             egress: DeviceQueue::new(profile.link_bytes_per_second),
             ingress: DeviceQueue::new(profile.link_bytes_per_second),
-            ssd_reads: DeviceQueue::new(profile.ssd_read_bytes_per_second),
-            ssd_writes: DeviceQueue::new(profile.ssd_write_bytes_per_second),
+            ssds: (0..ssd_count)
+                .map(|_| ssd_rates.map(DeviceQueue::new))
+                .collect(),
             send_positions: SecondaryMap::new(),
         }
     }
@@ -107,12 +114,12 @@ impl<I> EmulatedDevices<I> {
             }
             BlockCommand::ReadSsd(job) => (
                 job.read.get_byte_count(),
-                &mut self.ssd_reads,
+                &mut self.ssds[job.read.get_drive()][0],
                 FifoDevice::queue_ssd_access,
             ),
             BlockCommand::WriteSsd(job) => (
                 job.get_byte_count(),
-                &mut self.ssd_writes,
+                &mut self.ssds[job.get_drive()][1],
                 FifoDevice::queue_ssd_access,
             ),
             command => (
@@ -148,14 +155,15 @@ impl<I> EmulatedDevices<I> {
     }
 
     pub fn poll_timeout(&self) -> Timestamp {
-        let queues = [&self.egress, &self.ssd_reads, &self.ssd_writes];
-        (queues.into_iter().map(DeviceQueue::get_next_time))
-            .fold(self.ingress.get_next_time(), Ord::min)
+        let queues = [&self.egress].into_iter().chain(self.ssds.as_flattened());
+        (queues.map(DeviceQueue::get_next_time)).fold(self.ingress.get_next_time(), Ord::min)
     }
 
     pub fn poll_command(&mut self, now: Timestamp) -> Option<BlockCommand<Block>> {
-        let queues = [&mut self.egress, &mut self.ssd_reads, &mut self.ssd_writes];
-        queues.into_iter().find_map(|queue| queue.pop_finished(now))
+        let mut queues = [&mut self.egress]
+            .into_iter()
+            .chain(self.ssds.as_flattened_mut());
+        queues.find_map(|queue| queue.pop_finished(now))
     }
 
     pub fn poll_input(&mut self, now: Timestamp) -> Option<I> {

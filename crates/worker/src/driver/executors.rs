@@ -40,7 +40,7 @@ struct TransferThread {
 type ComputeJob = Box<dyn FnOnce() + Send>;
 
 pub(super) struct Executors {
-    /// The caller's runtime. Its blocking pool does the SSD I/O.
+    /// The caller's runtime.
     pub control: Handle,
     pub has_large_blocks: bool,
     core_count: usize,

@@ -76,13 +76,15 @@ fn encode_metric(
 
 impl<E: ProcessEngine> Collector for WorkerCollector<E> {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let (counters, load, state) = (self.node).inspect_worker(|worker, now| {
-            (
-                worker.get_counters(),
-                worker.get_load(now),
-                worker.get_state(),
-            )
-        });
+        let (counters, load, state, unscrubbed_bytes) =
+            (self.node).inspect_worker(|worker, now| {
+                (
+                    worker.get_counters(),
+                    worker.get_load(now),
+                    worker.get_state(),
+                    worker.get_store().get_unscrubbed_bytes(),
+                )
+            });
         let queued_tokens = load
             .prefill_queue
             .iter()
@@ -115,8 +117,9 @@ impl<E: ProcessEngine> Collector for WorkerCollector<E> {
             busy_seconds,
         )?;
         let wear = ConstGauge::new(f64::from(load.ssd_drive_writes_per_day));
-        let help = "All writes to the SSD in the last day, over its capacity";
+        let help = "All writes to the most written SSD in the last day, over its capacity";
         encode_metric(&mut encoder, "ssd_drive_writes_per_day", help, wear)?;
+        self.encode_drives(&mut encoder)?;
         let rates = load.rates.unwrap_or_default();
         #[rustfmt::skip]
         let gauges = [
@@ -133,6 +136,7 @@ impl<E: ProcessEngine> Collector for WorkerCollector<E> {
             ("dram_pinned_bytes", "Pinned bytes in DRAM", load.dram_pinned_bytes),
             ("ssd_used_bytes", "Block bytes on the SSD", load.ssd_used_bytes),
             ("ssd_usable_bytes", "Bytes that the SSD tier can hold", load.ssd_usable_bytes),
+            ("ssd_unscrubbed_bytes", "Block bytes that the scrub has not read yet", unscrubbed_bytes),
             ("buffer_pool_bytes", "Memory mapped for large blocks", self.node.memory.get_mapped_bytes() as u64),
             ("reservations", "Attempts that hold capacity", state.reservation_count),
             ("transfers", "Fetch streams, in both directions, in progress", state.transfer_count),
@@ -164,6 +168,37 @@ impl<E: ProcessEngine> Collector for WorkerCollector<E> {
 }
 
 impl<E: ProcessEngine> WorkerCollector<E> {
+    fn encode_drives(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let values: Vec<_> = self.node.inspect_worker(|worker, now| {
+            (worker.get_store().iter_drive_statuses(now))
+                .map(|status| [status.used_bytes as f64, status.drive_writes_per_day])
+                .collect()
+        });
+        let gauges = [
+            (
+                "kvfleet_drive_up",
+                "1 while the worker uses the data directory",
+            ),
+            (
+                "kvfleet_drive_used_bytes",
+                "Block bytes in the data directory",
+            ),
+            (
+                "kvfleet_drive_writes_per_day",
+                "All writes to the data directory in the last day, over its capacity",
+            ),
+        ];
+        for (gauge_index, (name, help)) in gauges.into_iter().enumerate() {
+            let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            for (index, drive) in self.node.drives.iter().enumerate() {
+                let [used_bytes, wear] = values.get(index).copied().unwrap_or_default();
+                let value = [f64::from(drive.get_disk().is_some()), used_bytes, wear][gauge_index];
+                ConstGauge::new(value).encode(family.encode_family(&[("drive", index)])?)?;
+            }
+        }
+        Ok(())
+    }
+
     /// The tenants that hold the most get their own label: the name, or its hash if no
     /// configuration of this process has listed it.
     fn sum_tenant_bytes(&self) -> BTreeMap<String, u64> {

@@ -5,7 +5,7 @@
 //! runtime keeps only control messages and timers.
 
 mod clock_file;
-mod disk_maintenance;
+mod drives;
 mod emulation;
 mod engine;
 mod executors;
@@ -30,10 +30,11 @@ use anyhow::{Context, Result, ensure};
 use axum::{Json, Router, routing::get};
 use kvfleet_admin::AdminServer;
 use kvfleet_config::{Config, NodeOptions};
-use kvfleet_protocol::{Block, Role, Timestamp};
-use kvfleet_store::{DiskError, FileDisk, RecoveredDisk, Store, StoreOptions};
+use kvfleet_model::HardwareProfile;
+use kvfleet_protocol::Role;
 use kvfleet_transport::Endpoint;
 use prometheus_client::registry::Registry;
+use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -86,6 +87,13 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
         .describe_deployment
         .map(|describe| describe(&config));
     let description = description.transpose()?.unwrap_or_default();
+    ensure!(
+        options.data_directories.len() <= HardwareProfile::MAX_SSD_COUNT,
+        "--data-dir is given {} times, but the limit is {}",
+        options.data_directories.len(),
+        HardwareProfile::MAX_SSD_COUNT
+    );
+    config.hardware.ssd_count = options.data_directories.len().max(1);
     let memory_limit = read_memory_limit()?;
     memory_limit::limit_dram_capacity(&mut config, memory_limit);
     let audit_log = options.audit_log.as_ref().map(|path| {
@@ -94,21 +102,19 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
     });
     let audit_log = audit_log.transpose()?;
     let memory = memory::create_block_memory(&mut config, memory_limit);
-    let clock = clock_file::start_clock(options.data_dir.as_deref());
-    let (mut store, disk) = open_store(&config, &options, clock.now())?;
-    if let Some(disk) = &disk {
-        disk_maintenance::start_scrub(clock.now(), &mut store, disk, &memory);
-    }
+    let clock = clock_file::start_clock(&options.data_directories);
+    let (mut store, drives) = drives::open_store(&config, &options.data_directories, clock.now())?;
+    drives::start_scrub(clock.now(), &mut store, &drives, &memory);
     let clock_stop = CancellationToken::new();
-    let clock_task = (options.data_dir.clone().filter(|_| disk.is_some())).map(|directory| {
-        let (max_idle_age, stop) = (config.pool.max_idle_age, clock_stop.clone());
-        AbortOnDropHandle::new(tokio::spawn(clock_file::save_readings(
-            directory,
+    let open_drives = drives.iter().filter(|drive| drive.get_disk().is_some());
+    let clock_tasks = JoinSet::from_iter(open_drives.map(|drive| {
+        clock_file::save_readings(
+            drive.directory.clone(),
             clock,
-            max_idle_age,
-            stop,
-        )))
-    });
+            config.pool.max_idle_age,
+            clock_stop.clone(),
+        )
+    }));
     let admin = AdminServer::bind(
         node_options.admin_listen,
         &config.security,
@@ -125,15 +131,15 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
         &config,
         &options,
         (endpoint, description),
-        (store, disk, clock),
+        (store, drives, clock),
         memory,
         audit_log,
         create_engine,
     )?;
     let _stop_tasks = node.stopped.clone().drop_guard();
-    let reserve_task = AbortOnDropHandle::new(tokio::spawn(disk_maintenance::maintain_reserve(
-        node.clone(),
-    )));
+    let drive_tasks = JoinSet::from_iter(
+        (0..node.drives.len()).map(|index| drives::monitor_drive(node.clone(), index)),
+    );
     let _memory_task = AbortOnDropHandle::new(tokio::spawn(memory::maintain_memory(node.clone())));
     metrics::register_metrics(&config, &node_options.reloader, &node, &mut registry)?;
     let (health_node, state_node) = (node.clone(), node.clone());
@@ -155,40 +161,10 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
         () = drain => {}
         result = &mut event_loop => result.context("the worker's event loop failed")?,
     }
-    drop(reserve_task);
+    drop(drive_tasks);
     node.close().await;
-    disk_maintenance::close_disk(&node).await;
+    drives::close_drives(&node).await;
     clock_stop.cancel();
-    if let Some(task) = clock_task {
-        _ = tokio::time::timeout(CLOCK_SAVE_TIMEOUT, task).await;
-    }
+    _ = tokio::time::timeout(CLOCK_SAVE_TIMEOUT, clock_tasks.join_all()).await;
     Ok(())
-}
-
-/// Returns the store with what survived on disk. An unusable disk costs only the SSD tier.
-fn open_store(
-    config: &Config,
-    options: &DriverOptions,
-    now: Timestamp,
-) -> Result<(Store<Block>, Option<FileDisk>)> {
-    let profile = config.hardware.scale_to(&config.model);
-    let store_options = StoreOptions::new(&profile, config);
-    match (options.data_dir.as_ref()).map(|directory| FileDisk::open(directory, store_options, now))
-    {
-        Some(Ok((disk, recovered))) => {
-            return Ok((Store::new(store_options, recovered), Some(disk)));
-        }
-        Some(Err(error @ DiskError::Locked(_))) => return Err(error.into()),
-        Some(Err(error)) => tracing::warn!(%error, "running without an SSD tier"),
-        None => {}
-    }
-    let store_options = StoreOptions {
-        ssd_bytes: 0,
-        ..store_options
-    };
-    let recovered = match options.data_dir {
-        Some(_) => RecoveredDisk::create_unusable(),
-        None => RecoveredDisk::default(),
-    };
-    Ok((Store::new(store_options, recovered), None))
 }

@@ -24,9 +24,10 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use rustc_hash::FxHashMap;
 use slotmap::SecondaryMap;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
-use tokio::task::{AbortHandle, JoinHandle, yield_now};
+use tokio::task::{AbortHandle, yield_now};
 use tokio_util::sync::CancellationToken;
 
+use super::drives::Drive;
 use super::emulation::EmulatedDevices;
 use super::engine::{EngineResources, JobRunner, ProcessEngine};
 use super::executors::Executors;
@@ -41,9 +42,9 @@ pub(super) struct Node<E: ProcessEngine> {
     clock: Clock,
     /// Has each role that the worker takes, for the role file.
     roles: watch::Sender<Role>,
-    disk: Option<FileDisk>,
+    pub drives: Vec<Drive>,
     large_copy_lock: Mutex<()>,
-    has_data_directory: bool,
+
     description: Bytes,
     audit_log: Option<File>,
     pub executors: Arc<Executors>,
@@ -99,7 +100,7 @@ impl<E: ProcessEngine> Node<E> {
         config: &Config,
         options: &DriverOptions,
         (endpoint, description): (Endpoint, Bytes),
-        (store, disk, clock): (Store<Block>, Option<FileDisk>, Clock),
+        (store, drives, clock): (Store<Block>, Vec<Drive>, Clock),
         memory: BlockMemory,
         audit_log: Option<File>,
         create_engine: impl FnOnce(EngineResources<E::JobResult>) -> (E, JobRunner<E>),
@@ -114,8 +115,8 @@ impl<E: ProcessEngine> Node<E> {
             seed,
         };
         let (roles, role_changes) = watch::channel(worker_options.role);
-        if let Some(directory) = options.data_dir.clone() {
-            tokio::spawn(role_file::save_roles(directory, role_changes));
+        for directory in options.data_directories.clone() {
+            tokio::spawn(role_file::save_roles(directory, role_changes.clone()));
         }
         let block_bytes = config.model.get_block_bytes();
         let executors = Arc::new(Executors::new(
@@ -164,9 +165,9 @@ impl<E: ProcessEngine> Node<E> {
                 }),
                 clock,
                 roles,
-                disk,
+                drives,
                 large_copy_lock: Mutex::default(),
-                has_data_directory: options.data_dir.is_some(),
+
                 description,
                 audit_log,
                 executors,
@@ -398,40 +399,32 @@ impl<E: ProcessEngine> Node<E> {
             }
             BlockCommand::ReadSsd(job) => self.run_ssd_read(core, job),
             BlockCommand::WriteSsd(mut job) => {
-                _ = self.spawn_ssd_job(move |node, disk| {
+                _ = self.spawn_ssd_job(job.get_drive(), move |node, disk| {
                     let _guard = node.lock_large_copy(job.get_byte_count());
                     // The SSD tier holds plaintext, so that no key is ever saved.
                     for block in job.get_payloads_mut() {
                         *block = node.memory.decrypt_block(block);
                     }
-                    let result = disk.write(&job);
+                    let is_written = disk.is_some_and(|disk| {
+                        node.modify_drive(job.get_drive(), || disk.write(&job))
+                    });
                     job.drop_payloads();
-                    if let Err(error) = &result {
-                        tracing::warn!(%error, "cannot write to the SSD tier");
-                    }
                     node.complete_ssd_job(move |worker, now| {
-                        worker.handle_ssd_write(now, job, result.is_ok())
+                        worker.handle_ssd_write(now, job, is_written)
                     });
                 })
             }
             BlockCommand::EraseSsd(job) => {
-                let node = self.clone();
-                self.executors
-                    .control
-                    .spawn_blocking(move || node.run_erasure(*job));
+                self.spawn_ssd_job(job.get_drive(), |node, disk| node.run_erasure(disk, *job));
             }
         }
     }
 
-    fn run_erasure(self: &Arc<Self>, job: SsdErasure) {
-        let is_executed = match self.disk.as_ref().map(|disk| disk.erase(&job)) {
-            Some(Ok(())) => true,
-            Some(Err(error)) => {
-                tracing::warn!(%error, "cannot erase blocks or save deletions on the SSD tier");
-                false
-            }
+    fn run_erasure(self: &Arc<Self>, disk: Option<&FileDisk>, job: SsdErasure) {
+        let is_executed = match disk {
+            Some(disk) => self.modify_drive(job.get_drive(), || disk.erase(&job)),
             // A directory that could not be opened may still hold covered blocks.
-            None => !self.has_data_directory,
+            None => self.drives.is_empty(),
         };
         if job.confirms_deletions() {
             self.memory.wipe_free_memory();
@@ -448,35 +441,22 @@ impl<E: ProcessEngine> Node<E> {
 
     /// A small read from the page cache costs less than the two thread switches of a job.
     fn run_ssd_read(self: &Arc<Self>, core: &mut Core<E>, job: SsdReadJob) {
-        if let Some(blocks) = (self.disk.as_ref()).and_then(|disk| disk.read_cached(&job.read)) {
+        let drive = job.read.get_drive();
+        if let Some(blocks) =
+            (self.drives[drive].get_disk()).and_then(|disk| disk.read_cached(&job.read))
+        {
             return core.worker.handle_ssd_read(self.clock.now(), job, blocks);
         }
-        self.spawn_ssd_job(move |node, disk| {
+        self.spawn_ssd_job(drive, move |node, disk| {
             let _guard = node.lock_large_copy(job.read.get_byte_count());
-            let blocks = disk.read(&job.read, |length| node.memory.allocate_plaintext(length));
+            let blocks = disk.map_or_else(Vec::new, |disk| {
+                disk.read(&job.read, |length| node.memory.allocate_plaintext(length))
+            });
             let blocks = (job.read.get_keys().iter().zip(blocks))
                 .map(|(&key, block)| node.memory.encrypt_block(key, block))
                 .collect();
             node.complete_ssd_job(move |worker, now| worker.handle_ssd_read(now, job, blocks));
         });
-    }
-
-    pub fn has_disk(&self) -> bool {
-        self.disk.is_some()
-    }
-
-    pub fn spawn_ssd_job(
-        self: &Arc<Self>,
-        run_job: impl FnOnce(&Arc<Self>, &FileDisk) + Send + 'static,
-    ) -> JoinHandle<()> {
-        let node = self.clone();
-        self.executors.control.spawn_blocking(move || {
-            let disk = node
-                .disk
-                .as_ref()
-                .expect("a store without a disk has no SSD capacity");
-            run_job(&node, disk);
-        })
     }
 
     /// With small blocks, `input` runs on the control thread. What the state machine allocates

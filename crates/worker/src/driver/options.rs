@@ -19,9 +19,9 @@ pub struct DriverOptions {
     /// by the scheduler]
     #[arg(long, value_name = "ROLE", value_parser = create_role_parser(&[Role::Prefill, Role::Decode]))]
     pub initial_role: Option<Role>,
-    /// Directory of the SSD tier [default: no SSD tier]
-    #[arg(long, value_name = "DIR")]
-    pub data_dir: Option<PathBuf>,
+    /// Directory of the SSD tier; repeat it for each drive [default: no SSD tier]
+    #[arg(long = "data-dir", value_name = "DIR")]
+    pub data_directories: Vec<PathBuf>,
     /// For tests: compute runs at this multiple of the hardware profile's speed
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
     pub speed_factor: f64,
@@ -50,7 +50,11 @@ fn create_role_parser(roles: &'static [Role]) -> impl TypedValueParser<Value = R
 impl DriverOptions {
     /// Returns the role that the process starts in, or `Role::Auto` if it must be assigned one.
     pub(super) fn select_first_role(&self) -> Role {
-        let saved_role = || self.data_dir.as_deref().and_then(read_role);
+        let saved_role = || {
+            self.data_directories
+                .iter()
+                .find_map(|directory| read_role(directory))
+        };
         match self.role {
             Role::Auto => saved_role().or(self.initial_role).unwrap_or(Role::Auto),
             role => role,
@@ -61,7 +65,7 @@ impl DriverOptions {
         Self {
             role,
             initial_role: None,
-            data_dir: None,
+            data_directories: Vec::new(),
             speed_factor: 1.0,
             audit_log: None,
             ignores_checksums: false,

@@ -1,0 +1,49 @@
+//! The state of the drives, and the loss of one.
+
+use kvfleet_protocol::{Payload, Timestamp};
+
+use super::Store;
+use crate::drives::{DriveIndex, DriveStatus};
+use crate::extent::SsdState;
+
+impl<P: Payload> Store<P> {
+    /// Drops the drive's blocks and stops waiting for its jobs, which may still be returned.
+    ///
+    /// The last drive is never lost, because its roster entry also stands for the DRAM tier. Its
+    /// jobs are retried instead.
+    pub fn lose_drive(&mut self, drive: DriveIndex) {
+        if self.is_drive_lost(drive) || self.count_working_drives() == 1 {
+            return;
+        }
+        self.drives.all[drive].is_lost = true;
+        self.purge.forget_drive(drive);
+        let class_indices = self.ssd_space.lose_drive(drive);
+        for id in self.list_extent_ids() {
+            self.update_spans(&self.table.get_whole_range(id), |span| {
+                if span.is_on_ssd() && class_indices.contains(&span.slot_class_index) {
+                    (span.ssd, span.needs_scrub) = (SsdState::Damaged, false);
+                }
+            });
+        }
+    }
+
+    pub fn is_drive_lost(&self, drive: DriveIndex) -> bool {
+        self.drives.all[drive].is_lost
+    }
+
+    pub fn count_working_drives(&self) -> u32 {
+        self.drives.iter_working().count() as u32
+    }
+
+    pub fn get_drive_used_bytes(&self, drive: DriveIndex) -> u64 {
+        self.ssd_space.get_drive_used_bytes(drive)
+    }
+
+    pub fn iter_drive_statuses(&self, now: Timestamp) -> impl Iterator<Item = DriveStatus> {
+        let capacity_bytes = self.options.get_drive_bytes().max(1) as f64;
+        (self.drives.all.iter().enumerate()).map(move |(index, drive)| DriveStatus {
+            used_bytes: self.get_drive_used_bytes(index),
+            drive_writes_per_day: drive.wear.measure_daily_bytes(now) / capacity_bytes,
+        })
+    }
+}

@@ -1,0 +1,263 @@
+//! A worker's data directories: opening them, their threads, and detecting a failed one.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use kvfleet_config::Config;
+use kvfleet_protocol::{Block, Timestamp};
+use kvfleet_store::{
+    DiskError, DriveIndex, FileDisk, RecoveredDisk, Store, StoreOptions, is_drive_failure,
+};
+use kvfleet_transport::BlockMemory;
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinHandle;
+
+use super::engine::ProcessEngine;
+use super::node::Node;
+
+/// Bounds the concurrent jobs of one drive. A thread starts only when the others are busy.
+const MAX_DRIVE_THREADS: usize = 8;
+/// A scrub delays the start by at most this time, and then continues in the background.
+const STARTUP_SCRUB_TIMEOUT: Duration = Duration::from_secs(1);
+/// The model blocks in one read of that time.
+const STARTUP_SCRUB_READ_BLOCKS: u32 = 1;
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A drive has failed if its writes make no progress for this long. It is Linux's timeout for NVMe commands.
+const HANG_TIMEOUT: Duration = Duration::from_secs(30);
+/// A slow disk must not delay the exit for longer.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) struct Drive {
+    pub directory: PathBuf,
+    /// `None` if it could not be opened or is lost. Its files are then closed, so it can be unmounted.
+    disk: Mutex<Option<Arc<FileDisk>>>,
+    /// Only its blocking pool is used. A drive that hangs takes no thread from the others.
+    threads: Option<Runtime>,
+    /// The writes, erasures and checks that have begun and not ended.
+    running_job_count: AtomicU32,
+    /// The consecutive checks that have found such jobs, and no progress.
+    stalled_check_count: AtomicU32,
+}
+
+impl Drive {
+    fn new(directory: &Path) -> io::Result<Self> {
+        let threads = Builder::new_current_thread()
+            .max_blocking_threads(MAX_DRIVE_THREADS)
+            .thread_name("disk")
+            .build()?;
+        Ok(Self {
+            directory: directory.to_owned(),
+            disk: Mutex::default(),
+            threads: Some(threads),
+            running_job_count: 0.into(),
+            stalled_check_count: 0.into(),
+        })
+    }
+
+    pub fn get_disk(&self) -> Option<Arc<FileDisk>> {
+        self.disk.lock().clone()
+    }
+
+    fn spawn_job(&self, job: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
+        self.threads
+            .as_ref()
+            .expect("only drop takes it")
+            .spawn_blocking(job)
+    }
+
+    fn count_running_job<T>(&self, job: impl FnOnce() -> T) -> T {
+        self.running_job_count.fetch_add(1, Relaxed);
+        let result = job();
+        self.running_job_count.fetch_sub(1, Relaxed);
+        result
+    }
+}
+
+impl Drop for Drive {
+    /// A runtime's own `drop` blocks, which Tokio forbids in a task.
+    fn drop(&mut self) {
+        self.threads
+            .take()
+            .into_iter()
+            .for_each(Runtime::shutdown_background);
+    }
+}
+
+/// Opens `directories` in parallel, and returns the store with what survived in them. An unusable
+/// directory costs only its blocks.
+pub(super) fn open_store(
+    config: &Config,
+    directories: &[PathBuf],
+    now: Timestamp,
+) -> Result<(Store<Block>, Vec<Drive>)> {
+    let mut options = StoreOptions::new(&config.hardware.scale_to(&config.model), config);
+    let (mut drives, (sender, results)) = (Vec::new(), mpsc::channel());
+    for (index, directory) in directories.iter().cloned().enumerate() {
+        let (drive, sender) = (Drive::new(&directory)?, sender.clone());
+        drive.spawn_job(move || _ = sender.send((index, FileDisk::open(&directory, options, now))));
+        drives.push(drive);
+    }
+    drop(sender);
+    let mut disks = vec![RecoveredDisk::create_unusable(); drives.len()];
+    let mut timeout = None;
+    while let Ok((index, result)) = results.recv_timeout(timeout.unwrap_or(Duration::MAX)) {
+        match result {
+            Ok((disk, recovered)) => {
+                *drives[index].disk.lock() = Some(disk.into());
+                (disks[index], timeout) = (recovered, Some(HANG_TIMEOUT));
+            }
+            Err(DiskError::Locked(path)) => {
+                let is_same =
+                    |other: &&PathBuf| other.canonicalize().ok() == path.canonicalize().ok();
+                ensure!(
+                    directories.iter().filter(is_same).count() == 1,
+                    "--data-dir names {} more than once",
+                    path.display()
+                );
+                return Err(DiskError::Locked(path).into());
+            }
+            Err(error) => tracing::warn!(%error, "cannot open a data directory"),
+        }
+    }
+    for drive in drives.iter().filter(|drive| drive.get_disk().is_none()) {
+        tracing::warn!(directory = %drive.directory.display(), "running without this directory's SSD tier");
+    }
+    if timeout.is_none() {
+        (options.ssd_bytes, options.drive_count) = (0, 1);
+        disks.resize_with(1, RecoveredDisk::default);
+    }
+    Ok((Store::with_drives(options, disks), drives))
+}
+
+/// Scrubs a small tier before the worker joins, so that no deletion waits for it.
+pub(super) fn start_scrub(
+    now: Timestamp,
+    store: &mut Store<Block>,
+    drives: &[Drive],
+    memory: &BlockMemory,
+) {
+    let start_time = Instant::now();
+    while start_time.elapsed() < STARTUP_SCRUB_TIMEOUT
+        && let Some(job) = store.begin_scrub_read(now, STARTUP_SCRUB_READ_BLOCKS)
+    {
+        let disk = drives[job.get_drive()]
+            .get_disk()
+            .expect("only open drives have blocks");
+        let blocks = disk.read(&job, |length| memory.allocate_plaintext(length));
+        store.finish_ssd_read(job, blocks.len() as u32);
+    }
+    if let remaining_bytes @ 1.. = store.get_unscrubbed_bytes() {
+        tracing::warn!(
+            remaining_bytes,
+            "the SSD tier was not closed, so deletions stay pending until its blocks have been read"
+        );
+    }
+}
+
+impl<E: ProcessEngine> Node<E> {
+    /// `run_job` gets no disk if the drive is lost, or the worker has none.
+    pub(super) fn spawn_ssd_job(
+        self: &Arc<Self>,
+        index: DriveIndex,
+        run_job: impl FnOnce(&Arc<Self>, Option<&FileDisk>) + Send + 'static,
+    ) -> JoinHandle<()> {
+        let node = self.clone();
+        match self
+            .drives
+            .get(index)
+            .filter(|drive| drive.disk.lock().is_some())
+        {
+            Some(drive) => drive.spawn_job(move || {
+                let _context = node.executors.control.enter();
+                run_job(&node, node.drives[index].get_disk().as_deref());
+            }),
+            None => (self.executors.control).spawn_blocking(move || run_job(&node, None)),
+        }
+    }
+
+    /// Runs a write or an erasure on the drive's thread, and returns whether it has succeeded.
+    pub(super) fn modify_drive(
+        self: &Arc<Self>,
+        index: DriveIndex,
+        modify: impl FnOnce() -> io::Result<()>,
+    ) -> bool {
+        let drive = &self.drives[index];
+        let result = drive.count_running_job(modify);
+        drive.stalled_check_count.store(0, Relaxed);
+        let Err(error) = result else { return true };
+        tracing::warn!(directory = %drive.directory.display(), %error, "cannot write to the SSD tier");
+        self.handle_drive_error(index, error);
+        false
+    }
+
+    fn handle_drive_error(self: &Arc<Self>, index: DriveIndex, error: io::Error) {
+        if !is_drive_failure(&error) {
+            return;
+        }
+        let is_lost = self.apply_input(|worker, now| {
+            worker.handle_drive_failure(now, index);
+            worker.get_store().is_drive_lost(index)
+        });
+        let drive = &self.drives[index];
+        if is_lost && let Some(disk) = drive.disk.lock().take() {
+            tracing::error!(directory = %drive.directory.display(), %error, "the drive is lost until the worker restarts");
+            // Closing a file of a failed drive can block.
+            drive.spawn_job(|| drop(disk));
+        }
+    }
+
+    /// Shrinks the drive's tier if other files have taken a part of the volume's reserve.
+    fn check_volume(self: &Arc<Self>, index: DriveIndex, disk: &FileDisk) -> io::Result<()> {
+        if let byte_count @ 1.. = disk.measure_volume_shortfall()? {
+            self.complete_ssd_job(move |worker, now| {
+                worker.handle_volume_shortfall(now, index, byte_count)
+            });
+        }
+        disk.check_directory()
+    }
+}
+
+/// Checks the drive and reports its writes of metadata, until it is lost.
+pub(super) async fn monitor_drive(node: Arc<Node<impl ProcessEngine>>, index: DriveIndex) {
+    let (drive, mut check) = (&node.drives[index], None);
+    while let Some(byte_count) = drive.get_disk().map(|disk| disk.take_metadata_bytes()) {
+        if byte_count > 0 {
+            node.apply_input(|worker, _| worker.handle_metadata_writes(index, byte_count));
+        }
+        // A long erasure shows its progress as metadata. Counting checks omits a pause of the process.
+        if byte_count > 0 || drive.running_job_count.load(Relaxed) == 0 {
+            drive.stalled_check_count.store(0, Relaxed);
+        } else if CHECK_INTERVAL * drive.stalled_check_count.fetch_add(1, Relaxed) >= HANG_TIMEOUT {
+            node.handle_drive_error(index, io::ErrorKind::TimedOut.into());
+        }
+        if check.as_ref().is_none_or(JoinHandle::is_finished) {
+            check = Some(node.spawn_ssd_job(index, move |node, disk| {
+                let check_volume = || disk.map_or(Ok(()), |disk| node.check_volume(index, disk));
+                if let Err(error) = node.drives[index].count_running_job(check_volume) {
+                    node.handle_drive_error(index, error);
+                }
+            }));
+        }
+        tokio::time::sleep(CHECK_INTERVAL).await;
+    }
+}
+
+/// `node` must be closed, so that it executes no further job.
+pub(super) async fn close_drives(node: &Arc<Node<impl ProcessEngine>>) {
+    if node.inspect_worker(|worker, _| worker.get_store().is_disk_consistent()) {
+        let jobs = (0..node.drives.len()).map(|index| {
+            node.spawn_ssd_job(index, |_, disk| {
+            if let Some(Err(error)) = disk.map(FileDisk::close) {
+                tracing::warn!(%error, "cannot close the SSD tier, so the next start scrubs it");
+            }
+        })
+        });
+        _ = tokio::time::timeout(CLOSE_TIMEOUT, join_all(jobs)).await;
+    }
+}
