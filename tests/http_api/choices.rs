@@ -7,7 +7,7 @@ use crate::client::*;
 use crate::common::TestCluster;
 use crate::start_cluster;
 
-fn count_prefill_tokens(cluster: &TestCluster, worker_count: usize) -> u64 {
+pub fn count_prefill_tokens(cluster: &TestCluster, worker_count: usize) -> u64 {
     let read_counter = |index| {
         let metrics = fetch_admin_page(cluster, &format!("prefill-{index}"), "/metrics");
         let mut lines = metrics.lines();
@@ -102,9 +102,7 @@ fn choices_that_exceed_the_decode_memory_of_the_fleet_are_an_invalid_request() {
         .read_error(400, "invalid_request_error");
 }
 
-/// Known issue: choices are admitted as estimates, whose keys match no cached block.
 #[test]
-#[should_panic(expected = "request_refused")]
 fn choices_of_a_cached_prompt_are_admitted_as_cached() {
     let (_cluster, mut client) = start_cluster(&["hardware.prefill_tokens_per_second=2000"]);
     let mut request = json!({"prompt": vec![7; 16 * 512 + 1], "max_tokens": 1});

@@ -127,13 +127,32 @@ impl Reply {
         error
     }
 
-    /// Returns the events of a stream, without their terminators.
+    /// Returns the id and the data of the next event, or `None` at the end of the stream.
+    pub fn read_next_event(&mut self) -> Option<(String, Value)> {
+        let mut id = String::new();
+        for line in (&mut self.body).lines().map_while(Result::ok) {
+            match line.split_once(": ") {
+                Some(("id", value)) => id = value.to_owned(),
+                Some(("data", "[DONE]")) => return Some((id, "[DONE]".into())),
+                Some(("data", _)) => return Some((id, parse_data_line(&line))),
+                _ => {}
+            }
+        }
+        None
+    }
+
+    /// Returns the events of a stream, without their terminators, ids and empty comments.
     pub fn read_events(self) -> Vec<String> {
         assert_eq!(self.status, 200);
         assert_eq!(self.headers["content-type"], "text/event-stream");
         read_text(self.body)
             .split_terminator("\n\n")
-            .map(str::to_owned)
+            .map(|event| {
+                let lines = event
+                    .lines()
+                    .filter(|line| *line != ":" && !line.starts_with("id: "));
+                Vec::from_iter(lines).join("\n")
+            })
             .collect()
     }
 

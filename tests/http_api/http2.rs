@@ -60,7 +60,9 @@ fn streams_share_a_connection_within_the_limit_and_survive_a_drain() {
         .strip_suffix("data: [DONE]\n\n")
         .unwrap()
         .split_terminator("\n\n");
-    let chunks: Vec<_> = events.map(parse_data_line).collect();
+    let chunks: Vec<_> = events
+        .map(|event| parse_data_line(event.lines().last().unwrap()))
+        .collect();
     assert_eq!(collect_token_ids(&chunks), compute_answer(&prompt, 100));
 }
 

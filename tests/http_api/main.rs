@@ -12,6 +12,7 @@ mod conventions;
 mod deletion_log;
 mod deployments;
 mod documents;
+mod event_ids;
 mod failures;
 mod http2;
 mod limits;

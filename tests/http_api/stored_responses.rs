@@ -50,17 +50,30 @@ fn a_follow_up_has_a_continued_message_as_one_message() {
     }
 }
 
-/// Known issue: the deletion gets a 404, and the response is stored when it ends.
 #[test]
-#[should_panic(expected = "response_not_found")]
 fn a_response_can_be_deleted_while_it_streams() {
-    let (_cluster, client) = start_cluster(&[]);
+    let (cluster, client) = start_cluster(&[]);
     let request =
         json!({"input": "a", "max_output_tokens": 10_000, "ignore_eos": true, "stream": true});
     let mut stream = client.post(RESPONSES, &request);
     let event = stream.read_next_data();
     let path = format!("{RESPONSES}/{}", event["response"]["id"].as_str().unwrap());
     client.send("DELETE", &path, "").unwrap().read_json(200);
+    assert!(stream.read_events().concat().contains("response_cancelled"));
+    for method in ["GET", "DELETE"] {
+        assert_eq!(client.send(method, &path, "").unwrap().status, 404);
+    }
+    let conversations = read_dir(
+        cluster
+            .state_directory
+            .path()
+            .join("responses/conversations"),
+    );
+    for conversation in conversations.unwrap() {
+        for file in read_dir(conversation.unwrap().path()).unwrap() {
+            assert_eq!(file.unwrap().metadata().unwrap().len(), 0);
+        }
+    }
 }
 
 /// Known issue: the estimate of a follow-up has no block keys until its history is read.

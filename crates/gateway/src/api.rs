@@ -18,8 +18,9 @@ pub(crate) enum Api {
 }
 
 /// What to do with the prompt of a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Operation {
+    #[default]
     Generate,
     CountTokens,
     /// The body is that of a chat if it has `messages`, and else that of a completion.

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    Clock, DeletionRequest, DeploymentId, FinishReason, Message, NetworkEvent, OutputLimits,
-    Prompt, RequestId, TenantId, Timestamp,
+    AttachCondition, Clock, DeletionRequest, DeploymentId, FinishReason, LeaseMessage, LeaseTerms,
+    Message, NetworkCommand, NetworkEvent, NodeId, OutputLimits, Prompt, RequestId, StreamKey,
+    TenantId, Timestamp,
 };
 use kvfleet_transport::Endpoint;
 use parking_lot::{Mutex, MutexGuard};
@@ -21,7 +22,8 @@ use crate::mailbox::MailboxAddress;
 use crate::models::{ModelCatalog, ModelDiscovery, Tokenizers};
 use crate::monitoring::{GatewayStatus, REPORT_INTERVAL, Reporter};
 use crate::requests::{
-    DeletedScopes, DeletionOutcome, Failure, Output, RequestEvent, RequestManager, Submission,
+    DeletedScopes, DeletionOutcome, Failure, LeaseTask, Output, RequestEvent, RequestManager,
+    Submission,
 };
 
 /// The most inputs of one kind that are handled before the other kinds get a turn.
@@ -40,6 +42,8 @@ pub(crate) struct Progress {
     pub deployment: DeploymentId,
     /// See [`RequestManager::get_fencing_token`].
     pub fencing_token: Option<u64>,
+    /// The fencing token of the last claim of a background response.
+    pub claimed_token: u32,
     pub first_token_at: Option<Timestamp>,
     pub tokens: Vec<u32>,
     pub outcome: Option<Outcome>,
@@ -86,9 +90,27 @@ impl StopFilter {
     }
 }
 
+/// How the state machine opens a request.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum SubmitMode {
+    Prompt,
+    /// No work starts before [`OpenRequest::release_hold`].
+    Held,
+    /// The prompt is a placeholder for `token_count` tokens until [`OpenRequest::provide_prompt`].
+    Estimate {
+        token_count: u32,
+    },
+    /// It continues the answer of its lease.
+    Attach(AttachCondition),
+}
+
 enum Command {
-    /// With a token count, the prompt is a placeholder until `ProvidePrompt`.
-    Submit(Submission, Option<u32>, RequestContext),
+    Submit(Submission, SubmitMode, RequestContext),
+    ReleaseHold(RequestId),
+    SetLease(RequestId, LeaseTerms),
+    FinishClaim(RequestId, Result<u32, Failure>),
+    DeclineOffer(NodeId, StreamKey),
+    RevokeStream(StreamKey, Duration),
     ProvidePrompt(
         RequestId,
         Arc<Prompt>,
@@ -124,12 +146,24 @@ impl Submitter {
             .unwrap_or_else(|_| DeletionOutcome::Unavailable("the gateway is stopping".to_owned()))
     }
 
+    pub fn finish_claim(&self, id: RequestId, result: Result<u32, Failure>) {
+        _ = self.commands.send(Command::FinishClaim(id, result));
+    }
+
+    pub fn decline_offer(&self, worker: NodeId, stream: StreamKey) {
+        _ = self.commands.send(Command::DeclineOffer(worker, stream));
+    }
+
+    pub fn revoke_stream(&self, stream: StreamKey, duration: Duration) {
+        _ = self.commands.send(Command::RevokeStream(stream, duration));
+    }
+
     /// `stop_text` is needed if the gateway applies a stop condition, and `deltas` if the engine
     /// formats the answer.
     pub fn submit(
         &self,
         submission: Submission,
-        estimated_tokens: Option<u32>,
+        mode: SubmitMode,
         stop_text: Option<AnswerText>,
         deltas: Option<Arc<DeltaQueue>>,
     ) -> OpenRequest {
@@ -145,7 +179,7 @@ impl Submitter {
         };
         request.send(Command::Submit(
             submission,
-            estimated_tokens,
+            mode,
             RequestContext {
                 destination: Destination::Progress(request.progress.clone()),
                 deltas,
@@ -190,6 +224,14 @@ impl OpenRequest {
             stop_filter,
             deltas,
         ));
+    }
+
+    pub fn release_hold(&self) {
+        self.send(Command::ReleaseHold(self.id));
+    }
+
+    pub fn set_lease(&self, terms: LeaseTerms) {
+        self.send(Command::SetLease(self.id, terms));
     }
 
     /// Sends later tokens and the outcome to `address`. Its reader passes what it does not write
@@ -385,6 +427,7 @@ pub(crate) struct Driver {
     status: Arc<GatewayStatus>,
     reporter: Reporter,
     deletions: Slab<oneshot::Sender<DeletionOutcome>>,
+    lease_tasks: Option<mpsc::UnboundedSender<LeaseTask>>,
     models: ModelDiscovery,
     /// The gateway has been ready with every deployment loaded. Later ones do not affect its health.
     has_started: bool,
@@ -415,6 +458,7 @@ impl Driver {
                 status: status.clone(),
                 reporter,
                 deletions: Slab::new(),
+                lease_tasks: None,
                 models,
                 has_started: false,
             },
@@ -426,6 +470,12 @@ impl Driver {
                 tokenizers,
             },
         )
+    }
+
+    pub fn subscribe_lease_tasks(&mut self) -> mpsc::UnboundedReceiver<LeaseTask> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        self.lease_tasks = Some(sender);
+        receiver
     }
 
     /// Returns once the [`Submitter`] and every [`OpenRequest`] are dropped.
@@ -492,7 +542,7 @@ impl Driver {
         self.endpoint.close().await;
     }
 
-    fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {
+    fn handle_network_event(&mut self, now: Timestamp, mut event: NetworkEvent) {
         if let NetworkEvent::Received(_, Message::AnswerDeltas(message)) = event {
             let context = self.manager.find_context(message.attempt);
             if let Some(queue) = context.and_then(|context| context.deltas.as_ref()) {
@@ -500,9 +550,30 @@ impl Driver {
             }
             return;
         }
+        if let NetworkEvent::Received(_, Message::Lease(message)) = &mut event
+            && let LeaseMessage::Attached(attempt, Some(attachment)) = &mut **message
+            && let Some(queue) = self.find_deltas(attempt.request)
+        {
+            queue.insert_deltas(0, std::mem::take(&mut attachment.lease.deltas));
+        }
         self.reporter.observe_event(now, &event, &mut self.endpoint);
         self.models.observe_event(now, &event, &mut self.endpoint);
         self.manager.handle_network_event(now, event);
+    }
+
+    fn find_deltas(&mut self, id: RequestId) -> Option<&DeltaQueue> {
+        self.manager.find_context_mut(id)?.deltas.as_deref()
+    }
+
+    /// The state machine knows no deltas, so a lease gets them here.
+    fn execute_command(&mut self, mut command: NetworkCommand) {
+        if let NetworkCommand::Send(_, Message::Lease(message)) = &mut command
+            && let LeaseMessage::Open(attempt, lease) = &mut **message
+            && let Some(queue) = self.find_deltas(attempt.request)
+        {
+            lease.deltas = queue.copy_deltas(lease.tokens.len());
+        }
+        self.endpoint.execute(command);
     }
 
     fn handle_command(&mut self, command: Command) {
@@ -513,10 +584,10 @@ impl Driver {
             progress.lock().fencing_token = self.manager.get_fencing_token(submission);
         }
         match command {
-            Command::Submit(submission, None, context) => {
+            Command::Submit(submission, SubmitMode::Prompt, context) => {
                 self.manager.submit(now, submission, context)
             }
-            Command::Submit(submission, Some(token_count), context) => {
+            Command::Submit(submission, SubmitMode::Estimate { token_count }, context) => {
                 self.manager
                     .submit_estimate(now, submission, token_count, context);
             }
@@ -526,6 +597,33 @@ impl Driver {
                 }
                 self.manager
                     .provide_prompt(now, id, prompt, limits, timeout);
+            }
+            Command::Submit(submission, SubmitMode::Held, context) => {
+                self.manager.submit_held(now, submission, context)
+            }
+            Command::Submit(submission, SubmitMode::Attach(condition), context) => self
+                .manager
+                .attach_stream(now, submission, condition, context),
+            Command::ReleaseHold(id) => self.manager.release_hold(now, id),
+            Command::SetLease(id, terms) => self.manager.set_lease(id, terms),
+            Command::FinishClaim(id, result) => {
+                if let (
+                    &Ok(token),
+                    Some(RequestContext {
+                        destination: Destination::Progress(progress),
+                        ..
+                    }),
+                ) = (&result, self.manager.find_context_mut(id))
+                {
+                    progress.lock().claimed_token = token;
+                }
+                self.manager.finish_claim(now, id, result);
+            }
+            Command::DeclineOffer(worker, stream) => {
+                self.manager.decline_offer(now, worker, stream)
+            }
+            Command::RevokeStream(stream, duration) => {
+                self.manager.revoke_stream(now, stream, duration)
             }
             Command::Cancel(id) => self.manager.cancel(now, id),
             Command::Delete(tenant, request, sender) => {
@@ -539,6 +637,13 @@ impl Driver {
         while let Some((id, outcome)) = self.manager.poll_deletion_outcome() {
             _ = self.deletions.remove(id as usize).send(outcome);
         }
+        while let Some((task, sender)) = self
+            .manager
+            .poll_lease_task()
+            .zip(self.lease_tasks.as_ref())
+        {
+            _ = sender.send(task);
+        }
         let deleted = self.manager.take_deleted_scopes();
         if deleted != DeletedScopes::default() {
             let tokenizers = self.models.tokenizers.clone();
@@ -546,7 +651,7 @@ impl Driver {
         }
         while let Some(output) = self.manager.poll_output() {
             match output {
-                Output::Network(command) => self.endpoint.execute(command),
+                Output::Network(command) => self.execute_command(command),
                 Output::Request {
                     id,
                     context,

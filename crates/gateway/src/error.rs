@@ -107,6 +107,10 @@ impl ApiError {
         }
     }
 
+    pub fn is_failure(&self, failure: Failure) -> bool {
+        self.code == failure.as_str()
+    }
+
     pub fn refuse_for_cpu() -> Self {
         Self::refuse_locally("the gateway has no CPU time to parse it")
     }

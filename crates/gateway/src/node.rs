@@ -66,7 +66,8 @@ pub async fn run_gateway(
     let metrics = Arc::new(Metrics::new(&mut registry, status.clone()));
     let log = Arc::new(RequestLog::new(config.scheduler.decision_history));
     let reporter = Reporter::new(status.clone(), log.clone());
-    let (driver, submitter) = Driver::new(&config, endpoint, status.clone(), reporter, models);
+    let (mut driver, submitter) = Driver::new(&config, endpoint, status.clone(), reporter, models);
+    let lease_tasks = driver.subscribe_lease_tasks();
     let driver = tokio::spawn(driver.run());
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     // One thread stays free of long prompts. An extra thread for that adds no CPU time.
@@ -95,11 +96,16 @@ pub async fn run_gateway(
         metrics,
     );
     router.add_reload_hooks(&options.reloader)?;
+    let router = Arc::new(router);
+    http_threads.handles[0].spawn(Router::serve_lease_tasks(
+        Arc::downgrade(&router),
+        lease_tasks,
+    ));
     // The accept loop runs on the first HTTP thread.
     let server = http_threads.handles[0].spawn(serve_connections(
         listener,
         credentials,
-        Arc::new(router),
+        router,
         config,
         shutdown,
         http_threads.handles.clone(),

@@ -53,9 +53,12 @@ pub enum LeaseKind {
     Revocable,
     /// It waits for its client to reconnect.
     Resumable,
-    /// The worker also offers it to other gateways, which find its request from `locator`. Each of its
-    /// fencing tokens is claimed in the response store.
-    Background { locator: Arc<str> },
+    /// The worker also offers it to other gateways, which find its request in the response store. Each of its
+    /// fencing tokens is claimed there.
+    Background {
+        tenant: Arc<str>,
+        response_id: Arc<str>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

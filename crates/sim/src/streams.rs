@@ -40,7 +40,8 @@ impl Streams {
             self.background_streams
                 .insert(stream, BackgroundStream::default());
             kind = LeaseKind::Background {
-                locator: Arc::default(),
+                tenant: Arc::default(),
+                response_id: Arc::default(),
             };
         }
         LeaseTerms { stream, kind }

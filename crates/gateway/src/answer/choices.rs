@@ -4,13 +4,14 @@
 use std::sync::Arc;
 
 use kvfleet_model::ModelConfig;
-use kvfleet_protocol::RequestId;
+use kvfleet_protocol::StreamPosition;
 use serde_json::{Map, Value};
 
 use super::events::{AnswerEvent, Content, Usage, get_finish_reason_name};
-use super::{AnswerFormat, EMPTY_COMMENT, end_event, write_error_event};
+use super::{
+    AnswerFormat, AnswerHead, EMPTY_COMMENT, EventId, EventIdWriter, end_event, write_error_event,
+};
 use crate::api::Api;
-use crate::clock::get_unix_time;
 use crate::error::ApiError;
 use crate::json::{write_field, write_integer, write_token_ids, write_value};
 use crate::parsing::RequestOptions;
@@ -22,12 +23,17 @@ pub(super) struct ChoicesFormat {
     envelope: Vec<u8>,
     /// Is written once.
     prompt_token_ids: Option<Vec<u8>>,
-    /// The chunks of held events, each with the index of its choice.
-    held_chunks: Vec<(usize, Vec<u8>)>,
+    /// The chunks of held events, each with the index of its choice and its position there.
+    held_chunks: Vec<(usize, StreamPosition, Vec<u8>)>,
+    event_ids: Option<EventIdWriter>,
 }
 
 impl ChoicesFormat {
-    pub fn new(id: RequestId, model: &ModelConfig, request: PreparedRequest) -> Self {
+    pub fn new(
+        AnswerHead { id, created_at, .. }: AnswerHead,
+        model: &ModelConfig,
+        request: PreparedRequest,
+    ) -> Self {
         let is_streaming = request.options.is_streaming;
         let (id_prefix, object) = match (request.options.api, is_streaming) {
             (Api::Completions, _) => ("cmpl", "text_completion"),
@@ -41,7 +47,7 @@ impl ChoicesFormat {
         let envelope = format!(
             r#"{}{{"id":"{id_prefix}-{id}","object":"{object}","created":{},"model":{},{fingerprint_field}"choices":["#,
             if is_streaming { "data: " } else { "" },
-            get_unix_time(),
+            created_at,
             Value::from(model.name.as_str()),
         );
         Self {
@@ -49,14 +55,34 @@ impl ChoicesFormat {
             envelope: envelope.into_bytes(),
             prompt_token_ids: request.prompt_token_ids,
             held_chunks: Vec::new(),
+            event_ids: None,
         }
     }
 
     fn write_chunk(&mut self, event: AnswerEvent<'_>, usage: &Usage, output: &mut Vec<u8>) {
         let (choice_index, is_held) = (event.choice_index, event.is_held);
-        let is_released = |(index, _): &mut (usize, _)| !is_held && *index == choice_index;
-        for (_, chunk) in self.held_chunks.extract_if(.., is_released) {
-            output.extend(chunk);
+        let position = match &mut self.event_ids {
+            Some(ids) => ids.advance_choice(choice_index, event.tokens, event.end.is_some()),
+            None => Some(StreamPosition::default()),
+        };
+        let Some(position) = position else {
+            self.prompt_token_ids = None;
+            return;
+        };
+        let mut write_id = |position, output: &mut Vec<u8>| {
+            if let Some(ids) = &mut self.event_ids {
+                ids.write_id(choice_index, position, output);
+            }
+        };
+        if !is_held {
+            for (_, position, chunk) in self
+                .held_chunks
+                .extract_if(.., |held| held.0 == choice_index)
+            {
+                write_id(position, output);
+                output.extend(chunk);
+            }
+            write_id(position, output);
         }
         let start = output.len();
         output.extend_from_slice(&self.envelope);
@@ -65,17 +91,18 @@ impl ChoicesFormat {
         end_event(output);
         if is_held {
             self.held_chunks
-                .push((choice_index, output.split_off(start)));
+                .push((choice_index, position, output.split_off(start)));
             output.extend_from_slice(EMPTY_COMMENT);
         }
-        if usage.is_final() {
-            if self.options.includes_usage {
-                output.extend_from_slice(&self.envelope);
-                self.end_choices(Some(usage), output);
-                end_event(output);
-            }
-            output.extend_from_slice(b"data: [DONE]\n\n");
+    }
+
+    fn write_stream_end(&mut self, usage: &Usage, output: &mut Vec<u8>) {
+        if self.options.includes_usage {
+            output.extend_from_slice(&self.envelope);
+            self.end_choices(Some(usage), output);
+            end_event(output);
         }
+        output.extend_from_slice(b"data: [DONE]\n\n");
     }
 
     fn write_choice(&mut self, mut event: AnswerEvent<'_>, output: &mut Vec<u8>) {
@@ -176,7 +203,11 @@ impl ChoicesFormat {
 impl AnswerFormat for ChoicesFormat {
     fn write_event(&mut self, event: AnswerEvent<'_>, usage: &Usage, output: &mut Vec<u8>) {
         if self.options.is_streaming {
-            return self.write_chunk(event, usage, output);
+            self.write_chunk(event, usage, output);
+            if usage.is_final() && !self.has_diverged() {
+                self.write_stream_end(usage, output);
+            }
+            return;
         }
         output.extend_from_slice(match event.choice_index {
             0 => &self.envelope,
@@ -187,6 +218,24 @@ impl AnswerFormat for ChoicesFormat {
             self.end_choices(Some(usage), output);
             output.push(b'}');
         }
+    }
+
+    fn get_max_event_tokens(&self, choice_index: usize) -> usize {
+        let replayed_count = self
+            .event_ids
+            .as_ref()
+            .map(|ids| ids.count_replayed_tokens(choice_index));
+        replayed_count
+            .filter(|&count| count > 0)
+            .unwrap_or(usize::MAX)
+    }
+
+    fn set_last_event_id(&mut self, last_id: EventId) {
+        self.event_ids = Some(EventIdWriter::new(last_id));
+    }
+
+    fn has_diverged(&self) -> bool {
+        self.event_ids.as_ref().is_some_and(|ids| ids.has_diverged)
     }
 
     fn write_error(&mut self, error: &ApiError, output: &mut Vec<u8>) {

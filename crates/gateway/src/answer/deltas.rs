@@ -3,8 +3,6 @@
 //! Each token has one delta, which arrives before it. The tokens alone decide what the client gets, so
 //! a delta whose token was lost with its worker is replaced by that of the next attempt.
 
-use std::collections::VecDeque;
-
 use parking_lot::Mutex;
 use serde_json::{Map, Value};
 
@@ -13,27 +11,38 @@ pub(crate) struct DeltaQueue(Mutex<QueueState>);
 
 #[derive(Default)]
 struct QueueState {
-    /// The index in the answer of the first of `deltas`.
+    /// The deltas that the HTTP task has read. They stay for the lease of a later attempt.
     taken_count: usize,
     /// The tokens that the driver has passed on.
     token_count: usize,
-    deltas: VecDeque<String>,
+    deltas: Vec<String>,
 }
 
 impl DeltaQueue {
     pub fn insert_deltas(&self, first_index: u32, deltas: Vec<String>) {
         let (state, first_index) = (&mut *self.0.lock(), first_index as usize);
-        if (state.token_count..=state.taken_count + state.deltas.len()).contains(&first_index) {
-            state.deltas.truncate(first_index - state.taken_count);
+        if (state.token_count..=state.deltas.len()).contains(&first_index) {
+            state.deltas.truncate(first_index);
             state.deltas.extend(deltas);
         }
+    }
+
+    /// Returns the deltas of the first `token_count` tokens.
+    pub fn copy_deltas(&self, token_count: usize) -> Vec<String> {
+        self.0
+            .lock()
+            .deltas
+            .iter()
+            .take(token_count)
+            .cloned()
+            .collect()
     }
 
     /// Returns whether every token so far has its delta.
     pub fn record_tokens(&self, token_count: usize) -> bool {
         let state = &mut *self.0.lock();
         state.token_count += token_count;
-        state.token_count <= state.taken_count + state.deltas.len()
+        state.token_count <= state.deltas.len()
     }
 
     /// Returns the fields of a choice with the next `token_count` recorded tokens. Their log
@@ -42,7 +51,7 @@ impl DeltaQueue {
         let deltas: Vec<_> = {
             let state = &mut *self.0.lock();
             state.taken_count += token_count;
-            state.deltas.drain(..token_count).collect()
+            state.deltas[state.taken_count - token_count..state.taken_count].to_vec()
         };
         let (mut fields, mut logprobs) = (Map::new(), Map::new());
         for delta in deltas {

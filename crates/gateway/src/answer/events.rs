@@ -31,6 +31,8 @@ pub(super) struct AnswerEvent<'a> {
     pub choice_index: usize,
     /// It is the first of its choice.
     pub is_first: bool,
+    /// The tokens that were decoded, whose text may be held back.
+    pub tokens: &'a [u32],
     pub content: Content<'a>,
     /// The ids of `content`, if the client asked for them and may see them.
     pub token_ids: Option<&'a [u32]>,
@@ -153,6 +155,7 @@ impl EventDecoder {
             return AnswerEvent {
                 choice_index: self.choice_index,
                 is_first,
+                tokens,
                 content: Content::Text(&self.event_text),
                 token_ids: self
                     .returns_token_ids
@@ -170,6 +173,7 @@ impl EventDecoder {
         AnswerEvent {
             choice_index: self.choice_index,
             is_first,
+            tokens,
             // The engine sets the field to null if the ids would reveal excluded reasoning.
             token_ids: (self.returns_token_ids && !fields.contains_key("token_ids"))
                 .then_some(tokens),

@@ -6,6 +6,7 @@
 
 mod choices;
 mod deltas;
+mod event_ids;
 mod events;
 mod items;
 mod messages;
@@ -25,10 +26,13 @@ use smallvec::SmallVec;
 
 use self::choices::ChoicesFormat;
 pub(crate) use self::deltas::DeltaQueue;
+use self::event_ids::EventIdWriter;
+pub(crate) use self::event_ids::{EventId, StreamOrigin};
 use self::events::{AnswerEvent, EventDecoder};
 pub(crate) use self::events::{Completion, Usage, get_finish_reason_name};
 use self::messages::MessagesFormat;
 use self::responses::ResponsesFormat;
+pub(crate) use self::responses::{abort_stored_response, leaves_outcome_open, write_stored_end};
 pub(crate) use self::text::AnswerText;
 use crate::api::Api;
 use crate::error::ApiError;
@@ -37,12 +41,42 @@ use crate::storage::{ResponseId, StoredOutput};
 use crate::tokenizer::Tokenizer;
 
 /// Stands for tokens that have no output yet, because an empty HTTP chunk would end the response.
-const EMPTY_COMMENT: &[u8] = b":\n\n";
+/// No empty line follows it: after an event id, OpenAI's client takes one for an event without data, and raises.
+const EMPTY_COMMENT: &[u8] = b":\n";
+
+/// What a response keeps when another gateway continues it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct AnswerHead {
+    pub id: RequestId,
+    pub stored_id: Option<ResponseId>,
+    /// In seconds since the Unix epoch.
+    pub created_at: u64,
+    pub prompt_tokens: u32,
+}
 
 /// The wire format of one response. Unless it is streamed, each choice has one event, in order.
 trait AnswerFormat: Send {
     /// `usage` includes `event`.
     fn write_event(&mut self, event: AnswerEvent<'_>, usage: &Usage, output: &mut Vec<u8>);
+
+    /// Returns the most tokens of the choice's next event.
+    fn get_max_event_tokens(&self, _choice_index: usize) -> usize {
+        usize::MAX
+    }
+
+    /// Gives the events ids that follow `last_id`, and omits those up to it.
+    fn set_last_event_id(&mut self, _last_id: EventId) {}
+
+    /// Returns whether the answer differs from the one that it resumes.
+    fn has_diverged(&self) -> bool {
+        false
+    }
+
+    /// Appends the events that need no token, unless they are written.
+    fn write_start(&mut self, _output: &mut Vec<u8>) {}
+
+    /// Appends the response object so far, which is in progress or has failed with `error`.
+    fn write_unfinished_response(&self, _error: Option<&ApiError>, _output: &mut Vec<u8>) {}
 
     /// Returns what to store of the response, after its last event.
     fn build_stored_output(&self) -> Option<StoredOutput> {
@@ -64,6 +98,9 @@ trait AnswerFormat: Send {
 /// Writes one response, whole or as chunks.
 pub(crate) struct AnswerWriter {
     pub is_streaming: bool,
+    /// It starts with tokens that the client has.
+    pub is_resumed: bool,
+    pub is_background: bool,
     pub max_tokens: u32,
     pub usage: Usage,
     /// Nothing follows the output so far.
@@ -77,7 +114,7 @@ pub(crate) struct AnswerWriter {
 impl AnswerWriter {
     /// `delta_queues` has an item for each choice.
     pub fn new(
-        (id, stored_id): (RequestId, Option<ResponseId>),
+        head: AnswerHead,
         tokenizer: &Arc<Tokenizer>,
         model: &ModelConfig,
         request: PreparedRequest,
@@ -90,14 +127,11 @@ impl AnswerWriter {
                 EventDecoder::new(index, tokenizer.clone(), model, &options, deltas)
             })
             .collect();
-        let usage = Usage::new(
-            request.prompt.get_token_count(model.block_tokens),
-            decoders.len(),
-        );
+        let usage = Usage::new(head.prompt_tokens, decoders.len());
         let format: Box<dyn AnswerFormat> = match options.api {
-            Api::Completions | Api::Chat => Box::new(ChoicesFormat::new(id, model, request)),
-            Api::Responses => Box::new(ResponsesFormat::new(id, stored_id, model, options.clone())),
-            Api::Messages => Box::new(MessagesFormat::new(id, model, options.is_streaming)),
+            Api::Completions | Api::Chat => Box::new(ChoicesFormat::new(head, model, request)),
+            Api::Responses => Box::new(ResponsesFormat::new(head, model, options.clone())),
+            Api::Messages => Box::new(MessagesFormat::new(head.id, model, options.is_streaming)),
         };
         charge.resize(format.count_retained_bytes());
         Self {
@@ -105,6 +139,8 @@ impl AnswerWriter {
             max_tokens,
             usage,
             has_ended: false,
+            is_resumed: false,
+            is_background: options.is_background,
             decoders,
             format,
             charge: (charge.get_amount() > 0).then_some(charge),
@@ -119,7 +155,7 @@ impl AnswerWriter {
         completion: Option<Completion>,
         output: &mut Vec<u8>,
     ) {
-        const ENVELOPE_BYTES: usize = 256;
+        const ENVELOPE_BYTES: usize = 384;
         const BYTES_PER_TOKEN: usize = 16;
         output.reserve(ENVELOPE_BYTES + BYTES_PER_TOKEN * tokens.len());
         let (decoder, start) = (&mut self.decoders[choice_index], output.len());
@@ -129,6 +165,8 @@ impl AnswerWriter {
             false => usize::MAX,
         };
         loop {
+            let max_event_tokens =
+                max_event_tokens.min(self.format.get_max_event_tokens(choice_index));
             let event_tokens;
             (event_tokens, tokens) = tokens.split_at(tokens.len().min(max_event_tokens));
             let event =
@@ -139,9 +177,32 @@ impl AnswerWriter {
                 break;
             }
         }
-        if self.is_streaming && output.len() == start {
+        // The stored events of a background response must not depend on how its tokens were batched.
+        if self.is_streaming && !self.is_background && output.len() == start {
             output.extend_from_slice(EMPTY_COMMENT);
         }
+    }
+
+    pub fn set_last_event_id(&mut self, last_id: EventId) {
+        self.is_resumed = last_id
+            .positions
+            .iter()
+            .any(|position| position.token_count > 0);
+        self.format.set_last_event_id(last_id);
+    }
+
+    pub fn has_diverged(&self) -> bool {
+        self.format.has_diverged()
+    }
+
+    pub fn write_start(&mut self, output: &mut Vec<u8>) {
+        self.format.write_start(output);
+    }
+
+    pub fn build_unfinished_response(&self, error: Option<&ApiError>) -> Bytes {
+        let mut output = Vec::new();
+        self.format.write_unfinished_response(error, &mut output);
+        output.into()
     }
 
     /// Follows the last tokens and, if the response is stored, its saving.

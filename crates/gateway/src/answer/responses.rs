@@ -2,19 +2,21 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use kvfleet_model::ModelConfig;
 use kvfleet_protocol::{FinishReason, RequestId};
 use serde_json::{Value, json};
 
 use super::events::{AnswerEvent, Usage};
 use super::items::{Item, ItemChange, ItemKind, ItemList};
-use super::{AnswerFormat, end_event, start_named_event, write_error_event};
+use super::{AnswerFormat, AnswerHead, end_event, start_named_event, write_error_event};
 use crate::api::Api;
 use crate::clock::get_unix_time;
 use crate::error::ApiError;
-use crate::json::{write_field, write_value};
+use crate::json::{parse_with_literals, serialize_with_literals, write_field, write_value};
 use crate::parsing::RequestOptions;
-use crate::storage::{ResponseId, StoredOutput};
+use crate::requests::Failure;
+use crate::storage::{ResponseId, ResponseStatus, StoredOutput};
 
 const IN_PROGRESS: &str = "in_progress";
 const COMPLETED: &str = "completed";
@@ -36,15 +38,19 @@ pub(super) struct ResponsesFormat {
 
 impl ResponsesFormat {
     pub fn new(
-        id: RequestId,
-        stored_id: Option<ResponseId>,
+        AnswerHead {
+            id,
+            stored_id,
+            created_at,
+            ..
+        }: AnswerHead,
         model: &ModelConfig,
         options: Arc<RequestOptions>,
     ) -> Self {
         Self {
             options,
             model_name: model.name.clone(),
-            created_at: get_unix_time(),
+            created_at,
             items: ItemList::default(),
             events: EventWriter { id, event_count: 0 },
             stored_id,
@@ -75,9 +81,17 @@ impl ResponsesFormat {
             "incomplete_details": details,
             "output": Value::from_iter(items),
             "usage": usage.map(build_usage),
-            "background": false,
+            "background": self.options.is_background,
             "store": self.stored_id.is_some(),
         })
+    }
+
+    fn build_unfinished_response(&self, error: Option<&ApiError>) -> Value {
+        let mut response = self.build_response(IN_PROGRESS, None);
+        if let Some(error) = error {
+            set_failure(&mut response, error);
+        }
+        response
     }
 
     fn write_response(&self, response: &Value, output: &mut Vec<u8>) {
@@ -108,12 +122,7 @@ impl AnswerFormat for ResponsesFormat {
             self.final_response = self.build_response(status, Some(usage));
             return;
         }
-        if event.is_first {
-            let response = self.build_response(IN_PROGRESS, None);
-            for name in START_EVENTS {
-                self.write_response_event(name, &response, output);
-            }
-        }
+        self.write_start(output);
         let events = &mut self.events;
         self.items
             .append_content(&event.content, &mut |item, change| match change {
@@ -129,6 +138,27 @@ impl AnswerFormat for ResponsesFormat {
         }
     }
 
+    fn get_max_event_tokens(&self, _choice_index: usize) -> usize {
+        if self.options.is_background {
+            1
+        } else {
+            usize::MAX
+        }
+    }
+
+    fn write_start(&mut self, output: &mut Vec<u8>) {
+        if self.events.event_count == 0 {
+            let response = self.build_response(IN_PROGRESS, None);
+            for name in START_EVENTS {
+                self.write_response_event(name, &response, output);
+            }
+        }
+    }
+
+    fn write_unfinished_response(&self, error: Option<&ApiError>, output: &mut Vec<u8>) {
+        self.write_response(&self.build_unfinished_response(error), output);
+    }
+
     fn build_stored_output(&self) -> Option<StoredOutput> {
         let items = self.final_response["output"].as_array()?.clone();
         let mut response = Vec::new();
@@ -136,6 +166,7 @@ impl AnswerFormat for ResponsesFormat {
         Some(StoredOutput {
             items,
             response: response.into(),
+            events: Default::default(),
         })
     }
 
@@ -151,24 +182,86 @@ impl AnswerFormat for ResponsesFormat {
 
     /// OpenAI's client raises only for an event with the key `error`. Others wait for `response.failed`.
     fn write_error(&mut self, error: &ApiError, output: &mut Vec<u8>) {
-        let data = json!({
-            "type": "error",
-            "sequence_number": self.events.take_sequence_number(),
-            "code": error.code,
-            "message": error.message,
-            "param": null,
-            "error": Api::Responses.format_error(error)["error"],
-        });
-        write_error_event(error, &data, output);
-        let mut response = self.build_response(FAILED, None);
-        response["error"] = json!({"code": "server_error", "message": error.message});
-        self.write_response_event(FAILED, &response, output);
+        if self.options.is_background && leaves_outcome_open(error) {
+            // The next number belongs to the next event of the answer.
+            return write_numbered_error(error, self.events.event_count - 1, output);
+        }
+        write_numbered_error(error, self.events.take_sequence_number(), output);
+        self.write_response_event(FAILED, &self.build_unfinished_response(Some(error)), output);
     }
 
     fn count_retained_bytes(&self) -> usize {
         let input = self.options.stored_input.as_ref();
         input.map_or(0, |input| input.items.len()) + self.options.echoed_fields.len()
     }
+}
+
+fn set_failure(response: &mut Value, error: &ApiError) {
+    response["status"] = FAILED.into();
+    response["error"] = json!({"code": "server_error", "message": error.message});
+}
+
+fn write_numbered_error(error: &ApiError, sequence_number: u64, output: &mut Vec<u8>) {
+    let data = json!({
+        "type": "error",
+        "sequence_number": sequence_number,
+        "code": error.code,
+        "message": error.message,
+        "param": null,
+        "error": Api::Responses.format_error(error)["error"],
+    });
+    write_error_event(error, &data, output);
+}
+
+/// Returns whether `error` ends only this gateway's part in a background response, whose status is another matter.
+pub(crate) fn leaves_outcome_open(error: &ApiError) -> bool {
+    [Failure::Superseded, Failure::Revoked, Failure::StoreFailed]
+        .into_iter()
+        .any(|failure| error.is_failure(failure))
+}
+
+/// Returns the JSON of `response` as failed with `error`, or else as cancelled.
+pub(crate) fn abort_stored_response(response: &[u8], error: Option<&ApiError>) -> Option<Bytes> {
+    let mut response = Value::Object(parse_with_literals(response).ok()?);
+    match error {
+        Some(error) => set_failure(&mut response, error),
+        None => response["status"] = "cancelled".into(),
+    }
+    Some(serialize_with_literals(&response).into())
+}
+
+/// Appends the events that end the stream of the stored `response`.
+pub(crate) fn write_stored_end(
+    response: &[u8],
+    status: ResponseStatus,
+    mut sequence_number: u64,
+    output: &mut Vec<u8>,
+) {
+    if status == ResponseStatus::Cancelled {
+        return write_numbered_error(
+            &Failure::Revoked.into(),
+            sequence_number.saturating_sub(1),
+            output,
+        );
+    }
+    if status == ResponseStatus::Failed {
+        let fields: Value = serde_json::from_slice(response).unwrap_or_default();
+        let error = ApiError {
+            code: "response_failed",
+            message: fields["error"]["message"]
+                .as_str()
+                .unwrap_or_default()
+                .into(),
+            ..Failure::StreamLost.into()
+        };
+        write_numbered_error(&error, sequence_number, output);
+        sequence_number += 1;
+    }
+    start_named_event(&format!("response.{}", <&str>::from(status)), output);
+    write_field("sequence_number", sequence_number, output);
+    output.extend_from_slice(br#","response":"#);
+    output.extend_from_slice(response);
+    end_event(output);
 }
 
 /// Numbers the events of a stream, and writes those of its items.

@@ -22,7 +22,11 @@ fn write_deltas(api: Api, is_streaming: bool, deltas: &[(usize, Value)]) -> Stri
     let charge = TenantQuota::new(1 << 20, &[], Arc::default()).create_charge("");
     let delta_queues = queues.iter().cloned().map(Some);
     let mut writer = AnswerWriter::new(
-        (RequestId(1), None),
+        AnswerHead {
+            id: RequestId(1),
+            prompt_tokens: 1,
+            ..AnswerHead::default()
+        },
         &BUILT_IN,
         &config.model,
         request,

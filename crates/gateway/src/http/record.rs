@@ -12,6 +12,7 @@ use crate::api::Api;
 use crate::error::{ApiError, ErrorKind};
 use crate::metrics::Metrics;
 use crate::monitoring::{CountGuard, RequestEnd, RequestLog, TenantCounters};
+use crate::requests::Failure;
 
 /// A request that is dropped without another outcome counts as cancelled.
 pub(super) struct RequestRecord {
@@ -24,7 +25,7 @@ pub(super) struct RequestRecord {
     /// Counts the request against `gateway.max_connections`.
     pub permit: Option<QuotaCharge>,
     /// They count the request as open, in the gateway and in its connection.
-    _active_guards: [CountGuard; 2],
+    active_guards: (CountGuard, Option<CountGuard>),
     metrics: Arc<Metrics>,
     log: Arc<RequestLog>,
     log_index: usize,
@@ -41,7 +42,7 @@ impl RequestRecord {
         caller_ids: &[&str],
         log: Arc<RequestLog>,
         metrics: Arc<Metrics>,
-        active_guards: [CountGuard; 2],
+        active_guards: (CountGuard, Option<CountGuard>),
     ) -> Self {
         for caller_id in caller_ids {
             tracing::debug!(request_id = %id, ?caller_id, "request started");
@@ -52,7 +53,7 @@ impl RequestRecord {
             admitted_after: None,
             bytes_per_token: 0,
             permit: None,
-            _active_guards: active_guards,
+            active_guards,
             metrics,
             log_index: log.record_start(id, caller_ids),
             log,
@@ -62,6 +63,11 @@ impl RequestRecord {
             tenant_counters: None,
             token_counts: None,
         }
+    }
+
+    /// The request outlives its connection.
+    pub fn release_connection(&mut self) {
+        self.active_guards.1 = None;
     }
 
     pub fn set_tenant(&mut self, tenant: &str) {
@@ -104,6 +110,9 @@ impl RequestRecord {
         // The message of an invalid request may quote it.
         self.message = (error.kind != ErrorKind::Invalid).then(|| error.message.as_str().into());
         self.outcome = match error.kind {
+            _ if error.is_failure(Failure::Superseded) || error.is_failure(Failure::Revoked) => {
+                "cancelled"
+            }
             ErrorKind::Invalid => "invalid",
             ErrorKind::Refused(_) => {
                 if let Some(counters) = &self.tenant_counters {

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use http::{HeaderMap, HeaderValue};
 
+use crate::answer::EventId;
 use crate::error::ApiError;
 use crate::models::{ServedModel, Versions};
 use crate::requests::{Refusal, Resumption};
 
 const EPOCH_HEADER: &str = "x-cache-epoch";
+const REGENERATE_HEADER: &str = "x-regenerate";
 const ELAPSED_HEADER: &str = "x-resumed-after-ms";
 /// The value of [`EPOCH_HEADER`] for a request that a deletion may cover.
 const DELETED_EPOCH: &str = "deleted";
@@ -40,13 +42,50 @@ impl ResumedVersion {
         versions.retain(|model| format_deployment(model) == self.0);
         match versions.is_empty() {
             false => Ok(()),
-            true => Err(ApiError {
-                message: "the request was refused: it continues an answer of another deployment \
-                          than those that now serve its model"
-                    .to_owned(),
-                ..Refusal::Unavailable.into()
-            }),
+            true => Err(refuse_other_deployment()),
         }
+    }
+}
+
+pub(super) fn refuse_other_deployment() -> ApiError {
+    ApiError {
+        message: "the request was refused: it continues an answer of another deployment \
+                  than those that now serve its model"
+            .to_owned(),
+        ..Refusal::Unavailable.into()
+    }
+}
+
+/// What the headers of a request with `Last-Event-ID` ask for.
+#[derive(Clone)]
+pub(super) struct Reattachment {
+    pub last_event_id: EventId,
+    /// A lost answer may be generated again, up to the client's tokens and beyond.
+    pub may_regenerate: bool,
+}
+
+impl Reattachment {
+    pub fn parse(headers: &HeaderMap) -> Result<Option<Box<Self>>, ApiError> {
+        let Some(value) = headers
+            .get("last-event-id")
+            .filter(|value| !value.is_empty())
+        else {
+            return Ok(None);
+        };
+        Ok(Some(Box::new(Self {
+            last_event_id: EventId::parse(value.as_bytes()).ok_or_else(|| {
+                reject_header(
+                    "Last-Event-ID",
+                    value,
+                    "the id of an event of a completion or chat stream",
+                )
+            })?,
+            may_regenerate: match headers.get(REGENERATE_HEADER) {
+                Some(value) => (value.to_str().unwrap_or_default().parse())
+                    .map_err(|_| reject_header(REGENERATE_HEADER, value, "true or false"))?,
+                None => true,
+            },
+        })))
     }
 }
 

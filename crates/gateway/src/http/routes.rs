@@ -1,5 +1,7 @@
 //! Routing, the checks of a request's headers, and the headers that every response has.
 
+mod stored;
+
 use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -26,7 +28,7 @@ use super::descriptor_limit::limit_max_connections;
 use super::read_share::ReadShare;
 use super::record::RequestRecord;
 use super::response::{JsonResponse, build_error_response, build_json_response};
-use super::resumption::{ResumedVersion, parse_resumption};
+use super::resumption::{Reattachment, ResumedVersion, parse_resumption};
 use super::socket::BUFFER_BYTES;
 use crate::api::{Api, Operation};
 use crate::clock::get_unix_time;
@@ -60,6 +62,7 @@ pub(crate) struct Router {
 enum Route<'a> {
     Prompt(Api, Operation),
     StoredResponse(&'a str),
+    Cancellation(&'a str),
     Cache,
     Health,
     ModelList,
@@ -160,11 +163,18 @@ impl Router {
             route => {
                 discard_body(incoming, &self.config.gateway).await;
                 match route {
-                    Ok(route) => respond(self.answer_query(route, &head, connection).await),
+                    Ok(Route::StoredResponse(id) | Route::Cancellation(id)) => {
+                        let serving = Box::pin(self.serve_stored_response(id, &head, connection));
+                        serving.await.unwrap_or_else(|error| respond(Err(error)))
+                    }
+                    Ok(route) => respond(self.answer_query(route, &head)),
                     Err(error) => error.build_response(api, &head).map(Either::Left),
                 }
             }
         };
+        if let Either::Right(stream) = response.body_mut() {
+            stream.count_relay(|| connection.count_request());
+        }
         let is_last = connection.closing.is_cancelled()
             || self.status.is_draining()
             || self.status.is_withdrawn()
@@ -199,10 +209,10 @@ impl Router {
             &list_caller_ids(&headers),
             self.log.clone(),
             self.metrics.clone(),
-            [
+            (
                 self.status.active_requests.create_guard(),
-                connection.count_request(),
-            ],
+                Some(connection.count_request()),
+            ),
         );
         let socket = &connection.socket;
         let head = self.authenticate_tenant(&headers).and_then(|(tenant, _)| {
@@ -272,6 +282,7 @@ impl Router {
         incoming.share = tenant_id.map(ReadShare::new);
         let timeout = headers.get(TIMEOUT_HEADER).map(parse_timeout).transpose()?;
         let resumption = parse_resumption(&headers)?;
+        let reattachment = Reattachment::parse(&headers)?;
         incoming.select_decoder(&headers, self.config.gateway.max_body_size.as_u64())?;
         *permit = Some(self.acquire_request_permit(connection, &tenant)?);
         // This precedes the refusal for CPU time, which asks the client to send the body again.
@@ -291,14 +302,15 @@ impl Router {
             resumed_version: ResumedVersion::parse(&headers),
             retry_count: (headers.get(RETRY_COUNT_HEADER))
                 .and_then(|value| value.to_str().ok()?.parse().ok()),
-            deletion_batch_count: match resumption {
-                Some(_) => 0,
-                None => self
+            deletion_batch_count: match resumption.is_some() || reattachment.is_some() {
+                true => 0,
+                false => self
                     .completions
                     .submitter
                     .tokenizers
                     .count_deletion_batches(),
             },
+            reattachment,
         })
     }
 
@@ -339,26 +351,13 @@ impl Router {
         answer_cache_request(&self.completions.submitter, &tenant, head, &body).await
     }
 
-    async fn answer_query(
-        &self,
-        route: Route<'_>,
-        head: &Parts,
-        connection: &ConnectionState,
-    ) -> Result<JsonResponse, ApiError> {
+    fn answer_query(&self, route: Route<'_>, head: &Parts) -> Result<JsonResponse, ApiError> {
         let respond = |value: Value| Ok(build_json_response(value.to_string().into()));
         if let Route::Health = route {
             self.status.check_health()?;
             return respond(json!({"status": "ok"}));
         }
-        let (tenant, access) = self.authenticate_tenant(&head.headers)?;
-        if let Route::StoredResponse(id) = route {
-            if head.method == Method::DELETE {
-                require_full_access(access, "delete a response")?;
-            }
-            let _counted = self.status.active_requests.create_guard();
-            let _permit = self.acquire_request_permit(connection, &tenant)?;
-            return Box::pin(self.completions.serve_stored_response(tenant, id, head)).await;
-        }
+        self.authenticate_tenant(&head.headers)?;
         let catalog = self.completions.get_catalog();
         let describe_model = |name: &str| {
             let versions = catalog.resolve_name(Some(name))?;
@@ -462,6 +461,11 @@ fn find_route(path: &str) -> Option<Route<'_>> {
         "/health" => Route::Health,
         "/v1/models" => Route::ModelList,
         _ if let Some(id) = path.strip_prefix("/v1/responses/")
+            && let Some(id) = id.strip_suffix("/cancel") =>
+        {
+            Route::Cancellation(id)
+        }
+        _ if let Some(id) = path.strip_prefix("/v1/responses/")
             && !id.contains('/') =>
         {
             Route::StoredResponse(id)
@@ -475,7 +479,7 @@ fn find_route(path: &str) -> Option<Route<'_>> {
 fn check_method<'a>(method: &Method, route: Option<Route<'a>>) -> Result<Route<'a>, RouteError> {
     let route = route.ok_or(RouteError::UnknownPath)?;
     let (is_allowed, allowed_methods) = match route {
-        Route::Prompt(..) => (method == Method::POST, "POST"),
+        Route::Prompt(..) | Route::Cancellation(_) => (method == Method::POST, "POST"),
         Route::Cache | Route::StoredResponse(_) => (
             method == Method::DELETE || method == Method::GET,
             "DELETE, GET",

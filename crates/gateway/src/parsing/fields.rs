@@ -144,6 +144,9 @@ pub(super) struct Fields {
     pub continued_tokens: Option<u32>,
 
     pub stream: Option<bool>,
+    /// Set by the adapter of the Responses API.
+    #[serde(skip)]
+    pub is_background: bool,
     pub stream_options: Option<StreamOptions>,
     pub return_token_ids: Option<bool>,
 

@@ -29,7 +29,7 @@ use serde_json::Value;
 use self::adapters::{AdaptedRequest, SourceConversation};
 use self::fields::Fields;
 use self::messages::{ChatFields, build_conversation};
-pub(crate) use self::options::{RequestOptions, check_token_ids};
+pub(crate) use self::options::{RequestOptions, SavedOptions, check_token_ids};
 pub(crate) use self::scanner::{BodyScanner, ScannedBody};
 pub(crate) use self::stored_turn::reject_previous_response;
 use self::token_ids::{TokenIds, is_json_whitespace};
@@ -187,6 +187,14 @@ impl ParsedRequest {
                 if is_stored && config.gateway.get_response_store().is_some() {
                     Arc::make_mut(&mut options).stored_input =
                         Some(storage.into_stored_input(&input, salt));
+                }
+                if options.is_background
+                    && options.stored_input.is_none()
+                    && options.operation == Operation::Generate
+                {
+                    return Err(ApiError::reject_unsupported(
+                        "`background` needs `store: true` and gateway.response_store",
+                    ));
                 }
                 adapters::responses::convert_input(
                     instructions,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use kvfleet_config::{ApiConfig, Config};
 use kvfleet_model::{EngineKind, ModelConfig};
 use kvfleet_protocol::{CachePolicy, CacheScope, OutputLimits, SamplingParameters, TenantId};
+use serde::{Deserialize, Serialize};
 
 use super::answer_format::needs_engine_format;
 use super::cache_options::parse_cache_policy;
@@ -25,7 +26,39 @@ const MAX_ENGINE_TOKEN_IDS: usize = 1024;
 /// The same for the stop and end-of-sequence tokens of a request with `min_tokens`.
 const MAX_ENGINE_STOP_TOKEN_IDS: usize = 128;
 
-#[derive(Clone, Debug, PartialEq)]
+/// The options with which another gateway continues a background response.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedOptions {
+    text: Arc<TextOptions>,
+    priority: i64,
+    salt: u64,
+    cache_policy: CachePolicy,
+    is_engine_formatted: bool,
+    echoed_fields: Arc<str>,
+    primary_eos_token_id: Option<u32>,
+}
+
+impl SavedOptions {
+    pub fn restore_options(self, input: StoredInput) -> RequestOptions {
+        RequestOptions {
+            api: Api::Responses,
+            choice_count: 1,
+            is_streaming: true,
+            is_background: true,
+            stored_input: Some(Arc::new(input)),
+            text: self.text,
+            priority: self.priority,
+            salt: self.salt,
+            cache_policy: self.cache_policy,
+            is_engine_formatted: self.is_engine_formatted,
+            echoed_fields: self.echoed_fields,
+            primary_eos_token_id: self.primary_eos_token_id,
+            ..RequestOptions::default()
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct RequestOptions {
     /// As requested. See [`Self::get_limits`].
     limits: OutputLimits,
@@ -44,7 +77,11 @@ pub(crate) struct RequestOptions {
     salt: u64,
     /// A limit on the cached tokens is 0 until the prompt is tokenized.
     pub cache_policy: CachePolicy,
+    /// A background response always is, so that any client can stream it later.
     pub is_streaming: bool,
+    pub is_background: bool,
+    /// It is a background response whose client asked for no stream.
+    pub is_polled: bool,
     /// A stream ends with a usage chunk.
     pub includes_usage: bool,
     /// Every chunk of a stream carries the usage so far.
@@ -141,7 +178,9 @@ impl RequestOptions {
             text: Arc::new(text),
             continued_tokens: fields.continued_tokens.unwrap_or(0),
             priority: fields.priority.unwrap_or(0),
-            is_streaming: fields.stream == Some(true),
+            is_streaming: fields.stream == Some(true) || fields.is_background,
+            is_background: fields.is_background,
+            is_polled: fields.is_background && fields.stream != Some(true),
             includes_usage,
             has_continuous_usage: includes_usage
                 && stream_options.continuous_usage_stats == Some(true),
@@ -155,6 +194,22 @@ impl RequestOptions {
         }
         options.check_prompt_length(1, false)?;
         Ok(options)
+    }
+
+    pub fn to_saved(&self) -> SavedOptions {
+        SavedOptions {
+            text: self.text.clone(),
+            priority: self.priority,
+            salt: self.salt,
+            cache_policy: self.cache_policy,
+            is_engine_formatted: self.is_engine_formatted,
+            echoed_fields: self.echoed_fields.clone(),
+            primary_eos_token_id: self.primary_eos_token_id,
+        }
+    }
+
+    pub fn has_event_ids(&self) -> bool {
+        self.is_streaming && matches!(self.api, Api::Completions | Api::Chat)
     }
 
     pub fn get_prompt_field(&self) -> &'static str {

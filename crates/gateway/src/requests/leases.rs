@@ -84,6 +84,13 @@ impl<C> RequestManager<C> {
         self.send_lease_batch(now);
     }
 
+    /// The request must be held or an estimate.
+    pub fn set_lease(&mut self, id: RequestId, terms: LeaseTerms) {
+        if let Some(slot) = self.requests.find_slot(id) {
+            self.requests[slot].submission.lease = Some(terms);
+        }
+    }
+
     /// Stops the answer of `stream` at any gateway, and keeps it from starting for `duration`.
     pub fn revoke_stream(&mut self, now: Timestamp, stream: StreamKey, duration: Duration) {
         self.lease_search.queue_fence(StreamFence {

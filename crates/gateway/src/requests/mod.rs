@@ -143,6 +143,24 @@ impl<C> RequestManager<C> {
         self.open_request(now, submission, prompt_state, context);
     }
 
+    /// Like [`Self::submit`], but no work starts before [`Self::release_hold`].
+    pub fn submit_held(&mut self, now: Timestamp, submission: Submission, context: C) {
+        let id = submission.id;
+        self.submit(now, submission, context);
+        if let Some(slot) = self.requests.find_slot(id) {
+            self.requests[slot].is_held = true;
+        }
+    }
+
+    pub fn release_hold(&mut self, now: Timestamp, id: RequestId) {
+        if let Some(slot) = self.requests.find_slot(id)
+            && std::mem::take(&mut self.requests[slot].is_held)
+            && self.requests[slot].phase == Phase::AwaitingPrompt
+        {
+            self.start_attempt(now, slot);
+        }
+    }
+
     /// Opens a request whose prompt is still being tokenized. It is admitted or refused as an
     /// uncached prompt of `token_count` tokens, except that estimates share the blocks for which
     /// `submission.prompt.chain` has equal keys. No work starts before [`Self::provide_prompt`].

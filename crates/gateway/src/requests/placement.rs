@@ -336,7 +336,7 @@ impl<C> RequestManager<C> {
         } else if !request.attempt.has_pending_participant() {
             self.round_trip.add_sample(now - request.attempt.asked_at);
             self.admit_request(now, slot, 0);
-            if self.requests[slot].is_estimate() {
+            if self.requests[slot].is_estimate() || self.requests[slot].is_held {
                 self.hold_estimate(now, slot);
             } else if self.requests[slot].has_obsolete_estimate() {
                 self.replace_estimate(now, slot);

@@ -19,7 +19,7 @@ pub(super) enum Phase {
     Attaching,
     Planning,
     Reserving,
-    /// The workers hold the reservations of an estimate, which is renewed at `phase_ends_at`.
+    /// The workers hold the reservations of an estimate or a held request, which are renewed at `phase_ends_at`.
     AwaitingPrompt,
     /// Started, with no token from this attempt yet.
     Prefilling,
@@ -87,6 +87,8 @@ pub(super) struct Request<C> {
     pub timer_at: Timestamp,
     pub admission: Admission,
     pub prompt_state: PromptState,
+    /// No attempt may start yet.
+    pub is_held: bool,
     /// The live attempt, or else the last one.
     pub attempt: Attempt,
     pub history: AttemptHistory,
@@ -112,6 +114,7 @@ impl<C> Request<C> {
             timer_at: Timestamp::MAX,
             admission,
             prompt_state,
+            is_held: false,
             attempt: Attempt {
                 id: AttemptId {
                     request: submission.id,

@@ -2,13 +2,31 @@
 
 use std::fmt;
 
+use kvfleet_protocol::{LeaseKind, LeaseTerms, StreamKey};
+use sha2::{Digest, Sha256};
+use twox_hash::XxHash3_128;
+
+/// The bits of [`ResponseId::secret`] that are a checksum of the tenant and the other fields.
+const CHECKSUM_MASK: u128 = u32::MAX as u128;
+const BACKGROUND_FLAG: u128 = CHECKSUM_MASK + 1;
+
+/// Returns the key of the lease of one choice. `secret` is random for each request.
+pub(crate) fn derive_stream_key(tenant: &str, secret: u64, choice_index: u32) -> StreamKey {
+    let digest = Sha256::new()
+        .chain_update(secret.to_be_bytes())
+        .chain_update(choice_index.to_be_bytes())
+        .chain_update(tenant)
+        .finalize();
+    StreamKey(std::array::from_fn(|index| digest[index]))
+}
+
 /// Carries what admission needs to know of a conversation, so that it never waits for the store. The
 /// whole id names the response's objects, so an id with a changed field finds none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ResponseId {
     /// Random, and inherited by every follow-up.
     pub(super) conversation: u64,
-    /// Random.
+    /// Random, except for [`CHECKSUM_MASK`] and [`BACKGROUND_FLAG`]. Its high half is the stream's secret.
     pub(super) secret: u128,
     /// In seconds since the Unix epoch.
     pub(super) expires_at: u64,
@@ -19,6 +37,38 @@ pub(crate) struct ResponseId {
 }
 
 impl ResponseId {
+    pub fn bind_to_tenant(mut self, tenant: &str, is_background: bool) -> Self {
+        self.secret &= !(BACKGROUND_FLAG | CHECKSUM_MASK);
+        self.secret |= BACKGROUND_FLAG * u128::from(is_background);
+        self.secret |= XxHash3_128::oneshot(format!("{self}{tenant}").as_bytes()) & CHECKSUM_MASK;
+        self
+    }
+
+    /// Tells an id of `tenant` from a foreign or mistyped one before its response is stored. It is no
+    /// access check: the paths of the objects depend on the tenant.
+    pub fn is_bound_to_tenant(self, tenant: &str) -> bool {
+        self == self.bind_to_tenant(tenant, self.is_background())
+    }
+
+    pub fn is_background(self) -> bool {
+        self.secret & BACKGROUND_FLAG != 0
+    }
+
+    pub fn derive_stream_key(self, tenant: &str) -> StreamKey {
+        derive_stream_key(tenant, (self.secret >> 64) as u64, 0)
+    }
+
+    /// The response must be a background response.
+    pub fn create_lease_terms(self, tenant: &str) -> LeaseTerms {
+        LeaseTerms {
+            stream: self.derive_stream_key(tenant),
+            kind: LeaseKind::Background {
+                tenant: tenant.into(),
+                response_id: self.to_string().into(),
+            },
+        }
+    }
+
     pub fn parse(text: &str) -> Option<Self> {
         let mut digits = text.strip_prefix("resp_")?;
         let mut take_number = |digit_count| {

@@ -1,6 +1,7 @@
 //! Stored responses, which `previous_response_id` continues. Their text cannot be recomputed, so it is
 //! kept in an object store that all gateways share. See `journal/stored-responses.md`.
 
+mod background;
 mod expiry;
 mod id;
 mod records;
@@ -13,7 +14,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use bytes::Bytes;
-use http::StatusCode;
 use kvfleet_config::GatewayConfig;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
@@ -24,11 +24,13 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
-pub(crate) use self::id::ResponseId;
-use self::records::Records;
-pub(crate) use self::records::{History, StoredInput, StoredOutput};
+pub(crate) use self::background::ResponseState;
+pub(crate) use self::id::{ResponseId, derive_stream_key};
+pub(crate) use self::records::{History, ResponseStatus, StoredInput, StoredOutput};
+use self::records::{LATE_WRITE_SECONDS, Records};
 use crate::clock::get_unix_time;
-use crate::error::{ApiError, ErrorKind};
+use crate::error::ApiError;
+use crate::requests::{Claim, Failure};
 
 /// The longest wait for the store in one call, retries included.
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -81,6 +83,7 @@ impl ResponseStore {
     /// `byte_count` is [`ResponseId::byte_count`] without the ancestors' turns.
     pub fn create_id(
         &self,
+        stream_secret: u64,
         input: &StoredInput,
         prompt_tokens: u32,
         byte_count: usize,
@@ -88,7 +91,7 @@ impl ResponseStore {
         ResponseId {
             conversation: (input.ancestors.first())
                 .map_or_else(rand::random, |parent| parent.conversation),
-            secret: rand::random(),
+            secret: u128::from(stream_secret) << 64 | u128::from(rand::random::<u64>()),
             expires_at: get_unix_time() + self.retention.as_secs(),
             prompt_tokens,
             byte_count: (input.history_bytes + byte_count)
@@ -125,11 +128,12 @@ impl ResponseStore {
         deadline: Instant,
     ) -> impl Future<Output = Result<(), ApiError>> + use<> {
         let max_wait = STORE_TIMEOUT.min(deadline - Instant::now());
-        self.run_task(max_wait, move |records| async move {
+        let saving = self.run_task(max_wait, move |records| async move {
             records
                 .write_response(&tenant, id, &input, output, get_unix_time())
                 .await
-        })
+        });
+        async move { saving.await?.then_some(()).ok_or(Failure::Revoked.into()) }
     }
 
     /// Returns `None` unless the response and all its ancestors exist.
@@ -144,24 +148,96 @@ impl ResponseStore {
         .await
     }
 
-    /// Returns the JSON of the response, if it exists.
-    pub async fn load_response(
+    pub async fn load_state(
+        &self,
+        tenant: String,
+        id: ResponseId,
+    ) -> Result<ResponseState, ApiError> {
+        self.run_task(STORE_TIMEOUT, move |records| async move {
+            records.read_state(&tenant, id, get_unix_time()).await
+        })
+        .await
+    }
+
+    /// Returns whether the response existed. One that is in progress can no longer be stored.
+    pub async fn delete_response(&self, tenant: String, id: ResponseId) -> Result<bool, ApiError> {
+        let now = get_unix_time();
+        // Otherwise a made-up id could keep its conversation from expiring.
+        let expiries =
+            now - LATE_WRITE_SECONDS..now + self.retention.as_secs() + LATE_WRITE_SECONDS;
+        self.run_task(STORE_TIMEOUT, move |records| async move {
+            records
+                .delete_response(&tenant, id, expiries.contains(&id.expires_at))
+                .await
+        })
+        .await
+    }
+
+    /// Succeeds once any gateway can continue the background response, and fails by `deadline`.
+    pub async fn save_pending(
+        &self,
+        tenant: String,
+        id: ResponseId,
+        (input, record): (Arc<StoredInput>, Bytes),
+        deadline: Instant,
+    ) -> Result<(), ApiError> {
+        self.run_task(
+            STORE_TIMEOUT.min(deadline - Instant::now()),
+            move |records| async move { records.write_pending(&tenant, id, &input, record).await },
+        )
+        .await
+    }
+
+    /// Returns `None` once the background response has an outcome.
+    pub async fn load_input(
+        &self,
+        tenant: String,
+        id: ResponseId,
+    ) -> Result<Option<StoredInput>, ApiError> {
+        self.run_task(STORE_TIMEOUT, move |records| async move {
+            records.read_input(&tenant, id).await
+        })
+        .await
+    }
+
+    pub async fn load_events(
         &self,
         tenant: String,
         id: ResponseId,
     ) -> Result<Option<Bytes>, ApiError> {
         self.run_task(STORE_TIMEOUT, move |records| async move {
-            records.read_response(&tenant, id, get_unix_time()).await
+            records.read_events(&tenant, id).await
         })
         .await
     }
 
-    /// Returns whether the response existed.
-    pub async fn delete_response(&self, tenant: String, id: ResponseId) -> Result<bool, ApiError> {
+    /// See [`Records::abort_response`].
+    pub async fn abort_response(
+        &self,
+        tenant: String,
+        id: ResponseId,
+        response: Bytes,
+    ) -> Result<Option<Bytes>, ApiError> {
         self.run_task(STORE_TIMEOUT, move |records| async move {
-            records.delete_response(&tenant, id).await
+            records.abort_response(&tenant, id, response).await
         })
         .await
+    }
+
+    /// Returns the fencing token that `claim` has taken.
+    pub async fn save_claim(
+        &self,
+        tenant: String,
+        id: ResponseId,
+        claim: Claim,
+    ) -> Result<u32, Failure> {
+        let saving = self.run_task(STORE_TIMEOUT, move |records| async move {
+            records.write_claim(&tenant, id, claim).await
+        });
+        saving
+            .await
+            .map_err(|_| Failure::StoreFailed)?
+            .ok_or(Failure::Superseded)
     }
 
     fn run_task<T, F, S>(
@@ -179,12 +255,7 @@ impl ResponseStore {
             let result: anyhow::Result<T> = async { timeout(max_wait, task).await?? }.await;
             result.map_err(|error| {
                 tracing::warn!("the response store failed: {error:#}");
-                ApiError {
-                    status: StatusCode::BAD_GATEWAY,
-                    kind: ErrorKind::Failed,
-                    code: "store_failed",
-                    message: "the response store failed or did not answer in time".into(),
-                }
+                Failure::StoreFailed.into()
             })
         }
     }

@@ -4,9 +4,14 @@
 //! | --- | --- |
 //! | `conversations/NAME/ID.turn` | A [`TurnHeader`], a line break, and a JSON array of the input and output items |
 //! | `conversations/NAME/ID.response` | The body of `GET /v1/responses/ID` |
+//! | `conversations/NAME/ID.events` | The events of a completed background response, without the last |
+//! | `conversations/NAME/ID.pending`, `ID.input` | The options and the input of a background response, until its outcome |
+//! | `conversations/NAME/ID.claim-N` | The kind of the [`crate::requests::Claim`] that took fencing token N |
 //! | `expiry/HOUR/NAME` | Nothing. See `expiry`. |
 //!
-//! `NAME` is a hash of the tenant and [`ResponseId::conversation`]. An empty object of a response counts as deleted.
+//! `NAME` is a hash of the tenant and [`ResponseId::conversation`]. A turn, a response and its events are
+//! created only if absent, so a response has one outcome. A deletion replaces them by empty objects, which also keep
+//! a response in progress from being stored.
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
@@ -16,7 +21,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::limit::LimitStore;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -31,6 +36,11 @@ const MAX_CONCURRENT_OPERATIONS: usize = 128;
 pub(super) const LATE_WRITE_SECONDS: u64 = 3600;
 pub(super) const SECONDS_PER_HOUR: u64 = 3600;
 pub(super) const MARKER_DIRECTORY: &str = "expiry";
+pub(super) const TURN: &str = "turn";
+pub(super) const RESPONSE: &str = "response";
+pub(super) const EVENTS: &str = "events";
+pub(super) const PENDING: &str = "pending";
+pub(super) const INPUT: &str = "input";
 
 /// The request's part of a turn.
 #[derive(Debug, PartialEq)]
@@ -49,6 +59,38 @@ pub(crate) struct StoredOutput {
     pub items: Vec<serde_json::Value>,
     /// The JSON of the whole response.
     pub response: Bytes,
+    /// Empty unless it is a background response.
+    pub events: Bytes,
+}
+
+/// The `status` of a stored response.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize, strum::IntoStaticStr)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub(crate) enum ResponseStatus {
+    Completed,
+    Incomplete,
+    Cancelled,
+    #[default]
+    Failed,
+}
+
+impl ResponseStatus {
+    /// A `response` without a known status counts as failed.
+    pub fn parse(response: &[u8]) -> Self {
+        #[derive(Default, Deserialize)]
+        struct Response {
+            status: ResponseStatus,
+        }
+        serde_json::from_slice::<Response>(response)
+            .unwrap_or_default()
+            .status
+    }
+
+    /// Returns whether the answer reached its end or its token limit.
+    pub fn is_complete(self) -> bool {
+        matches!(self, Self::Completed | Self::Incomplete)
+    }
 }
 
 /// A conversation up to and including one response.
@@ -75,9 +117,10 @@ struct TurnHeader {
     ancestors: Vec<String>,
 }
 
-struct Turn {
-    header: TurnHeader,
-    items: Bytes,
+pub(super) struct Turn {
+    pub salt: u64,
+    pub ancestors: Vec<ResponseId>,
+    pub items: Bytes,
 }
 
 pub(super) struct Records {
@@ -94,6 +137,7 @@ impl Records {
         }
     }
 
+    /// Returns false if the response was deleted or has another outcome.
     pub async fn write_response(
         &self,
         tenant: &str,
@@ -101,34 +145,65 @@ impl Records {
         input: &StoredInput,
         output: StoredOutput,
         now: u64,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let parent = input.ancestors.first();
         ensure!(
             now <= parent.unwrap_or(&id).expires_at + LATE_WRITE_SECONDS,
             "the conversation expired while its answer was generated"
         );
-        if parent.is_none() {
-            // First, so that a crash leaves no text that would never expire.
-            self.write_marker(&derive_conversation_name(tenant, id), id.expires_at)
-                .await?;
+        let [turn_path, events_path, response_path] =
+            [TURN, EVENTS, RESPONSE].map(|kind| get_path(tenant, id, kind));
+        let create_turn = self.create_object(&turn_path, encode_turn(input, &output.items)?);
+        let create_response = self.create_object(&response_path, output.response.into());
+        if !id.is_background() {
+            self.open_conversation(tenant, id, input).await?;
+            return Ok(futures::try_join!(create_turn, create_response)? == (None, None));
         }
-        let header = TurnHeader {
-            version: FORMAT_VERSION,
-            salt: input.salt,
-            ancestors: input.ancestors.iter().map(ResponseId::to_string).collect(),
-        };
-        let output_items = String::from_iter(output.items.iter().map(|item| format!(",{item}")));
-        let turn = PutPayload::from_iter([
-            Bytes::from(serde_json::to_string(&header)? + "\n"),
-            input.items.slice(..input.items.len() - "]".len()),
-            Bytes::from(output_items + "]"),
-        ]);
-        let [turn_path, response_path] = get_paths(tenant, id);
-        futures::try_join!(
-            self.objects.put(&turn_path, turn),
-            self.objects.put(&response_path, output.response.into())
-        )?;
-        Ok(())
+        // The response decides the outcome, so it comes last.
+        let create_events = self.create_object(&events_path, output.events.into());
+        if futures::try_join!(create_turn, create_events)? != (None, None) {
+            return Ok(false);
+        }
+        // A gateway that stored the same answer earlier may have given it another `completed_at`.
+        if create_response
+            .await?
+            .is_some_and(|other| !ResponseStatus::parse(&other).is_complete())
+        {
+            return Ok(false);
+        }
+        self.delete_pending(tenant, id).await?;
+        Ok(true)
+    }
+
+    /// Precedes the first text of a conversation, so that a crash leaves none that would never expire.
+    pub async fn open_conversation(
+        &self,
+        tenant: &str,
+        id: ResponseId,
+        input: &StoredInput,
+    ) -> Result<()> {
+        match input.ancestors.is_empty() {
+            true => {
+                self.write_marker(&derive_conversation_name(tenant, id), id.expires_at)
+                    .await
+            }
+            false => Ok(()),
+        }
+    }
+
+    /// Writes `payload` unless `path` exists. Returns the content of `path` if that differs from `payload`.
+    pub async fn create_object(&self, path: &Path, payload: PutPayload) -> Result<Option<Bytes>> {
+        match self
+            .objects
+            .put_opts(path, payload.clone(), PutMode::Create.into())
+            .await
+        {
+            Err(object_store::Error::AlreadyExists { .. }) => {
+                let content = self.objects.get(path).await?.bytes().await?;
+                Ok(Some(content).filter(|content| *content != Bytes::from(payload)))
+            }
+            result => Ok(result.map(|_| None)?),
+        }
     }
 
     /// Has the conversation checked for expiry once `time` has passed.
@@ -137,19 +212,6 @@ impl Records {
         let path = Path::from_iter([MARKER_DIRECTORY, &hour, conversation_name]);
         self.objects.put(&path, PutPayload::new()).await?;
         Ok(())
-    }
-
-    pub async fn read_response(
-        &self,
-        tenant: &str,
-        id: ResponseId,
-        now: u64,
-    ) -> Result<Option<Bytes>> {
-        let [_, path] = get_paths(tenant, id);
-        match now <= id.expires_at {
-            true => self.read_object(&path).await,
-            false => Ok(None),
-        }
     }
 
     /// The ancestors may have expired.
@@ -164,18 +226,19 @@ impl Records {
         }
         let (mut history, mut next_ids) = (History::default(), vec![id]);
         while !next_ids.is_empty() {
-            let turns = try_join_all(next_ids.iter().map(|&id| self.read_turn(tenant, id))).await?;
+            let turns = try_join_all(
+                next_ids
+                    .iter()
+                    .map(|&id| async move { self.read_turn(&get_path(tenant, id, TURN)).await }),
+            )
+            .await?;
             history.recent_ids.append(&mut next_ids);
-            let mut earlier_ids = Vec::new();
             for turn in turns {
-                let Some(Turn { header, items }) = turn else {
+                let Some(turn) = turn else {
                     return Ok(None);
                 };
-                history.turns.push(items);
-                (history.salt, earlier_ids) = (header.salt, header.ancestors);
-            }
-            for id in earlier_ids {
-                next_ids.push(ResponseId::parse(&id).context("a turn has an invalid ancestor")?);
+                history.turns.push(turn.items);
+                (history.salt, next_ids) = (turn.salt, turn.ancestors);
             }
         }
         history.recent_ids.truncate(MAX_LISTED_ANCESTORS);
@@ -183,18 +246,38 @@ impl Records {
         Ok(Some(history))
     }
 
-    /// Returns whether any of its objects existed. An expired response may still be an ancestor.
-    pub async fn delete_response(&self, tenant: &str, id: ResponseId) -> Result<bool> {
-        let mut has_existed = false;
-        for path in get_paths(tenant, id) {
-            if ignore_not_found(self.objects.head(&path).await)?.is_some() {
-                // A directory's store syncs a write, but not a deletion.
-                self.objects.put(&path, PutPayload::new()).await?;
-                self.delete_object(&path).await?;
-                has_existed = true;
+    /// Returns false if the response was deleted before, or is neither stored nor `may_be_in_progress`.
+    /// An expired response may still be an ancestor.
+    pub async fn delete_response(
+        &self,
+        tenant: &str,
+        id: ResponseId,
+        may_be_in_progress: bool,
+    ) -> Result<bool> {
+        let [turn_path, response_path] = [TURN, RESPONSE].map(|kind| get_path(tenant, id, kind));
+        match ignore_not_found(self.objects.head(&response_path).await)? {
+            Some(response) if response.size == 0 => return Ok(false),
+            Some(_) => {}
+            None if may_be_in_progress => {
+                self.write_marker(&derive_conversation_name(tenant, id), id.expires_at)
+                    .await?
+            }
+            None if ignore_not_found(self.objects.head(&turn_path).await)?.is_some() => {}
+            None => return Ok(false),
+        }
+        if id.is_background() {
+            // A directory's store syncs a write, but not a deletion.
+            for kind in [PENDING, INPUT, EVENTS] {
+                self.objects
+                    .put(&get_path(tenant, id, kind), PutPayload::new())
+                    .await?;
             }
         }
-        Ok(has_existed)
+        // The response comes last, so that a repetition completes an interrupted deletion.
+        for path in [turn_path, response_path] {
+            self.objects.put(&path, PutPayload::new()).await?;
+        }
+        Ok(true)
     }
 
     /// A gateway that is killed during a write to a directory leaves a file, which `objects` does not list.
@@ -224,9 +307,8 @@ impl Records {
         ignore_not_found(self.objects.delete(path).await).map(drop)
     }
 
-    async fn read_turn(&self, tenant: &str, id: ResponseId) -> Result<Option<Turn>> {
-        let [path, _] = get_paths(tenant, id);
-        let Some(mut items) = self.read_object(&path).await? else {
+    pub async fn read_turn(&self, path: &Path) -> Result<Option<Turn>> {
+        let Some(mut items) = self.read_object(path).await? else {
             return Ok(None);
         };
         let header_end = memchr::memchr(b'\n', &items).context("a turn has no header")?;
@@ -236,15 +318,45 @@ impl Records {
             "a turn has format {}, but this release reads format {FORMAT_VERSION}",
             header.version
         );
-        Ok(Some(Turn { header, items }))
+        let ancestors = Option::from_iter(header.ancestors.iter().map(|id| ResponseId::parse(id)));
+        Ok(Some(Turn {
+            salt: header.salt,
+            ancestors: ancestors.context("a turn has an invalid ancestor")?,
+            items,
+        }))
     }
 
-    async fn read_object(&self, path: &Path) -> Result<Option<Bytes>> {
-        let Some(object) = ignore_not_found(self.objects.get(path).await)? else {
-            return Ok(None);
-        };
-        Ok(Some(object.bytes().await?).filter(|bytes| !bytes.is_empty()))
+    /// Returns `None` for a deleted object too.
+    pub async fn read_object(&self, path: &Path) -> Result<Option<Bytes>> {
+        Ok(self
+            .read_content(path)
+            .await?
+            .filter(|bytes| !bytes.is_empty()))
     }
+
+    pub async fn read_content(&self, path: &Path) -> Result<Option<Bytes>> {
+        match ignore_not_found(self.objects.get(path).await)? {
+            Some(object) => Ok(Some(object.bytes().await?)),
+            None => Ok(None),
+        }
+    }
+}
+
+pub(super) fn encode_turn(
+    input: &StoredInput,
+    output_items: &[serde_json::Value],
+) -> Result<PutPayload> {
+    let header = TurnHeader {
+        version: FORMAT_VERSION,
+        salt: input.salt,
+        ancestors: input.ancestors.iter().map(ResponseId::to_string).collect(),
+    };
+    let output_items = String::from_iter(output_items.iter().map(|item| format!(",{item}")));
+    Ok(PutPayload::from_iter([
+        Bytes::from(serde_json::to_string(&header)? + "\n"),
+        input.items.slice(..input.items.len() - "]".len()),
+        Bytes::from(output_items + "]"),
+    ]))
 }
 
 pub(super) fn get_conversation_path(name: &str) -> Path {
@@ -259,10 +371,9 @@ fn derive_conversation_name(tenant: &str, id: ResponseId) -> String {
         .collect()
 }
 
-/// Returns the paths of the turn and of the response.
-fn get_paths(tenant: &str, id: ResponseId) -> [Path; 2] {
+pub(super) fn get_path(tenant: &str, id: ResponseId, extension: &str) -> Path {
     let directory = get_conversation_path(&derive_conversation_name(tenant, id));
-    ["turn", "response"].map(|extension| format!("{directory}/{id}.{extension}").into())
+    format!("{directory}/{id}.{extension}").into()
 }
 
 fn ignore_not_found<T>(result: object_store::Result<T>) -> Result<Option<T>> {

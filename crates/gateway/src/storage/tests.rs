@@ -21,7 +21,8 @@ async fn append_turn(records: &Records, history: History, now: u64) -> anyhow::R
         expires_at: now + DAY,
         prompt_tokens: 1,
         byte_count: 1,
-    };
+    }
+    .bind_to_tenant("tenant", false);
     let input = StoredInput {
         salt: 7,
         history_bytes: 0,
@@ -31,6 +32,7 @@ async fn append_turn(records: &Records, history: History, now: u64) -> anyhow::R
     let output = StoredOutput {
         items: vec![json!("a")],
         response: "{}".into(),
+        events: Bytes::new(),
     };
     records
         .write_response("tenant", id, &input, output, now)
@@ -52,7 +54,12 @@ async fn a_history_has_every_turn_or_none() {
         let expected = (0..ids.len()).map(|index| format!(r#"[{index},"a"]"#));
         assert_eq!(history.turns, Vec::from_iter(expected));
     }
-    assert!(records.delete_response("tenant", ids[1]).await.unwrap());
+    assert!(
+        records
+            .delete_response("tenant", ids[1], false)
+            .await
+            .unwrap()
+    );
     assert!(read_history(&records, ids[0], 0).await.is_some());
     assert!(
         read_history(&records, ids[ids.len() - 1], 0)
@@ -108,7 +115,7 @@ async fn a_conversation_is_removed_only_after_its_last_response_has_expired() {
 async fn a_deletion_keeps_the_directory_of_its_conversation_until_expiry() {
     let (records, directory) = create_records();
     let id = append_turn(&records, History::default(), 0).await.unwrap();
-    assert!(records.delete_response("tenant", id).await.unwrap());
+    assert!(records.delete_response("tenant", id, false).await.unwrap());
     let list_conversations = || directory.path().join("conversations").read_dir().unwrap();
     assert_eq!(list_conversations().count(), 1);
 
@@ -129,5 +136,70 @@ async fn a_turn_of_format_1_is_read_and_one_of_a_later_format_fails() {
         let history = records.read_history("tenant", id, 0).await.ok();
         let actual = history.map(|history| history.unwrap().turns);
         assert_eq!(actual, (version == 1).then(|| vec!["[1]".into()]));
+    }
+}
+
+fn create_background_response() -> (ResponseId, StoredInput, StoredOutput) {
+    let id = ResponseId {
+        conversation: 1,
+        secret: rand::random(),
+        expires_at: DAY,
+        prompt_tokens: 1,
+        byte_count: 1,
+    };
+    let input = StoredInput {
+        salt: 7,
+        history_bytes: 0,
+        items: "[1]".into(),
+        ancestors: Vec::new(),
+    };
+    let output = StoredOutput {
+        items: Vec::new(),
+        response: r#"{"status":"completed"}"#.into(),
+        events: "events".into(),
+    };
+    (id.bind_to_tenant("tenant", true), input, output)
+}
+
+#[tokio::test]
+async fn only_attachments_may_follow_each_other_from_one_fencing_token() {
+    let ((records, _directory), (id, ..)) = (create_records(), create_background_response());
+    for (claim, expected) in [
+        (Claim::Attach { fencing_token: 0 }, Some(1)),
+        (Claim::Restart { fencing_token: 0 }, None),
+        (Claim::Attach { fencing_token: 0 }, Some(2)),
+        (Claim::Restart { fencing_token: 2 }, Some(3)),
+        (Claim::Restart { fencing_token: 2 }, None),
+        (Claim::Attach { fencing_token: 1 }, None),
+        (Claim::Attach { fencing_token: 3 }, Some(4)),
+    ] {
+        assert_eq!(
+            records.write_claim("tenant", id, claim).await.unwrap(),
+            expected,
+            "{claim:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_completion_that_races_a_cancellation_has_a_turn_only_if_it_wins() {
+    let (records, _directory) = create_records();
+    for delay_ms in 0..20 {
+        let (id, input, output) = create_background_response();
+        let cancel_response = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            records
+                .abort_response("tenant", id, "cancelled".into())
+                .await
+        };
+        let completing = records.write_response("tenant", id, &input, output, 0);
+        let (is_complete, outcome) = tokio::try_join!(completing, cancel_response).unwrap();
+        let outcome = outcome.unwrap();
+        assert_eq!(is_complete, outcome != "cancelled");
+        assert_eq!(is_complete, read_history(&records, id, 0).await.is_some());
+        assert_eq!(
+            records.read_state("tenant", id, 0).await.unwrap(),
+            ResponseState::Final(outcome)
+        );
     }
 }

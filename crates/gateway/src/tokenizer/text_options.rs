@@ -1,7 +1,10 @@
 //! A request's options for decoding its answer.
 
+use serde::{Deserialize, Serialize};
+
 /// How the tokens of an answer become text, and where the client wants it to end.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct TextOptions {
     /// None is empty.
     pub stop_strings: Vec<String>,

@@ -1,7 +1,7 @@
 //! The choices of one response. Each is a request of its own in the state machine.
 //!
-//! Several choices are submitted as estimates, which hold their reservations without starting work.
-//! They get their prompt once all are admitted, so a refusal of one still precedes every prefill.
+//! Several choices hold their reservations, and start only once all are admitted,
+//! so a refusal of one still precedes every prefill.
 //! The scheduler then computes the blocks of that prompt once, as for any requests with a common prefix.
 
 use std::future::poll_fn;
@@ -11,18 +11,22 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use kvfleet_model::build_prompt;
-use kvfleet_protocol::{Namespace, OutputLimits, Prompt, RequestId};
+use kvfleet_protocol::{
+    AttachCondition, LeaseKind, LeaseTerms, Namespace, OutputLimits, Prompt, RequestId,
+};
 use smallvec::SmallVec;
 
 use super::versions::PerVersion;
 use super::{CompletionHandler, RequestHead};
 use crate::answer::AnswerText;
-use crate::driver::OpenRequest;
+use crate::api::Api;
+use crate::driver::{OpenRequest, SubmitMode};
 use crate::error::ApiError;
 use crate::models::ServedModel;
 use crate::parsing::RequestOptions;
 use crate::preparation::{Estimate, PreparedRequest};
 use crate::requests::{Submission, subtract_delivery_margin};
+use crate::storage::derive_stream_key;
 
 /// A choice's index is added to this bit of the request's id, which the gateway's counter never reaches.
 const CHOICE_INDEX_SHIFT: u32 = 56;
@@ -32,6 +36,8 @@ pub(super) struct Choices {
     pub requests: SmallVec<[OpenRequest; 1]>,
     /// The version that answers all of them, once it is known.
     pub model: Option<Arc<ServedModel>>,
+    /// How they were submitted.
+    mode: Option<SubmitMode>,
 }
 
 impl Choices {
@@ -77,8 +83,7 @@ struct Candidate<'a> {
     options: &'a RequestOptions,
     limits: OutputLimits,
     prompt: Arc<Prompt>,
-    /// Present if `prompt` is a placeholder.
-    estimated_tokens: Option<u32>,
+    mode: SubmitMode,
 }
 
 /// Submits the choices of one request.
@@ -88,6 +93,8 @@ pub(super) struct ChoiceSubmitter<'a> {
     pub id: RequestId,
     /// The random [`Prompt::request_nonce`] of every choice.
     pub request_nonce: u64,
+    /// Random. See [`derive_stream_key`].
+    pub stream_secret: u64,
     /// Includes `cutoff_extension`.
     pub arrived_at: Instant,
     /// Delays the refusal cutoff, but not the deadline.
@@ -95,7 +102,7 @@ pub(super) struct ChoiceSubmitter<'a> {
 }
 
 impl ChoiceSubmitter<'_> {
-    /// Returns the one of `versions` that answers.
+    /// Returns the one of `versions` that answers. [`Self::start_choices`] must follow.
     pub async fn submit_versions(
         &self,
         mut versions: PerVersion<PreparedRequest>,
@@ -109,14 +116,19 @@ impl ChoiceSubmitter<'_> {
                 && other.options.text == first.options.text
                 && Arc::ptr_eq(&other_model.tokenizer, &model.tokenizer)
         };
-        if first.options.choice_count == 1 && versions[1..].iter().all(ends_like_first) {
+        if versions[1..].iter().all(ends_like_first) {
+            // The lease of a background response needs its id, which depends on the version.
+            let mode = match first.options.choice_count > 1 || first.options.is_background {
+                true => SubmitMode::Held,
+                false => SubmitMode::Prompt,
+            };
             let candidates: SmallVec<[_; 2]> = (versions.iter())
                 .map(|(model, prepared)| Candidate {
                     model,
                     options: &prepared.options,
                     limits: prepared.limits,
                     prompt: prepared.prompt.clone(),
-                    estimated_tokens: None,
+                    mode,
                 })
                 .collect();
             let index = self.submit_choices(&candidates, choices).await?;
@@ -129,13 +141,10 @@ impl ChoiceSubmitter<'_> {
                 prepared.to_estimate(model.config.model.block_tokens),
             )
         }));
-        let (model, prepared) =
-            versions.swap_remove(self.submit_estimates(&estimates, choices).await?);
-        self.provide_prompt(choices, &model, &prepared).await?;
-        Ok((model, prepared))
+        Ok(versions.swap_remove(self.submit_estimates(&estimates, choices).await?))
     }
 
-    /// Returns the index of the version that answers. No work starts before [`Self::provide_prompt`].
+    /// Returns the index of the version that answers. No work starts before [`Self::start_choices`].
     pub async fn submit_estimates(
         &self,
         estimates: &PerVersion<Estimate>,
@@ -151,12 +160,15 @@ impl ChoiceSubmitter<'_> {
                 request_nonce: self.request_nonce,
                 ..build_prompt(Namespace::default(), &[], model.config.model.block_tokens)
             }),
-            estimated_tokens: Some(estimate.prompt_tokens),
+            mode: SubmitMode::Estimate {
+                token_count: estimate.prompt_tokens,
+            },
         }));
         self.submit_choices(&candidates, choices).await
     }
 
-    pub async fn provide_prompt(
+    /// Lets held choices start, and gives estimates their prompt.
+    pub async fn start_choices(
         &self,
         choices: &mut Choices,
         model: &ServedModel,
@@ -165,22 +177,71 @@ impl ChoiceSubmitter<'_> {
         if choices.requests.len() > 1 {
             choices.wait_for_admission().await?;
         }
+        if choices.mode == Some(SubmitMode::Held) {
+            choices.requests.iter().for_each(OpenRequest::release_hold);
+        }
+        if !matches!(choices.mode, Some(SubmitMode::Estimate { .. })) {
+            return Ok(());
+        }
         let timeout = self.get_timeout(model, prepared.limits);
-        for (index, request) in choices.requests.iter_mut().enumerate() {
-            let mut prompt = Prompt::clone(&prepared.prompt);
-            prompt.request_nonce = self.request_nonce;
-            // As in vLLM, so that seeded choices differ.
-            if let Some(input) = &mut prompt.engine_input {
-                input.sampling.seed = input
-                    .sampling
-                    .seed
-                    .map(|seed| seed.wrapping_add(index as i64));
-            }
+        for (index, request) in (0..).zip(&mut choices.requests) {
+            let prompt = self.derive_choice_prompt(&prepared.prompt, index);
             let stop_text = create_stop_text(model, &prepared.options);
             let deltas = prepared.options.is_engine_formatted.then(Arc::default);
-            request.provide_prompt(prompt.into(), prepared.limits, timeout, stop_text, deltas);
+            request.provide_prompt(prompt, prepared.limits, timeout, stop_text, deltas);
         }
         Ok(())
+    }
+
+    fn derive_choice_prompt(&self, prompt: &Prompt, choice_index: u32) -> Arc<Prompt> {
+        let mut prompt = Prompt {
+            request_nonce: self.request_nonce,
+            ..prompt.clone()
+        };
+        // As in vLLM, so that seeded choices differ.
+        if let Some(input) = &mut prompt.engine_input
+            && let Some(seed) = &mut input.sampling.seed
+        {
+            *seed = seed.wrapping_add(choice_index.into());
+        }
+        Arc::new(prompt)
+    }
+
+    pub fn create_lease_terms(
+        &self,
+        options: &RequestOptions,
+        secret: u64,
+        choice_index: u32,
+    ) -> Option<LeaseTerms> {
+        let kind = match options.api {
+            _ if options.has_event_ids() => LeaseKind::Resumable,
+            Api::Responses if options.is_streaming && self.handler.store.is_some() => {
+                LeaseKind::Revocable
+            }
+            _ => return None,
+        };
+        Some(LeaseTerms {
+            stream: derive_stream_key(&self.head.tenant, secret, choice_index),
+            kind,
+        })
+    }
+
+    pub fn attach_choice(
+        &self,
+        choice_index: u32,
+        model: &Arc<ServedModel>,
+        prepared: &PreparedRequest,
+        lease: Option<LeaseTerms>,
+        condition: AttachCondition,
+    ) -> OpenRequest {
+        let candidate = Candidate {
+            model,
+            options: &prepared.options,
+            limits: prepared.limits,
+            prompt: prepared.prompt.clone(),
+            mode: SubmitMode::Attach(condition),
+        };
+        self.open_request(choice_index, &[candidate], lease)
     }
 
     /// Returns the index of the candidate that answers. The first choice selects it for all.
@@ -198,6 +259,7 @@ impl ChoiceSubmitter<'_> {
                 .position(|candidate| candidate.model.deployment == deployment)
                 .expect("a request is admitted for one of its versions");
         }
+        choices.mode = Some(candidates[index].mode);
         choices.model = Some(candidates[index].model.clone());
         let submit_choice =
             |choice_index| self.submit_choice(choice_index, &candidates[index..=index]);
@@ -205,24 +267,42 @@ impl ChoiceSubmitter<'_> {
         Ok(index)
     }
 
-    /// The first candidate's limits hold until [`Self::provide_prompt`].
     fn submit_choice(&self, choice_index: u32, candidates: &[Candidate<'_>]) -> OpenRequest {
+        let lease =
+            self.create_lease_terms(candidates[0].options, self.stream_secret, choice_index);
+        self.open_request(choice_index, candidates, lease)
+    }
+
+    /// The first candidate's limits hold until [`Self::start_choices`].
+    fn open_request(
+        &self,
+        choice_index: u32,
+        candidates: &[Candidate<'_>],
+        lease: Option<LeaseTerms>,
+    ) -> OpenRequest {
         let submitter = &self.handler.submitter;
         let Candidate {
             model,
             options,
             limits,
-            estimated_tokens,
+            mode,
             ..
         } = candidates[0];
         // An estimate that is too high shrinks a default `max_tokens`, but not the deadline.
-        let longest_limits = estimated_tokens.map_or(limits, |_| options.get_limits(1));
+        let longest_limits = match mode {
+            SubmitMode::Estimate { .. } => options.get_limits(1),
+            _ => limits,
+        };
+        let get_prompt = |candidate: &Candidate| match mode {
+            SubmitMode::Held => self.derive_choice_prompt(&candidate.prompt, choice_index),
+            _ => candidate.prompt.clone(),
+        };
         let submission = Submission {
             id: RequestId((self.id.0).wrapping_add(u64::from(choice_index) << CHOICE_INDEX_SHIFT)),
             arrived_at: submitter.clock.to_timestamp(self.arrived_at),
             deployment: model.deployment,
             block_tokens: model.config.model.block_tokens,
-            prompt: candidates[0].prompt.clone(),
+            prompt: get_prompt(&candidates[0]),
             other_versions: Vec::new(),
             limits,
             scope: options.get_scope(&self.head.tenant),
@@ -231,16 +311,11 @@ impl ChoiceSubmitter<'_> {
             is_streaming: options.is_streaming,
             resumption: self.head.resumption,
             retry_count: self.head.retry_count,
-            lease: None,
+            lease,
             timeout: self.get_timeout(model, longest_limits),
         };
         let deltas = options.is_engine_formatted.then(Arc::default);
-        submitter.submit(
-            submission,
-            estimated_tokens,
-            create_stop_text(model, options),
-            deltas,
-        )
+        submitter.submit(submission, mode, create_stop_text(model, options), deltas)
     }
 
     /// Returns the latest time at which the request can fail.
@@ -248,7 +323,7 @@ impl ChoiceSubmitter<'_> {
         self.arrived_at + subtract_delivery_margin(self.get_timeout(model, limits))
     }
 
-    fn get_timeout(&self, model: &ServedModel, limits: OutputLimits) -> Duration {
+    pub fn get_timeout(&self, model: &ServedModel, limits: OutputLimits) -> Duration {
         let default_timeout = model.config.requests.get_default_timeout(limits.max_tokens);
         (self.head.timeout.unwrap_or(default_timeout)).saturating_sub(self.cutoff_extension)
     }

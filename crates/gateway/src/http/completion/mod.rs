@@ -1,10 +1,14 @@
 //! One completion request, from its body to the status line of its response.
 
+mod background;
 mod choices;
 mod inline_budget;
 mod memory;
+mod reattachment;
+mod relay;
 mod steps;
 mod stored;
+mod stored_operations;
 mod stream;
 mod tokens;
 mod upload;
@@ -31,10 +35,11 @@ use self::versions::{PerVersion, PreparedVersions, select_valid_versions};
 use super::body::RequestBody;
 use super::record::RequestRecord;
 use super::response::{ADMITTED_AFTER_HEADER, build_json_response, insert_duration_header};
-use super::resumption::{ResumedVersion, insert_resumption_headers};
+use super::resumption::{Reattachment, ResumedVersion, insert_resumption_headers};
 use super::socket::SocketActivity;
-use crate::answer::AnswerWriter;
+use crate::answer::{AnswerHead, AnswerWriter, EventId};
 use crate::api::{Api, Operation};
+use crate::clock::get_unix_time;
 use crate::cpu_pool::CpuPool;
 use crate::driver::Submitter;
 use crate::error::{ApiError, ErrorKind};
@@ -50,7 +55,7 @@ const ESTIMATE_AFTER: Duration = Duration::from_millis(20);
 const VERSION_HEADER: &str = "x-model-version";
 
 /// What the headers say about a request.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct RequestHead {
     pub api: Api,
     pub operation: Operation,
@@ -59,6 +64,7 @@ pub(super) struct RequestHead {
     pub resumption: Option<Resumption>,
     pub resumed_version: Option<ResumedVersion>,
     pub retry_count: Option<u32>,
+    pub reattachment: Option<Box<Reattachment>>,
     /// The tokenizer's count when the headers arrived. 0 for a resumption, whose first request may
     /// have preceded any deletion.
     pub deletion_batch_count: u64,
@@ -70,6 +76,8 @@ pub(super) type Response = http::Response<Either<Full<Bytes>, EventStream>>;
 struct Answer {
     writer: AnswerWriter,
     unsaved: Option<Box<UnsavedResponse>>,
+    /// Present if the events have ids.
+    last_event_id: Option<Box<EventId>>,
 }
 
 /// Serves the completion requests whose headers were accepted.
@@ -118,20 +126,34 @@ impl CompletionHandler {
             } else {
                 choices.requests.len()
             };
-            result = choices.wait_until_readable(min_count).await.and(result);
+            let readiness = match writer.is_background {
+                true => choices.wait_for_admission().await,
+                false => choices.wait_until_readable(min_count).await,
+            };
+            result = readiness.and(result);
         }
-        let admitted_after = choices.get_admission_time();
+        let mut admitted_after = choices.get_admission_time();
+        if head.reattachment.is_some()
+            && result
+                .as_ref()
+                .is_err_and(|error| error.kind == ErrorKind::Failed)
+        {
+            // It continues an admitted request.
+            admitted_after.get_or_insert_default();
+        }
         record.admitted_after = admitted_after;
         let first_token_times = (choices.requests.iter())
             .filter_map(|request| request.read_progress(|progress| progress.first_token_at));
-        if let Some(first_token_at) = first_token_times.min() {
+        if let Some(first_token_at) = first_token_times.min()
+            && head.reattachment.is_none()
+        {
             let latency = self.submitter.clock.to_instant(first_token_at) - record.arrived_at;
             self.metrics
                 .first_token_seconds
                 .observe(latency.as_secs_f64());
         }
         let mut response = match result {
-            Ok(answer) => self.build_response(head.api, choices, answer, record).await,
+            Ok(answer) => self.build_response(&head, choices, answer, record).await,
             Err(error) => record
                 .respond_with_error(head.api, &error)
                 .map(Either::Left),
@@ -163,48 +185,90 @@ impl CompletionHandler {
             head,
             id: record.id,
             request_nonce: rand::random(),
+            stream_secret: rand::random(),
             arrived_at: upload.arrived_at,
             cutoff_extension: upload.arrived_at - record.arrived_at,
         };
         let read_at = upload.read_at;
         let (prepared, charge) = match self.start_preparation(head, upload)? {
             Progress::Finished(prepared, charge) => (prepared, charge),
+            Progress::Queued(job) if head.reattachment.is_some() => {
+                unwrap_job_result(job.result.await)?
+            }
             Progress::Queued(job) => {
                 self.wait_for_preparation(job, read_at, &submitter, choices)
                     .await?
             }
         };
-        let (model, prepared) = match &choices.model {
-            None => {
+        let mut last_event_id = None;
+        let (model, prepared) = match (&choices.model, &head.reattachment) {
+            (None, None) => {
                 submitter
                     .submit_versions(select_valid_versions(prepared)?, choices)
                     .await?
             }
-            Some(model) => {
+            (None, Some(reattachment)) => {
+                let resuming = submitter.resume_stream(
+                    select_valid_versions(prepared)?,
+                    reattachment,
+                    choices,
+                );
+                let (model, prepared, last_id) = Box::pin(resuming).await?;
+                last_event_id = Some(last_id);
+                (model, prepared)
+            }
+            (Some(model), _) => {
                 let (model, result) = (prepared.into_iter())
                     .find(|(version, _)| Arc::ptr_eq(version, model))
                     .expect("every version has a result");
-                let prepared = result?;
-                submitter.provide_prompt(choices, &model, &prepared).await?;
-                (model, prepared)
+                (model, result?)
             }
         };
-        let delta_queues = choices
-            .requests
-            .iter()
-            .map(|request| request.deltas.clone());
-        let deadline = submitter.get_failure_time(&model, prepared.limits);
+        let unsaved = submitter.create_unsaved_response(&model, &prepared);
+        if let Some(unsaved) = unsaved
+            .as_ref()
+            .filter(|unsaved| unsaved.id.is_background())
+        {
+            choices.requests[0].set_lease(unsaved.id.create_lease_terms(&head.tenant));
+        }
+        submitter.start_choices(choices, &model, &prepared).await?;
+        let last_event_id = last_event_id
+            .or_else(|| submitter.create_event_id(&model, &prepared))
+            .map(Box::new);
+        let (id, created_at) = match (&last_event_id, &unsaved) {
+            (Some(last_id), _) => (last_id.origin.request_id, last_id.origin.created_at),
+            (_, Some(unsaved)) => (record.id, unsaved.created_at),
+            _ => (record.id, get_unix_time()),
+        };
         let ServedModel {
             config: Config { model, .. },
             tokenizer,
             ..
         } = &*model;
         record.bytes_per_token = model.bytes_per_token;
-        let unsaved =
-            self.create_unsaved_response(&head.tenant, &prepared, model.block_tokens, deadline);
-        let ids = (record.id, unsaved.as_ref().map(|unsaved| unsaved.id));
-        let writer = AnswerWriter::new(ids, tokenizer, model, prepared, charge, delta_queues);
-        Ok(Answer { writer, unsaved })
+        let answer_head = AnswerHead {
+            id,
+            stored_id: unsaved.as_ref().map(|unsaved| unsaved.id),
+            created_at,
+            prompt_tokens: prepared.prompt.get_token_count(model.block_tokens),
+        };
+        let delta_queues = choices
+            .requests
+            .iter()
+            .map(|request| request.deltas.clone());
+        let writer = AnswerWriter::new(
+            answer_head,
+            tokenizer,
+            model,
+            prepared,
+            charge,
+            delta_queues,
+        );
+        Ok(Answer {
+            writer,
+            unsaved,
+            last_event_id,
+        })
     }
 
     /// Submits `choices` on an estimate if `job` takes too long. `read_at` is when the body was read.
@@ -272,23 +336,44 @@ impl CompletionHandler {
     /// Unless the response is a stream, every choice must be complete.
     async fn build_response(
         &self,
-        api: Api,
+        head: &RequestHead,
         choices: Choices,
-        answer: Answer,
+        mut answer: Answer,
         mut record: RequestRecord,
     ) -> Response {
         let max_tokens = answer.writer.max_tokens;
         let model = choices.model.clone().expect("an answer has a model");
-        let fencing_token = choices.requests[0].read_progress(|progress| progress.fencing_token);
-        let mut response = if answer.writer.is_streaming {
-            let client_timeout = self.config.gateway.client_timeout;
-            build_stream_response(client_timeout, choices, answer, record).map(Either::Right)
-        } else {
-            match write_whole_answer(&choices, answer, &mut record).await {
-                Ok(body) => build_json_response(body).map(Either::Left),
-                Err(error) => return record.respond_with_error(api, &error).map(Either::Left),
+        let mut fencing_token =
+            choices.requests[0].read_progress(|progress| progress.fencing_token);
+        if let Some(mut last_id) = answer.last_event_id.take() {
+            match head.reattachment {
+                Some(_) => fencing_token = last_id.origin.cache_epoch,
+                None => last_id.origin.cache_epoch = fencing_token,
             }
-        };
+            answer.writer.set_last_event_id(*last_id);
+        }
+        let mut response =
+            if let Some(unsaved) = answer.unsaved.take_if(|_| answer.writer.is_background) {
+                Box::pin(self.start_background_response(
+                    &model,
+                    choices,
+                    (answer.writer, unsaved),
+                    record,
+                ))
+                .await
+            } else if answer.writer.is_streaming {
+                let client_timeout = self.config.gateway.client_timeout;
+                build_stream_response(client_timeout, choices, answer, record).map(Either::Right)
+            } else {
+                match write_whole_answer(&choices, answer, &mut record).await {
+                    Ok(body) => build_json_response(body).map(Either::Left),
+                    Err(error) => {
+                        return record
+                            .respond_with_error(head.api, &error)
+                            .map(Either::Left);
+                    }
+                }
+            };
         insert_resumption_headers(response.headers_mut(), &model, fencing_token, max_tokens);
         if let Some(version) = &model.config.model.version {
             let value = version
@@ -305,6 +390,7 @@ async fn write_whole_answer(
     Answer {
         mut writer,
         unsaved,
+        ..
     }: Answer,
     record: &mut RequestRecord,
 ) -> Result<Bytes, ApiError> {
@@ -321,7 +407,7 @@ async fn write_whole_answer(
         writer.write_tokens(index, &tokens, Some(completion), &mut output);
     }
     if let Some(unsaved) = unsaved {
-        unsaved.save(&writer).await?;
+        unsaved.save(&writer, Bytes::new()).await?;
     }
     writer.write_end(&mut output);
     record.record_completion(writer.usage);

@@ -1,100 +1,92 @@
-//! Saving a response, and `GET` and `DELETE /v1/responses/{id}`.
+//! Saving a response.
 
 use std::sync::Arc;
 use std::time::Instant;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use http::request::Parts;
-use http::{Method, StatusCode};
-use serde_json::json;
 
-use super::CompletionHandler;
-use crate::answer::{AnswerWriter, charge_output};
+use super::choices::ChoiceSubmitter;
+use crate::answer::AnswerWriter;
+use crate::clock::get_unix_time;
 use crate::error::ApiError;
-use crate::http::response::{JsonResponse, build_json_response};
+use crate::models::ServedModel;
+use crate::parsing::RequestOptions;
 use crate::preparation::PreparedRequest;
 use crate::storage::{ResponseId, ResponseStore, StoredInput};
 
 /// A response that must be saved before its client learns that it is complete.
 pub(super) struct UnsavedResponse {
     pub id: ResponseId,
-    store: Arc<ResponseStore>,
-    tenant: String,
-    input: Arc<StoredInput>,
-    deadline: Instant,
+    pub store: Arc<ResponseStore>,
+    pub tenant: String,
+    /// They have a `stored_input`.
+    pub options: Arc<RequestOptions>,
+    pub created_at: u64,
+    pub deadline: Instant,
 }
 
 impl UnsavedResponse {
-    /// `writer` must have all its tokens.
-    pub fn save(self, writer: &AnswerWriter) -> BoxFuture<'static, Result<(), ApiError>> {
-        let output = writer
+    /// `writer` must have all its tokens. `events` is [`crate::storage::StoredOutput::events`].
+    pub fn save(
+        &self,
+        writer: &AnswerWriter,
+        events: Bytes,
+    ) -> BoxFuture<'static, Result<(), ApiError>> {
+        let mut output = writer
             .build_stored_output()
             .expect("only the Responses API has a stored input");
-        self.store
-            .save_response(self.tenant, self.id, (self.input, output), self.deadline)
+        output.events = events;
+        (self.store)
+            .save_response(
+                self.tenant.clone(),
+                self.id,
+                (self.get_input(), output),
+                self.deadline,
+            )
             .boxed()
+    }
+
+    pub async fn save_pending(&self, record: Bytes) -> Result<(), ApiError> {
+        (self.store)
+            .save_pending(
+                self.tenant.clone(),
+                self.id,
+                (self.get_input(), record),
+                self.deadline,
+            )
+            .await
+    }
+
+    fn get_input(&self) -> Arc<StoredInput> {
+        self.options
+            .stored_input
+            .clone()
+            .expect("the response is stored")
     }
 }
 
-impl CompletionHandler {
+impl ChoiceSubmitter<'_> {
     pub(super) fn create_unsaved_response(
         &self,
-        tenant: &str,
+        model: &ServedModel,
         request: &PreparedRequest,
-        block_tokens: u32,
-        deadline: Instant,
     ) -> Option<Box<UnsavedResponse>> {
-        let (input, store) = (request.options.stored_input.clone()?, self.store.clone()?);
-        let prompt_tokens = request.prompt.get_token_count(block_tokens);
-        let byte_count = input.items.len() + request.options.echoed_fields.len();
+        let (options, tenant) = (&request.options, &self.head.tenant);
+        let (input, store) = (options.stored_input.as_ref()?, self.handler.store.clone()?);
+        let prompt_tokens = request
+            .prompt
+            .get_token_count(model.config.model.block_tokens);
+        let byte_count = input.items.len() + options.echoed_fields.len();
+        let id = store.create_id(self.stream_secret, input, prompt_tokens, byte_count);
         Some(Box::new(UnsavedResponse {
-            id: store.create_id(&input, prompt_tokens, byte_count),
+            id: id.bind_to_tenant(tenant, options.is_background),
             store,
-            tenant: tenant.to_owned(),
-            input,
-            deadline,
+            tenant: tenant.clone(),
+            options: options.clone(),
+            created_at: get_unix_time(),
+            deadline: self.get_failure_time(model, request.limits),
         }))
-    }
-
-    pub(in crate::http) async fn serve_stored_response(
-        &self,
-        tenant: String,
-        id: &str,
-        head: &Parts,
-    ) -> Result<JsonResponse, ApiError> {
-        let reject_id = || {
-            let message = format!(
-                "the response {id:?} is still in progress, was not stored, has expired or was deleted"
-            );
-            ApiError::reject(StatusCode::NOT_FOUND, "response_not_found", message)
-        };
-        let mut parameters = head.uri.query().unwrap_or_default().split('&');
-        if parameters.any(|parameter| parameter == "stream=true") {
-            return Err(ApiError::reject_unsupported(
-                "`stream` must be false: a response's events are not stored",
-            ));
-        }
-        let (store, id) = self
-            .store
-            .as_ref()
-            .zip(ResponseId::parse(id))
-            .ok_or_else(reject_id)?;
-        let body = if head.method == Method::DELETE {
-            let body = json!({"id": id.to_string(), "object": "response", "deleted": true});
-            store
-                .delete_response(tenant, id)
-                .await?
-                .then(|| body.to_string().into())
-        } else {
-            let mut charge = self.body_memory.create_charge(&tenant);
-            self.body_memory
-                .grow_charge(&mut charge, id.byte_count as usize)?;
-            store
-                .load_response(tenant, id)
-                .await?
-                .map(|body| charge_output(body.into(), charge))
-        };
-        body.map(build_json_response).ok_or_else(reject_id)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,23 +12,41 @@ use hyper::body::{Body, Frame};
 
 use super::Answer;
 use super::choices::Choices;
+use super::relay::EventReceiver;
 use super::stored::UnsavedResponse;
 use crate::answer::AnswerWriter;
 use crate::driver::OpenRequest;
 use crate::error::ApiError;
 use crate::http::pace::get_transfer_time;
 use crate::http::record::RequestRecord;
+use crate::monitoring::CountGuard;
+use crate::requests::Failure;
 
-/// Ends only after the last event of its API or an error. It is dropped when the client disconnects, which
-/// cancels the request, and is not polled while the client is not reading.
+/// Ends only after the last event of its API or an error. It is dropped when the client disconnects, and is
+/// not polled while the client is not reading.
 pub(crate) struct EventStream {
     client_timeout: Duration,
+    max_chunk_bytes: usize,
+    source: EventSource,
+}
+
+#[expect(
+    clippy::large_enum_variant,
+    reason = "the large variant is the usual one"
+)]
+enum EventSource {
+    Answer(AnswerStream),
+    /// The events of a background response, and the guard that counts them as a request of their connection.
+    Relay(EventReceiver, Option<CountGuard>),
+}
+
+/// Dropping it cancels the request.
+struct AnswerStream {
     choices: Choices,
     writer: AnswerWriter,
     record: RequestRecord,
     /// Swapped with the driver's buffer, so that neither side allocates for each chunk.
     tokens: Vec<u32>,
-    max_chunk_bytes: usize,
     unsaved: Option<Box<UnsavedResponse>>,
     /// Replaces `unsaved` after the last token.
     saving: Option<BoxFuture<'static, Result<(), ApiError>>>,
@@ -37,18 +55,34 @@ pub(crate) struct EventStream {
 pub(super) fn build_stream_response(
     client_timeout: Duration,
     choices: Choices,
-    Answer { writer, unsaved }: Answer,
+    Answer {
+        writer, unsaved, ..
+    }: Answer,
     record: RequestRecord,
 ) -> Response<EventStream> {
-    let stream = EventStream {
-        client_timeout,
+    let stream = AnswerStream {
         choices,
         writer,
         record,
         tokens: Vec::new(),
-        max_chunk_bytes: 0,
         unsaved,
         saving: None,
+    };
+    build_event_response(client_timeout, EventSource::Answer(stream))
+}
+
+pub(super) fn build_relay_response(
+    client_timeout: Duration,
+    events: EventReceiver,
+) -> Response<EventStream> {
+    build_event_response(client_timeout, EventSource::Relay(events, None))
+}
+
+fn build_event_response(client_timeout: Duration, source: EventSource) -> Response<EventStream> {
+    let stream = EventStream {
+        client_timeout,
+        max_chunk_bytes: 0,
+        source,
     };
     let mut response = Response::new(stream);
     let headers = response.headers_mut();
@@ -63,21 +97,38 @@ pub(super) fn build_stream_response(
 }
 
 impl EventStream {
-    /// Returns `None` for a stream of several choices.
+    /// Returns `None` unless [`Self::write_chunk`] can take the tokens of the stream's only request.
     pub fn get_sole_request(&self) -> Option<&OpenRequest> {
-        match &self.choices.requests[..] {
-            [request] => Some(request),
+        match &self.source {
+            EventSource::Answer(stream)
+                if let [request] = &stream.choices.requests[..]
+                    && !stream.writer.is_resumed =>
+            {
+                Some(request)
+            }
             _ => None,
         }
     }
 
+    /// Keeps the connection of a relayed stream from counting as idle.
+    pub fn count_relay(&mut self, create_guard: impl FnOnce() -> CountGuard) {
+        if let EventSource::Relay(_, guard) = &mut self.source {
+            *guard = Some(create_guard());
+        }
+    }
+
     pub fn is_finished(&self) -> bool {
-        self.writer.has_ended
+        match &self.source {
+            EventSource::Answer(stream) => stream.writer.has_ended,
+            EventSource::Relay(events, _) => events.has_ended,
+        }
     }
 
     /// Appends the chunk of `tokens` that bypass the sole request's buffer. It must not be the first.
     pub fn write_chunk(&mut self, tokens: &[u32], output: &mut Vec<u8>) {
-        self.writer.write_tokens(0, tokens, None, output);
+        if let EventSource::Answer(stream) = &mut self.source {
+            stream.writer.write_tokens(0, tokens, None, output);
+        }
     }
 
     /// Returns the time that the client has to make room for the next chunk. Progress within an
@@ -88,6 +139,17 @@ impl EventStream {
 
     /// Must not be called once `is_finished`.
     pub fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<Bytes> {
+        let data = ready!(match &mut self.source {
+            EventSource::Answer(stream) => stream.poll_chunk(context),
+            EventSource::Relay(events, _) => events.poll_chunk(context),
+        });
+        self.max_chunk_bytes = self.max_chunk_bytes.max(data.len());
+        Poll::Ready(data)
+    }
+}
+
+impl AnswerStream {
+    fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<Bytes> {
         let mut output = Vec::new();
         if let Err(error) = self.write_ready_events(context, &mut output) {
             self.record.record_error(&error);
@@ -96,9 +158,7 @@ impl EventStream {
         if output.is_empty() {
             return Poll::Pending;
         }
-        let data = self.writer.finish_output(output);
-        self.max_chunk_bytes = self.max_chunk_bytes.max(data.len());
-        Poll::Ready(data)
+        Poll::Ready(self.writer.finish_output(output))
     }
 
     fn write_ready_events(
@@ -121,11 +181,14 @@ impl EventStream {
                     .write_tokens(index, &self.tokens, completion, output);
             }
         }
+        if self.writer.has_diverged() {
+            return Err(Failure::StreamLost.into());
+        }
         if !self.writer.usage.is_final() {
             return Ok(());
         }
         if let Some(unsaved) = self.unsaved.take() {
-            self.saving = Some(unsaved.save(&self.writer));
+            self.saving = Some(unsaved.save(&self.writer, Bytes::new()));
         }
         if let Some(saving) = &mut self.saving
             && saving.as_mut().poll(context)?.is_pending()
@@ -146,13 +209,13 @@ impl Body for EventStream {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        if self.writer.has_ended {
+        if self.is_finished() {
             return Poll::Ready(None);
         }
         (self.poll_chunk(context)).map(|data| Some(Ok(Frame::data(data))))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.writer.has_ended
+        self.is_finished()
     }
 }

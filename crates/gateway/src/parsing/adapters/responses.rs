@@ -32,6 +32,7 @@ struct Request {
     max_output_tokens: Option<u32>,
     previous_response_id: Option<String>,
     store: Option<bool>,
+    background: Option<bool>,
     include: Option<Vec<String>>,
     reasoning: Option<Reasoning>,
     text: Option<TextConfig>,
@@ -140,6 +141,7 @@ pub(in crate::parsing) fn adapt_request(
             "the conversation must be in `input`, not in the field \"messages\"",
         ));
     }
+    fields.is_background = request.background == Some(true);
     fields.max_tokens = request.max_output_tokens.or(fields.max_tokens);
     fields.tools = (request.tools.filter(|tools| !tools.is_empty()))
         .map(|tools| tools.into_iter().map(Tool::into_chat_tool).collect());

@@ -1,0 +1,122 @@
+//! The routes under `/v1/responses/{id}`, and the work on background responses that no client asks for.
+
+use std::sync::{Arc, Weak};
+
+use axum::extract::Query;
+use http::Method;
+use http::request::Parts;
+use http_body_util::Either;
+use kvfleet_protocol::LeaseKind;
+use serde::Deserialize;
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use super::{Router, require_full_access};
+use crate::error::ApiError;
+use crate::http::completion::Response;
+use crate::http::connection_state::ConnectionState;
+use crate::http::record::RequestRecord;
+use crate::requests::{Failure, LeaseTask};
+
+#[derive(Deserialize)]
+struct ReadParameters {
+    #[serde(default)]
+    stream: bool,
+    starting_after: Option<i64>,
+}
+
+impl Router {
+    pub(super) async fn serve_stored_response(
+        &self,
+        id: &str,
+        head: &Parts,
+        connection: &Arc<ConnectionState>,
+    ) -> Result<Response, ApiError> {
+        let (tenant, access) = self.authenticate_tenant(&head.headers)?;
+        if head.method == Method::DELETE {
+            require_full_access(access, "delete a response")?;
+        }
+        let _counted = self.status.active_requests.create_guard();
+        let _permit = self.acquire_request_permit(connection, &tenant)?;
+        let stored = self.completions.find_stored_response(&tenant, id)?;
+        let response = match head.method {
+            Method::DELETE => stored.delete_response().await,
+            Method::POST => stored.cancel_response().await,
+            _ => {
+                let Query(ReadParameters {
+                    stream,
+                    starting_after,
+                }) = Query::try_from_uri(&head.uri)
+                    .map_err(|error| ApiError::reject_value(error.body_text()))?;
+                if stream {
+                    let first_number = starting_after
+                        .and_then(|number| u64::try_from(number).ok())
+                        .map_or(0, |number| number + 1);
+                    return stored
+                        .resume_stream(first_number, || self.create_background_record(&tenant))
+                        .await;
+                }
+                stored.read_response().await
+            }
+        };
+        Ok(response?.map(Either::Left))
+    }
+
+    /// Runs until the driver or the router is dropped.
+    pub async fn serve_lease_tasks(router: Weak<Self>, mut tasks: UnboundedReceiver<LeaseTask>) {
+        while let Some(task) = tasks.recv().await
+            && let Some(router) = router.upgrade()
+        {
+            tokio::spawn(async move { router.run_lease_task(task).await });
+        }
+    }
+
+    async fn run_lease_task(&self, task: LeaseTask) {
+        let (LeaseTask::Claim(_, terms, _) | LeaseTask::Adopt(_, terms)) = &task;
+        let LeaseKind::Background {
+            tenant,
+            response_id,
+        } = &terms.kind
+        else {
+            return;
+        };
+        match (
+            &task,
+            self.completions.find_stored_response(tenant, response_id),
+        ) {
+            (&LeaseTask::Claim(id, _, claim), stored) => {
+                let saving = async {
+                    stored
+                        .map_err(|_| Failure::StoreFailed)?
+                        .save_claim(claim)
+                        .await
+                };
+                self.completions.submitter.finish_claim(id, saving.await);
+            }
+            (&LeaseTask::Adopt(worker, _), Ok(stored)) if !self.status.is_draining() => {
+                if let Err(error) = stored
+                    .adopt_answer(worker, || self.create_background_record(tenant))
+                    .await
+                {
+                    tracing::debug!(%worker, reason = error.code, "a background response was not adopted");
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn create_background_record(&self, tenant: &str) -> Result<RequestRecord, ApiError> {
+        let permit = (self.request_quota.acquire_unit(tenant))
+            .map_err(|error| ApiError::refuse_for_quota(error, "gateway.max_connections"))?;
+        let guards = (self.status.active_requests.create_guard(), None);
+        let mut record = RequestRecord::new(
+            self.create_request_id(),
+            &[],
+            self.log.clone(),
+            self.metrics.clone(),
+            guards,
+        );
+        record.set_tenant(tenant);
+        record.permit = Some(permit);
+        Ok(record)
+    }
+}

@@ -1,0 +1,132 @@
+//! The objects that only a background response has. `records` lists their paths.
+
+use anyhow::Result;
+use bytes::Bytes;
+use object_store::{ObjectStoreExt, PutPayload};
+
+use super::records::{EVENTS, INPUT, PENDING, RESPONSE, Records, TURN, encode_turn, get_path};
+use super::{ResponseId, StoredInput};
+use crate::requests::Claim;
+
+/// Starts the content of a claim that leaves the attempt as it is.
+const ATTACH_CLAIM: &str = "attach";
+
+/// What the store has of a response.
+#[derive(Debug, PartialEq)]
+pub(crate) enum ResponseState {
+    /// It is unknown, expired or deleted, or it is in progress and not a background response.
+    Absent,
+    /// What its gateway has recorded of the request.
+    Pending(Bytes),
+    /// Its JSON.
+    Final(Bytes),
+}
+
+impl Records {
+    pub async fn write_pending(
+        &self,
+        tenant: &str,
+        id: ResponseId,
+        input: &StoredInput,
+        record: Bytes,
+    ) -> Result<()> {
+        self.open_conversation(tenant, id, input).await?;
+        let [input_path, pending_path] = [INPUT, PENDING].map(|kind| get_path(tenant, id, kind));
+        futures::try_join!(
+            self.objects.put(&input_path, encode_turn(input, &[])?),
+            self.objects.put(&pending_path, record.into())
+        )?;
+        Ok(())
+    }
+
+    pub async fn delete_pending(&self, tenant: &str, id: ResponseId) -> Result<()> {
+        for kind in [INPUT, PENDING] {
+            self.delete_object(&get_path(tenant, id, kind)).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn read_state(
+        &self,
+        tenant: &str,
+        id: ResponseId,
+        now: u64,
+    ) -> Result<ResponseState> {
+        if now > id.expires_at {
+            return Ok(ResponseState::Absent);
+        }
+        // In this order, because the pending record is deleted after the outcome is written.
+        let record = match id.is_background() {
+            true => self.read_object(&get_path(tenant, id, PENDING)).await?,
+            false => None,
+        };
+        Ok(
+            match self.read_content(&get_path(tenant, id, RESPONSE)).await? {
+                Some(response) if response.is_empty() => ResponseState::Absent,
+                Some(response) => ResponseState::Final(response),
+                None => record.map_or(ResponseState::Absent, ResponseState::Pending),
+            },
+        )
+    }
+
+    pub async fn read_input(&self, tenant: &str, id: ResponseId) -> Result<Option<StoredInput>> {
+        let turn = self.read_turn(&get_path(tenant, id, INPUT)).await?;
+        Ok(turn.map(|turn| StoredInput {
+            salt: turn.salt,
+            ancestors: turn.ancestors,
+            history_bytes: 0,
+            items: turn.items,
+        }))
+    }
+
+    pub async fn read_events(&self, tenant: &str, id: ResponseId) -> Result<Option<Bytes>> {
+        self.read_object(&get_path(tenant, id, EVENTS)).await
+    }
+
+    /// Stores the failed or cancelled `response` unless there is an outcome. Returns the one outcome, or
+    /// `None` after a deletion.
+    pub async fn abort_response(
+        &self,
+        tenant: &str,
+        id: ResponseId,
+        response: Bytes,
+    ) -> Result<Option<Bytes>> {
+        let path = get_path(tenant, id, RESPONSE);
+        if let Some(outcome) = self.create_object(&path, response.clone().into()).await? {
+            return Ok(Some(outcome).filter(|outcome| !outcome.is_empty()));
+        }
+        // A gateway that has completed the answer writes these first.
+        for kind in [TURN, EVENTS] {
+            self.objects
+                .put(&get_path(tenant, id, kind), PutPayload::new())
+                .await?;
+        }
+        self.delete_pending(tenant, id).await?;
+        Ok(Some(response))
+    }
+
+    /// Returns the fencing token that `claim` has taken, or `None` if another claim precludes it.
+    pub async fn write_claim(
+        &self,
+        tenant: &str,
+        id: ResponseId,
+        claim: Claim,
+    ) -> Result<Option<u32>> {
+        let (mut fencing_token, content) = match claim {
+            Claim::Attach { fencing_token } => (fencing_token, ATTACH_CLAIM),
+            Claim::Restart { fencing_token } => (fencing_token, "restart"),
+        };
+        // The number tells this claim from another one if the store's client repeats the write.
+        let payload = PutPayload::from(format!("{content} {}", rand::random::<u64>()));
+        loop {
+            fencing_token += 1;
+            let path = get_path(tenant, id, &format!("claim-{fencing_token}"));
+            match self.create_object(&path, payload.clone()).await? {
+                None => return Ok(Some(fencing_token)),
+                Some(other) if content == ATTACH_CLAIM && other.starts_with(content.as_bytes()) => {
+                }
+                Some(_) => return Ok(None),
+            }
+        }
+    }
+}
