@@ -21,7 +21,7 @@ pub struct ModelConfig {
     /// More names that requests may use.
     pub aliases: Vec<String>,
     /// A label for these weights. Nodes with another label are another
-    /// [deployment](operations.md#model-rollout), whose blocks have other keys.
+    /// [deployment](deployments.md), whose blocks have other keys.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version: Option<String>,
     /// Tokens in a cache block.

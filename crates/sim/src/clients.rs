@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use kvfleet_bench::{Outcome, RequestRecord, RunPlan, ScheduledRequest, ViolationKind, Violations};
 use kvfleet_client::{CompletionError, CompletionState, ResumePacer};
-use kvfleet_gateway::requests::{Failure, RequestEvent, Submission};
+use kvfleet_gateway::requests::{Failure, PromptVersion, RequestEvent, Submission};
 use kvfleet_model::{extend_prompt, mix};
 use kvfleet_protocol::{
     AttachCondition, BlockKey, CacheScope, FinishReason, LeaseTerms, NodeId, OutputLimits, Plan,
-    Prompt, RequestId, Reservation, Role, StreamPosition, Timestamp, TokenBatch,
+    RequestId, Reservation, Role, StreamPosition, Timestamp, TokenBatch,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -70,11 +70,13 @@ pub(crate) enum GatewayStatus {
 }
 
 struct Client {
+    session_id: u64,
     record: RequestRecord,
     state: CompletionState,
     gateway_index: usize,
     serial_number: u64,
-    prompt: Arc<Prompt>,
+    /// The first is the one that was admitted last. It stays from the first token on.
+    versions: Vec<PromptVersion>,
     limits: OutputLimits,
     is_scored: bool,
     /// The plan of the latest attempt.
@@ -82,6 +84,8 @@ struct Client {
     lease: Option<LeaseTerms>,
     /// The tokens of the attempt's stream that the client already has, until an attachment repeats them.
     replayed_count: usize,
+    /// The tokenizing time, limits and timeout of a prompt that waits for the choice of its version.
+    pending_prompt: Option<(Duration, OutputLimits, Duration)>,
 }
 
 pub(crate) struct Clients {
@@ -107,7 +111,7 @@ pub(crate) struct Clients {
     /// Apart from `random`, so that a refusal changes no other draw.
     retry_random: Xoshiro256PlusPlus,
     arrivals: Arrivals,
-    next_arrival: Option<(ScheduledRequest, Arc<Prompt>)>,
+    next_arrival: Option<(ScheduledRequest, Vec<PromptVersion>)>,
     serial_number: u64,
     first_gateway: NodeIndex,
     domain_router: Option<DomainRouter>,
@@ -259,7 +263,25 @@ impl Clients {
             RequestEvent::Failed(Failure::EngineFailed | Failure::EngineRejected(_))
         );
         let error = match event {
-            RequestEvent::Admitted { after, .. } => {
+            RequestEvent::Admitted { after, deployment } => {
+                if client.state.get_tokens().is_empty() {
+                    client
+                        .versions
+                        .sort_by_key(|version| version.deployment != deployment);
+                }
+                if let Some((delay, limits, timeout)) = client.pending_prompt.take() {
+                    let input = ClientInput::ProvidePrompt(
+                        id,
+                        client.versions[0].prompt.clone(),
+                        limits,
+                        timeout,
+                    );
+                    self.actions.push_back(ClientAction::Send(
+                        self.first_gateway + client.gateway_index,
+                        delay,
+                        input,
+                    ));
+                }
                 return client.record.record_response(Some(id), Some(after), false);
             }
             RequestEvent::Tokens(_) => return,
@@ -276,7 +298,7 @@ impl Clients {
                 self.checker.add_chunk(slot, elapsed, tokens);
                 self.completed_requests.push(id);
                 client.record.cached_tokens = cached_tokens.min(client.record.prompt_tokens);
-                if let Some(limit) = client.prompt.cache_policy.max_cached_tokens
+                if let Some(limit) = client.versions[0].prompt.cache_policy.max_cached_tokens
                     && cached_tokens > limit
                 {
                     self.violations.add_violation(ViolationKind::Leak, || {
@@ -383,10 +405,11 @@ impl Clients {
             let Client {
                 record,
                 plan,
-                prompt,
+                versions,
                 ..
             } = &mut self.clients[get_slot(id)];
-            (self.cache_policies).record_attempt(prompt.cache_policy, &reservation.prompt.chain);
+            (self.cache_policies)
+                .record_attempt(versions[0].prompt.cache_policy, &reservation.prompt.chain);
             // A later plan is a migration, which admission did not promise.
             let call = record.get_last_call();
             if !call.is_admitted() || record.predicted_first_token_at.is_none() {
@@ -439,19 +462,23 @@ impl Clients {
     }
 
     fn handle_arrival(&mut self, now: Timestamp) {
-        let Some((arrival, mut prompt)) = self.next_arrival.take() else {
+        let Some((arrival, mut versions)) = self.next_arrival.take() else {
             return;
         };
         if self.scenario.has_cache_policies {
-            self.cache_policies.draw_policy(&mut prompt);
+            self.cache_policies.draw_policy(&mut versions[0].prompt);
+        }
+        let cache_policy = versions[0].prompt.cache_policy;
+        for version in &mut versions[1..] {
+            Arc::make_mut(&mut version.prompt).cache_policy = cache_policy;
         }
         if self.random.random_bool(self.scenario.disconnect_share) {
-            let key = self.open_client(now, &arrival, prompt.clone(), false);
+            let key = self.open_client(now, &arrival, versions.clone(), false);
             let delay = MAX_TIME_TO_DISCONNECT.mul_f64(self.random.random::<f64>().powi(4));
             self.actions
                 .push_back(ClientAction::Schedule(now + delay, ClientEvent::Leave(key)));
         }
-        self.open_client(now, &arrival, prompt, true);
+        self.open_client(now, &arrival, versions, true);
         self.schedule_next_arrival();
     }
 
@@ -459,7 +486,7 @@ impl Clients {
         &mut self,
         now: Timestamp,
         arrival: &ScheduledRequest,
-        prompt: Arc<Prompt>,
+        versions: Vec<PromptVersion>,
         is_scored: bool,
     ) -> ClientKey {
         let gateway_count = self.gateway_statuses.len();
@@ -470,6 +497,11 @@ impl Clients {
         self.serial_number += 1;
         let serial_number = self.serial_number;
         let slot = self.clients.insert(Client {
+            session_id: arrival
+                .prompt
+                .segments
+                .last()
+                .map_or(0, |segment| segment.content_id),
             record: RequestRecord::new(arrival),
             state: CompletionState::new(
                 now,
@@ -480,12 +512,13 @@ impl Clients {
             ),
             gateway_index,
             serial_number,
-            prompt,
+            versions,
             limits: arrival.limits,
             is_scored,
             plan: None,
             lease: None,
             replayed_count: 0,
+            pending_prompt: None,
         });
         self.request_ids
             .resize(self.request_ids.len().max(slot + 1), None);
@@ -521,19 +554,19 @@ impl Clients {
         }
         self.serial_number += 1;
         let id = RequestId(self.serial_number << SLOT_BITS | slot as u64);
-        (self.request_ids[slot], client.plan) = (Some(id), None);
+        (self.request_ids[slot], client.plan, client.pending_prompt) = (Some(id), None, None);
         client.state.handle_sent(now);
         client.record.record_sent(now - self.origin);
         let (continued_tokens, replayed_tokens) =
             client.state.get_tokens().split_at(attempt.continued_count);
         client.replayed_count = replayed_tokens.len();
+        let is_pinned = attempt.is_attaching || !continued_tokens.is_empty();
+        let has_version_bug =
+            self.scenario.planted_bug == Some(PlantedBug::ResumeOnOtherVersion) && is_pinned;
+        let version = &client.versions[usize::from(has_version_bug) % client.versions.len()];
         let mut prompt = match continued_tokens {
-            [] => client.prompt.clone(),
-            tokens => Arc::new(extend_prompt(
-                &client.prompt,
-                tokens,
-                self.plan.model.block_tokens,
-            )),
+            [] => version.prompt.clone(),
+            tokens => Arc::new(extend_prompt(&version.prompt, tokens, version.block_tokens)),
         };
         if self.scenario.planted_bug == Some(PlantedBug::DropCachePolicy) {
             Arc::make_mut(&mut prompt).cache_policy = Default::default();
@@ -542,9 +575,13 @@ impl Clients {
         let submission = Box::new(Submission {
             id,
             arrived_at: now,
-            deployment: self.plan.model.get_deployment().get_id(),
-            block_tokens: self.plan.model.block_tokens,
-            other_versions: Vec::new(),
+            deployment: version.deployment,
+            block_tokens: version.block_tokens,
+            other_versions: if is_pinned {
+                Vec::new()
+            } else {
+                client.versions[1..].to_vec()
+            },
             prompt,
             limits: attempt.limits,
             scope: CacheScope::new(&tenant.name, None),
@@ -587,10 +624,11 @@ impl Clients {
                 Duration::ZERO,
                 ClientInput::SubmitEstimate(submission, client.record.prompt_tokens),
             );
-            send(
-                MAX_TOKENIZING_TIME.mul_f64(self.random.random::<f64>().powi(3)),
-                prompt,
-            );
+            let delay = MAX_TOKENIZING_TIME.mul_f64(self.random.random::<f64>().powi(3));
+            match is_pinned || client.versions.len() == 1 {
+                true => send(delay, prompt),
+                false => client.pending_prompt = Some((delay, attempt.limits, attempt.timeout)),
+            }
         } else {
             send(Duration::ZERO, ClientInput::Submit(submission));
         }
@@ -699,20 +737,24 @@ impl Clients {
         self.close_stream(slot);
         let Client {
             mut record,
-            prompt,
+            mut versions,
+            session_id,
             limits,
             is_scored,
             ..
         } = self.clients.remove(slot);
         self.request_ids[slot] = None;
         let request = is_scored.then(|| {
-            record.is_served_from_ssd = prompt
+            let version = versions.swap_remove(0);
+            record.is_served_from_ssd = version
+                .prompt
                 .chain
                 .last()
                 .is_some_and(|key| self.ssd_hits.remove(key));
             EndedRequest {
                 record,
-                prompt,
+                version,
+                session_id,
                 limits,
                 outcome,
                 ended_at: now - self.origin,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kvfleet_gateway::requests::{Failure, Submission};
 use kvfleet_protocol::{
     AttachCondition, BlockKey, CacheScope, FetchReply, FetchRequest, FlowMessage, Message,
-    NetworkEvent, OutputLimits, Prompt, RequestId,
+    NetworkEvent, OutputLimits, Prompt, RequestId, TrafficRules,
 };
 use kvfleet_scheduler::deletion::SchedulerMetadata;
 use kvfleet_store::{LogWrite, SsdErasure, SsdWrite};
@@ -118,6 +118,8 @@ pub(crate) enum Input<P> {
     Delete(CacheScope),
     /// To a scheduler, with the worker.
     Decommission(NodeIndex),
+    /// To a scheduler.
+    SetRules(TrafficRules),
 }
 
 /// What a gateway's HTTP side passes to its state machine.

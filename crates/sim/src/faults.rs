@@ -104,6 +104,19 @@ impl<E: PayloadMode> Simulation<E> {
             }
             self.schedule_fault(script, nodes, peers);
         }
+        for (node, step) in self.setup.deployments.replacements.clone() {
+            let script = ScriptedFault {
+                trigger: FaultTrigger::Time(step.at),
+                kind: FaultKind::Drain,
+                level: FaultLevel::None,
+                target: FaultTarget::Nodes {
+                    names: vec![topology.get_name(node)],
+                    peers: Vec::new(),
+                },
+                duration: step.downtime,
+            };
+            self.schedule_fault(script, vec![node], Vec::new());
+        }
         let workers = topology.get_workers();
         let restarts_per_second =
             self.setup.scenario.restart_share_per_minute * workers.len() as f64 / 60.0;

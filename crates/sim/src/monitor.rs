@@ -132,6 +132,7 @@ impl<E: PayloadMode> Simulation<E> {
             total.count += summary.count;
             total.examples.extend(summary.examples);
         }
+        figures.extend(history.sessions.figures);
         // The upper half, which a float holds exactly.
         figures.push(("history_digest".to_owned(), history.digest >> 32));
         figures.extend(

@@ -380,7 +380,12 @@ impl<E: PayloadMode> Shard<E> {
             name: topology.get_name(peer),
             incarnation: incarnation.into(),
             location: topology.get_location(peer),
-            deployment: self.setup.config.model.get_deployment(),
+            deployment: self
+                .setup
+                .deployments
+                .get_node_entry(peer)
+                .deployment
+                .clone(),
         };
         let is_listed = role == Role::Scheduler && !self.unlisted_schedulers.contains(&peer);
         let scheduler_rank =

@@ -7,6 +7,7 @@ use kvfleet_gateway::requests::{LeaseTask, Output, RequestCounters, RequestManag
 use kvfleet_model::mix;
 use kvfleet_protocol::{
     DeletionRequest, Message, NetworkCommand, NetworkEvent, PlanReply, Role, Timestamp,
+    TrafficRules,
 };
 use kvfleet_scheduler::Scheduler;
 use kvfleet_scheduler::deletion::{DurableLog, SchedulerMetadata};
@@ -67,6 +68,7 @@ pub(crate) struct Node<E: PayloadMode> {
     pub next_torn_write: Option<TornWrite>,
     /// The disk of a scheduler.
     pub saved_log: SavedLog<SchedulerMetadata>,
+    saved_rules: TrafficRules,
     /// Those of a gateway's processes that have ended.
     pub past_counters: Vec<RequestCounters>,
     drain_phase: DrainPhase,
@@ -102,6 +104,7 @@ impl<E: PayloadMode> Node<E> {
             drives: Drives::default(),
             next_torn_write: None,
             saved_log: SavedLog::default(),
+            saved_rules: TrafficRules::default(),
             past_counters: Vec::new(),
             drain_phase: DrainPhase::Serving,
             deferred_inputs: Vec::new(),
@@ -140,6 +143,9 @@ impl<E: PayloadMode> Shard<E> {
         host.drain_phase = DrainPhase::Serving;
         let seed = host.random.random();
         host.drives.record_start(seed, ssd_count);
+        self.setup
+            .deployments
+            .assign_version(node, self.now - self.setup.origin);
         let (config, topology) = (&self.setup.config, self.setup.scenario.topology);
         let role = topology.get_role(node);
         self.get_node_mut(node).process = Some(match role {
@@ -163,6 +169,7 @@ impl<E: PayloadMode> Shard<E> {
             saved: host.saved_log.clone(),
         };
         let mut scheduler = Scheduler::new(&self.setup.config, seed, self.now, Some(log));
+        scheduler.merge_traffic_rules(&host.saved_rules);
         let scenario = &self.setup.scenario;
         let schedulers =
             scenario.list_fleet_nodes(node, scenario.topology.get_nodes(Role::Scheduler));
@@ -187,7 +194,10 @@ impl<E: PayloadMode> Shard<E> {
             self.send_packet(node, peer, Packet::ProcessExit);
         }
         match process {
-            Process::Scheduler(_) => {}
+            Process::Scheduler(scheduler) => self
+                .get_node_mut(node)
+                .saved_rules
+                .clone_from(scheduler.get_traffic_rules()),
             Process::Gateway(gateway) => {
                 self.get_node_mut(node)
                     .past_counters
@@ -288,6 +298,7 @@ impl<E: PayloadMode> Shard<E> {
         match input {
             Input::Network(event) => scheduler.handle_network_event(self.now, event),
             Input::Timeout => scheduler.handle_timeout(self.now),
+            Input::SetRules(rules) => scheduler.merge_traffic_rules(&rules),
             Input::Decommission(worker) => {
                 scheduler.decommission_worker(&self.setup.scenario.topology.get_name(worker))
             }

@@ -8,30 +8,30 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use itertools::Itertools;
-use kvfleet_bench::{Outcome, Recorder, RequestRecord, ScheduledRequest, Workload};
-use kvfleet_model::{derive_namespace, generate_answer, mix};
-use kvfleet_protocol::{FinishReason, OutputLimits, Prompt};
+use kvfleet_bench::{Outcome, Recorder, RequestRecord, RunPlan, ScheduledRequest, Workload};
+use kvfleet_gateway::requests::PromptVersion;
+use kvfleet_model::{generate_answer, mix};
+use kvfleet_protocol::{FinishReason, OutputLimits};
 
+use crate::deployments::Deployments;
 use crate::payload_mode::PayloadMode;
+use crate::sessions::SessionCounter;
 
 const ARRIVALS_PER_BATCH: usize = 256;
 const OBSERVATIONS_PER_BATCH: usize = 8192;
 const MAX_QUEUED_BATCHES: usize = 8;
 
-pub(crate) type Arrivals = Box<dyn Iterator<Item = (ScheduledRequest, Arc<Prompt>)> + Send>;
+pub(crate) type Arrivals = Box<dyn Iterator<Item = (ScheduledRequest, Vec<PromptVersion>)> + Send>;
 
-pub(crate) fn spawn_arrival_thread<E: PayloadMode>(workload: Workload) -> Arrivals {
+pub(crate) fn spawn_arrival_thread<E: PayloadMode>(
+    workload: Workload,
+    deployments: Arc<Deployments<E>>,
+) -> Arrivals {
     let (sender, receiver) = sync_channel::<Vec<_>>(MAX_QUEUED_BATCHES);
     thread::spawn(move || {
-        let plan = workload.get_plan().clone();
-        let tenants = plan.tenants.iter();
-        let namespaces = tenants
-            .map(|tenant| derive_namespace(&plan.model, &tenant.name, None))
-            .collect_vec();
         let arrivals = workload.map(|arrival| {
-            let namespace = namespaces[usize::from(arrival.tenant_index)];
-            let prompt = E::build_prompt(&arrival.prompt, namespace, &plan.model);
-            (arrival, Arc::new(prompt))
+            let prompts = deployments.build_prompts(&arrival);
+            (arrival, prompts)
         });
         let batches = arrivals.chunks(ARRIVALS_PER_BATCH);
         // Sending fails only when the simulation has ended early.
@@ -45,7 +45,9 @@ pub(crate) fn spawn_arrival_thread<E: PayloadMode>(workload: Workload) -> Arriva
 /// One ended request. Its record has no chunks yet.
 pub(crate) struct EndedRequest {
     pub record: RequestRecord,
-    pub prompt: Arc<Prompt>,
+    /// The version that sent the first token, against which all tokens are checked.
+    pub version: PromptVersion,
+    pub session_id: u64,
     pub limits: OutputLimits,
     pub outcome: Outcome,
     pub ended_at: Duration,
@@ -83,6 +85,9 @@ pub(crate) struct CheckedHistory {
     pub sink: RecordSink,
     /// Changes with the time, the outcome or the tokens of any request.
     pub digest: u64,
+    /// Empty with a single deployment.
+    pub sessions: SessionCounter,
+    plan: RunPlan,
 }
 
 /// Sorting chunks into their requests misses the cache for each one, so the event loop only
@@ -94,13 +99,22 @@ pub(crate) struct AnswerChecker {
 }
 
 impl AnswerChecker {
-    pub fn spawn<E: PayloadMode>(engine: E, sink: RecordSink) -> Self {
+    pub fn spawn<E: PayloadMode>(
+        deployments: Arc<Deployments<E>>,
+        plan: RunPlan,
+        sink: RecordSink,
+    ) -> Self {
         let (sender, receiver) = sync_channel::<Batch>(MAX_QUEUED_BATCHES);
         let thread = thread::spawn(move || {
-            let mut history = CheckedHistory { sink, digest: 0 };
+            let mut history = CheckedHistory {
+                sink,
+                digest: 0,
+                sessions: SessionCounter::default(),
+                plan,
+            };
             let mut clients = Vec::new();
             for batch in receiver {
-                history.add_batch(&engine, &mut clients, batch);
+                history.add_batch(&deployments, &mut clients, batch);
             }
             history
         });
@@ -150,7 +164,12 @@ impl AnswerChecker {
 }
 
 impl CheckedHistory {
-    fn add_batch<E: PayloadMode>(&mut self, engine: &E, clients: &mut Vec<Received>, batch: Batch) {
+    fn add_batch<E: PayloadMode>(
+        &mut self,
+        deployments: &Deployments<E>,
+        clients: &mut Vec<Received>,
+        batch: Batch,
+    ) {
         let mut tokens = batch.tokens.into_iter();
         for (slot, observation) in batch.observations {
             clients.resize_with(clients.len().max(slot as usize + 1), Received::default);
@@ -164,7 +183,7 @@ impl CheckedHistory {
                 }
                 Observation::End(request) => {
                     if let Some(request) = request {
-                        self.add_request(engine, *request, received);
+                        self.add_request(deployments, *request, received);
                     }
                     received.chunks.clear();
                     received.tokens.clear();
@@ -175,18 +194,21 @@ impl CheckedHistory {
 
     fn add_request<E: PayloadMode>(
         &mut self,
-        engine: &E,
+        deployments: &Deployments<E>,
         request: EndedRequest,
         received: &Received,
     ) {
         let EndedRequest {
             mut record,
-            prompt,
+            version,
+            session_id,
             limits,
             outcome,
             ended_at,
             finish_reason,
         } = request;
+        let (entry, prompt) = (deployments.get_entry(version.deployment), version.prompt);
+        let engine = &entry.engine;
         for &(at, token_count) in &received.chunks {
             record.record_tokens(at, token_count as usize);
         }
@@ -195,6 +217,19 @@ impl CheckedHistory {
             let digest_block = |seed| engine.digest_generated_block(seed);
             let expected = generate_answer(&prompt, limits, engine.get_model(), digest_block);
             record.check_answer(&received.tokens, finish_reason, &expected);
+        }
+        if deployments.entries.len() > 1 {
+            let is_scored = record.scheduled_at >= self.plan.scored_time.start.as_secs_f64();
+            if is_scored {
+                self.sessions.record_request(
+                    &entry.deployment.name,
+                    record.is_completed() && record.find_missed_target(&self.plan).is_none(),
+                );
+            }
+            if !received.tokens.is_empty() {
+                self.sessions
+                    .record_answer(session_id, record.index, &entry.deployment, is_scored);
+            }
         }
         let fields = [
             record.index,

@@ -22,6 +22,10 @@ pub struct Scenario {
     /// The share of each role's workers that compute at `straggler_speed`.
     pub straggler_share: f64,
     pub straggler_speed: f64,
+    /// For each model of the workload. If empty, they are those of the workers.
+    pub session_shares: Vec<f64>,
+    /// The shares of new sessions that an operator has set, by label.
+    pub fixed_shares: Vec<(String, f64)>,
     pub faults: Vec<ScriptedFault>,
     /// The share of the workers that are killed and restarted in each minute.
     pub restart_share_per_minute: f64,
@@ -51,6 +55,8 @@ pub struct Scenario {
 pub enum PlantedBug {
     /// Breaks P1 when a transfer is corrupted.
     SkipChecksum,
+    /// Breaks P1: a client continues an answer on another version of its model.
+    ResumeOnOtherVersion,
     /// Breaks P2: the outcome of a request that migrated is not delivered.
     DropMigratedOutcome,
     /// Breaks P3: each reservation is followed by `Start` at once.
@@ -92,6 +98,8 @@ impl Scenario {
             domain_routing: None,
             straggler_share: 0.0,
             straggler_speed: 1.0,
+            session_shares: Vec::new(),
+            fixed_shares: Vec::new(),
             faults: Vec::new(),
             restart_share_per_minute: 0.0,
             restarts_end: Duration::MAX,

@@ -1,5 +1,7 @@
 //! Seeded fault runs: one seed chooses a small cluster, its traffic and a schedule of faults.
 
+mod deployments;
+
 use std::ops::Range;
 use std::time::Duration;
 
@@ -17,6 +19,8 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use crate::topology::ROLES;
 use crate::{FaultKind, FaultLevel, FaultTarget, FaultTrigger, Scenario, ScriptedFault, Topology};
 
+/// Each seed from this one on has a rollout or a second deployment.
+pub const FIRST_DEPLOYMENT_SEED: u64 = 1_000_000;
 /// Every fault of a seeded scenario starts in this time.
 const FAULT_PHASE: Duration = Duration::from_secs(12);
 /// The share of pauses, stalls and losses that hit all workers, gateways or schedulers at once.
@@ -84,6 +88,12 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         &mut Xoshiro256PlusPlus::seed_from_u64(mix(mix(seed))),
         &mut scenario,
     );
+    if seed >= FIRST_DEPLOYMENT_SEED {
+        deployments::add_deployments(
+            &mut Xoshiro256PlusPlus::seed_from_u64(mix(mix(seed) ^ 3)),
+            &mut scenario,
+        );
+    }
     scenario
 }
 

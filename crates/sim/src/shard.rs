@@ -14,6 +14,7 @@ use crate::Scenario;
 use crate::clients::{ClientAction, Clients};
 use crate::degradation::DelayedWork;
 use crate::deletion::Response;
+use crate::deployments::Deployments;
 use crate::event::{Event, Input};
 use crate::fabric::Fabric;
 use crate::network::NetworkFaults;
@@ -31,7 +32,7 @@ pub(crate) struct Setup<E> {
     /// The scenario's, adjusted for the workload.
     pub config: Config,
     pub plan: RunPlan,
-    pub engine: E,
+    pub deployments: Arc<Deployments<E>>,
     /// When the workload starts. Reports and faults count time from here.
     pub origin: Timestamp,
     /// The index of each node's shard.

@@ -15,6 +15,8 @@ use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::clients::Clients;
+use crate::deployments::Deployments;
+use crate::event::Input;
 use crate::fabric::{Fabric, get_fabric_node};
 use crate::faults::{FaultStage, FaultState};
 use crate::network::NetworkFaults;
@@ -49,6 +51,10 @@ pub fn run_simulation(scenario: &Scenario, report_progress: &dyn Fn()) -> anyhow
 pub(crate) enum GlobalEvent {
     Sample,
     Fault(usize, FaultStage),
+    /// The operator sets the traffic rules on every scheduler.
+    SetRules {
+        is_rollback: bool,
+    },
 }
 
 pub(crate) struct Simulation<E: PayloadMode> {
@@ -100,18 +106,18 @@ impl<E: PayloadMode> Simulation<E> {
             let namespace = derive_namespace(&config.model, &plan.tenants[0].name, None);
             E::build_prompt(&workload.get_hot_prefix(), namespace, &config.model).chain
         });
-        let engine = E::create_engine(&config.model);
+        let deployments = Arc::new(Deployments::new(scenario, &config, &plan)?);
         let sink = if scenario.faults.is_empty() && scenario.restart_share_per_minute == 0.0 {
             RecordSink::Recorder(Box::new(Recorder::new(plan.clone(), Vec::new(), true)))
         } else {
             RecordSink::Buffer(Vec::new())
         };
-        let checker = AnswerChecker::spawn(engine.clone(), sink);
+        let checker = AnswerChecker::spawn(deployments.clone(), plan.clone(), sink);
         let clients = Clients::new(
             scenario,
             &plan,
             origin,
-            spawn_arrival_thread::<E>(workload),
+            spawn_arrival_thread(workload, deployments.clone()),
             checker,
         );
         // Only a single shard can stop after a given event.
@@ -136,7 +142,7 @@ impl<E: PayloadMode> Simulation<E> {
             scenario: scenario.clone(),
             config,
             plan,
-            engine,
+            deployments,
             origin,
             shard_indices,
         });
@@ -160,6 +166,15 @@ impl<E: PayloadMode> Simulation<E> {
         };
         simulation.get_gateway_shard().clients = Some(Box::new(clients));
         simulation.schedule_faults()?;
+        let first_rules_at = (!scenario.fixed_shares.is_empty()).then_some(Duration::ZERO);
+        for (time, is_rollback) in [
+            (first_rules_at, false),
+            (scenario.workload.deployments.rollback, true),
+        ] {
+            if let Some(time) = time {
+                simulation.schedule_event(origin + time, GlobalEvent::SetRules { is_rollback });
+            }
+        }
         for node in 0..scenario.topology.get_node_count() {
             simulation.get_shard(node).restart_node(node);
         }
@@ -176,6 +191,17 @@ impl<E: PayloadMode> Simulation<E> {
         loop {
             match self.advance_to_global_event() {
                 GlobalEvent::Fault(index, stage) => self.handle_fault_stage(index, stage),
+                GlobalEvent::SetRules { is_rollback } => {
+                    let rules = self
+                        .setup
+                        .deployments
+                        .create_rules(&self.setup.scenario, is_rollback);
+                    for node in self.setup.scenario.topology.get_nodes(Role::Scheduler) {
+                        self.get_shard(node)
+                            .ready_inputs
+                            .push_back((node, Input::SetRules(rules.clone())));
+                    }
+                }
                 GlobalEvent::Sample => {
                     report_progress();
                     self.sample_workers();

@@ -66,8 +66,8 @@ impl<E: PayloadMode> WorkerProcess<E> {
 
 impl<E: PayloadMode> Shard<E> {
     pub(crate) fn create_worker(&self, node: NodeIndex, role: Role, seed: u64) -> WorkerProcess<E> {
-        let (config, host) = (&self.setup.config, self.get_node(node));
-        let config = &mut config.clone();
+        let host = self.get_node(node);
+        let config = &mut self.setup.deployments.get_node_entry(node).config.clone();
         config.hardware.ssd_count = host.drives.0.len();
         let store_options = StoreOptions::new(&config.hardware.scale_to(&config.model), config);
         let mut recovered = host.drives.recover();
@@ -155,7 +155,7 @@ impl<E: PayloadMode> Shard<E> {
                 Output::RoleChanged(role) => self.get_node_mut(node).saved_role = role,
                 Output::Drained => return true,
                 Output::EngineJob(job) => {
-                    let result = job.run(&self.setup.engine);
+                    let result = job.run(&self.setup.deployments.get_node_entry(node).engine);
                     self.finish_job(node, process, Input::EngineResult(result));
                 }
             }
@@ -344,6 +344,7 @@ impl<E: PayloadMode> Shard<E> {
             Input::Client(_)
             | Input::CloseListener
             | Input::Delete(_)
+            | Input::SetRules(_)
             | Input::LogWrite(_)
             | Input::Decommission(_) => {}
         }

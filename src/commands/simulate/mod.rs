@@ -30,7 +30,9 @@ const MAX_REAL_PAYLOAD_WORKERS: u32 = 100;
 const SEED_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The flags and groups of flags that `--seeds` replaces.
-const SCENARIO_FLAGS: [&str; 25] = [
+const SCENARIO_FLAGS: [&str; 27] = [
+    "session_shares",
+    "fixed_share",
     "independent_domains",
     "LocationOptions",
     "oversubscription",
@@ -103,7 +105,14 @@ pub struct Args {
     /// Speed of a straggler, as a share of the others'
     #[arg(long, value_name = "SHARE", default_value = "0.5", value_parser = parse_share)]
     straggler_speed: f64,
-    /// Use real tokens and block bytes [default: only in fault runs of up to 100 workers]
+    /// The share of the sessions for each of --models, if it differs from that of the workers
+    #[arg(long, value_name = "SHARE,...", value_delimiter = ',', value_parser = parse_share, requires = "models")]
+    session_shares: Vec<f64>,
+    /// Hold a deployment at a share of its model's new sessions, as `kvfleet traffic` does
+    #[arg(long, value_name = "NAME@VERSION=SHARE", value_parser = parse_fixed_share)]
+    fixed_share: Vec<(String, f64)>,
+    /// Use real tokens and block bytes [default: only in fault runs of up to 100 workers, and with
+    /// several block sizes]
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     real_payloads: Option<bool>,
     /// Threads for one simulation. Each needs a core to itself, so pass 1 on a busy machine. The
@@ -188,6 +197,11 @@ enum SearchTarget {
     Capacity,
     /// The fewest prefill and decode workers for --rate or --trace
     Fleet,
+}
+
+fn parse_fixed_share(text: &str) -> Result<(String, f64), String> {
+    let (label, share) = text.rsplit_once('=').ok_or("expected NAME@VERSION=SHARE")?;
+    Ok((label.to_owned(), parse_share(share)?))
 }
 
 fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
@@ -402,14 +416,22 @@ fn create_base_scenario(args: &Args, seed: u64) -> anyhow::Result<Scenario> {
     scenario.domain_routing = args.independent_domains;
     scenario.straggler_share = args.stragglers;
     scenario.straggler_speed = args.straggler_speed;
+    scenario.session_shares.clone_from(&args.session_shares);
+    scenario.fixed_shares.clone_from(&args.fixed_share);
     scenario.faults = scripts.clone();
     scenario.restart_share_per_minute = *restarts_per_minute;
     if *has_random_faults {
         add_random_faults(&mut scenario)?;
     }
+    let has_block_sizes = args
+        .workload
+        .deployments
+        .models
+        .iter()
+        .any(|model| model.block_tokens.is_some());
     let is_small = topology.prefill_workers + topology.decode_workers <= MAX_REAL_PAYLOAD_WORKERS;
     scenario.has_real_payloads =
-        (args.real_payloads).unwrap_or(is_small && !scenario.faults.is_empty());
+        (args.real_payloads).unwrap_or(has_block_sizes || is_small && !scenario.faults.is_empty());
     Ok(scenario)
 }
 

@@ -8,11 +8,11 @@ mod estimates;
 mod prefixes;
 mod shares;
 
-use kvfleet_protocol::{RefusalReason, Timestamp};
+use kvfleet_protocol::{BlockKey, RefusalReason, Timestamp};
 use smallvec::SmallVec;
 
 use crate::DeploymentIndex;
-use crate::index::SharedIndex;
+use crate::index::{ChainLookup, SharedIndex};
 use crate::planner::control::DeploymentUsage;
 use crate::planner::{Decision, LocatedRequest, Planner};
 pub use estimates::EstimateHistory;
@@ -99,23 +99,44 @@ impl VersionSelector {
     }
 }
 
+/// The estimate of a prompt that is already hashed, such as one with several choices, has that prompt's keys inverted.
+fn count_stored_blocks(located: &LocatedRequest, index: &SharedIndex) -> u32 {
+    let find_end = |lookup: &ChainLookup| {
+        lookup
+            .get_holdings()
+            .iter()
+            .map(|holding| holding.blocks.end)
+            .max()
+    };
+    let find_inverted_end = || {
+        let keys = located
+            .request
+            .chain
+            .iter()
+            .map(|key| BlockKey::from_bits(!u128::from_le_bytes(key.0)));
+        let mut lookup = ChainLookup::default();
+        index
+            .read()
+            .find_holdings(&Vec::from_iter(keys), 0, &mut lookup);
+        find_end(&lookup)
+    };
+    find_end(&located.lookup)
+        .or_else(find_inverted_end)
+        .unwrap_or(0)
+}
+
 fn create_candidate(
     planner: &Planner,
     now: Timestamp,
     located: &LocatedRequest,
+    index: &SharedIndex,
 ) -> Option<Candidate> {
     let (deployment, chain) = (located.deployment, &located.request.chain);
     let (share, deficit) = *planner.versions.versions.get(deployment as usize)?;
-    let ends = located
-        .lookup
-        .get_holdings()
-        .iter()
-        .map(|holding| holding.blocks.end);
     let known_count = planner.versions.estimates.count_known_blocks(now, chain);
-    let block_count = ends.fold(
-        planner.count_booked_blocks(chain).max(known_count),
-        u32::max,
-    ) as usize;
+    let block_count = count_stored_blocks(located, index)
+        .max(planner.count_booked_blocks(chain))
+        .max(known_count) as usize;
     Some(Candidate {
         deployment,
         share,
@@ -182,7 +203,7 @@ pub fn decide_among_versions(
 ) {
     let versions = std::iter::once(&decision.located).chain(&decision.other_versions);
     let candidates = Candidates::from_iter(
-        versions.filter_map(|located| create_candidate(planner, now, located)),
+        versions.filter_map(|located| create_candidate(planner, now, located, index)),
     );
     let holder = planner.versions.find_session(now, &candidates);
     let order = match holder {

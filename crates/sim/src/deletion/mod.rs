@@ -29,6 +29,7 @@ use kvfleet_worker::engine::simulated::PlaceholderBlocks;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use crate::deployments::Deployments;
 use crate::event::Input;
 use crate::node::Process;
 use crate::seeds::pick;
@@ -137,7 +138,7 @@ fn create_cluster(scenario: Scenario) -> anyhow::Result<Cluster> {
     let node_count = scenario.topology.get_node_count();
     let setup = Setup {
         plan: workload.get_plan().clone(),
-        engine: PlaceholderBlocks::new(&config.model),
+        deployments: Deployments::new(&scenario, &config, workload.get_plan())?.into(),
         origin: Timestamp::ZERO,
         shard_indices: vec![0; node_count],
         scenario,

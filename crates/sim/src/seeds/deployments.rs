@@ -1,0 +1,48 @@
+//! Second deployments and rollouts in seeded fault runs.
+
+use std::time::Duration;
+
+use kvfleet_bench::{ModelShare, RolloutPeriod};
+use rand::Rng;
+
+use super::{FAULT_PHASE, pick};
+use crate::Scenario;
+
+/// Adds a rollout, a second deployment or both.
+pub(super) fn add_deployments(random: &mut impl Rng, scenario: &mut Scenario) {
+    let (options, topology) = (&mut scenario.workload.deployments, scenario.topology);
+    // Each deployment needs both roles in every zone, and its workers are neighbors.
+    if topology.prefill_workers > 1 && topology.get_domain_count() == 1 && random.random() {
+        let create_model = |name: &str, version: &str, block_tokens| ModelShare {
+            name: name.to_owned(),
+            version: Some(version.to_owned()),
+            share: 1.0,
+            block_tokens,
+        };
+        let second_name = pick(random, &["first", "second"]);
+        options.models = vec![
+            create_model("first", "v1", None),
+            create_model(
+                second_name,
+                "v2",
+                pick(random, &[None, Some(256), Some(1024)]),
+            ),
+        ];
+        scenario.fixed_shares.extend(
+            pick(random, &[None, Some(0.0), Some(0.5)])
+                .map(|share| (format!("{second_name}@v2"), share)),
+        );
+    }
+    if options.models.is_empty() || random.random() {
+        // A rollback takes as long again.
+        let has_rollback = random.random_ratio(1, 3);
+        let end = FAULT_PHASE / (1 + u32::from(has_rollback));
+        let start = random.random_range(Duration::ZERO..end / 2);
+        options.rollout = Some(RolloutPeriod {
+            start,
+            duration: end - start,
+        });
+        options.rollback = has_rollback.then(|| random.random_range((start + end) / 2..end));
+        options.rollout_downtime = Some(Duration::from_millis(pick(random, &[10, 500, 2000])));
+    }
+}
