@@ -168,3 +168,24 @@ fn a_report_counts_the_handoffs_between_domains() {
     );
     assert_eq!(report.cross_zone_bytes_per_prompt_byte, None);
 }
+
+#[test]
+fn a_rollout_and_a_rollback_of_two_models_give_each_answer_from_the_version_that_it_names() {
+    let directory = TempDir::new().unwrap();
+    let report = run_for_report(
+        directory.path(),
+        &format!(
+            "--prefill 4 --decode 4 --schedulers 1 --load 0.3 --duration 14s {SHORT_ANSWERS} \
+             --models a:1,b@v1:1:274 --rollout 0s:6s --rollback 7s --rollout-downtime 200ms \
+             --history history.jsonl"
+        ),
+    );
+    assert_answers_verified(&report);
+    let history = std::fs::read_to_string(directory.path().join("history.jsonl")).unwrap();
+    for version in ["next", "v1", "v1-next"] {
+        assert!(
+            history.contains(&format!(r#""version":"{version}"}}"#)),
+            "no answer of {version}"
+        );
+    }
+}

@@ -1,11 +1,14 @@
 //! Replaces the workers of a local cluster with those of another version, as an orchestrator would.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use anyhow::bail;
+use http::Method;
 use kvfleet_bench::{DeploymentOptions, Replacement, derive_next_version};
+use kvfleet_protocol::Role;
 use nix::sys::signal::Signal;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::LocalCluster;
 use super::layout::format_version_flag;
@@ -94,6 +97,24 @@ impl LocalCluster {
 
     /// Rolls the traffic of each model back to the version with which the cluster started.
     pub fn prefer_first_versions(&self) -> impl Future<Output = anyhow::Result<()>> + use<> {
-        async { Ok(()) }
+        let paths = BTreeSet::from_iter(self.layout.worker_models.iter().map(|model| {
+            let label = format!("{}@{}", model.name, derive_next_version(model));
+            format!(
+                "/traffic/{}/0",
+                utf8_percent_encode(&label, NON_ALPHANUMERIC)
+            )
+        }));
+        let schedulers = self.get_manifest().get_processes(Role::Scheduler);
+        let urls = Vec::from_iter(schedulers.map(|scheduler| scheduler.admin_url.clone()));
+        let client = self.admin_client.clone();
+        async move {
+            for path in &paths {
+                // One scheduler suffices, and a fault may have stopped the others.
+                let requests = (urls.iter())
+                    .map(|url| Box::pin(client.request_json::<()>(Method::PUT, url, path)));
+                futures::future::select_ok(requests).await?;
+            }
+            Ok(())
+        }
     }
 }

@@ -19,23 +19,25 @@ fn switch_version(cluster: &TestCluster, name: &str, settings: &[&str]) -> Resta
     kill_node(cluster, name);
     restart_node_with(cluster, name, |argv| {
         argv.push(format!("--set=model.version={VERSION}"));
+        argv.push(format!("--set=model.aliases=[{VERSION:?}]"));
         argv.extend(settings.iter().map(|setting| format!("--set={setting}")));
     })
 }
 
 /// Starts two nodes of each role. Returns a client for each gateway.
 fn start_pairs() -> (TestCluster, [Client; 2]) {
-    let flags = "--prefill 2 --decode 2 --gateways 2 --schedulers 2 --set gateway.drain_delay=0s";
+    let flags = "--prefill 2 --decode 2 --gateways 2 --schedulers 2 --set gateway.drain_delay=0s \
+                 --set model.aliases=['first']";
     let cluster = TestCluster::start(&Vec::from_iter(flags.split(' ')));
     let clients = [0, 1].map(|index| Client::new(cluster.get_gateway_url(index)));
     (cluster, clients)
 }
 
-/// Checks that `version` answers, and returns the answer's tokens and its cached blocks.
+/// Selects `version` by an alias that only it has. Checks that it answers, and returns the answer's tokens and its cached blocks.
 fn complete_with_version(client: &Client, version: Option<&str>) -> (Vec<u32>, u64) {
     let prompt = Vec::from_iter(0..=(DOCUMENT_BLOCKS * BLOCK_TOKENS) as u32);
-    let body =
-        json!({"prompt": prompt, "max_tokens": 4, "ignore_eos": true, "return_token_ids": true});
+    let body = json!({"model": version.unwrap_or("first"), "prompt": prompt, "max_tokens": 4,
+         "ignore_eos": true, "return_token_ids": true});
     let answer = client.post(COMPLETIONS, &body).read_json(200);
     assert_eq!(answer["system_fingerprint"].as_str(), version);
     let model = ModelConfig {
@@ -76,20 +78,17 @@ fn two_versions_share_deletions_but_no_blocks_or_workers() {
     });
     assert_ne!(answers[0], answers[1]);
 
-    let body = json!({"prompt": [1], "max_tokens": 1});
-    for ((client, _), other) in versions.into_iter().zip([&new_client, &old_client]) {
+    for ((client, version), other) in versions.into_iter().zip([&new_client, &old_client]) {
+        let body = json!({"model": version.unwrap_or("first"), "prompt": [1]});
         let epoch = &client.post(COMPLETIONS, &body).headers["x-cache-epoch"];
-        let mut resuming = Client::new(&client.url);
-        resuming
-            .headers
-            .push(("x-cache-epoch", epoch.to_str().unwrap().to_owned()));
-        resuming.post(COMPLETIONS, &body).read_json(200);
-        resuming.url.clone_from(&other.url);
-        let reply = resuming
-            .send("POST", COMPLETIONS, body.to_string())
-            .unwrap();
-        let error = reply.read_error(503, "request_refused").to_string();
-        assert!(error.contains("another deployment"), "{error}");
+        let mut resuming = Client::new(&other.url);
+        (resuming.headers).push(("x-cache-epoch", epoch.to_str().unwrap().to_owned()));
+        for id in 0..4 {
+            let answer = resuming
+                .post(COMPLETIONS, &json!({"prompt": [id], "max_tokens": 1}))
+                .read_json(200);
+            assert_eq!(answer["system_fingerprint"].as_str(), version);
+        }
     }
 
     for (deleting_client, _) in versions {
@@ -111,7 +110,7 @@ fn two_versions_share_deletions_but_no_blocks_or_workers() {
     drop(decode);
     wait_until("the new version is unavailable", || {
         let reply = new_client
-            .send("POST", COMPLETIONS, r#"{"prompt": [1]}"#)
+            .send("POST", COMPLETIONS, r#"{"model": "v2", "prompt": [1]}"#)
             .unwrap();
         assert_ne!(reply.status, 200);
         (reply.status == 503).then_some(())

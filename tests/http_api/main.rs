@@ -21,6 +21,7 @@ mod reload;
 mod resumption;
 mod retention;
 mod security;
+mod served_models;
 mod slow_bodies;
 mod stop;
 mod stored_responses;

@@ -2,6 +2,7 @@
 
 mod api;
 mod arguments;
+mod deployment;
 mod gateway;
 mod model;
 mod node;

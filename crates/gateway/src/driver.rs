@@ -316,10 +316,10 @@ impl RequestContext {
         cached_tokens: Option<u32>,
     ) -> bool {
         let (tokens, outcome) = match event {
-            RequestEvent::Admitted { after, .. } => {
+            RequestEvent::Admitted { after, deployment } => {
                 if let Destination::Progress(progress) = &self.destination {
                     let progress = &mut *progress.lock();
-                    progress.admitted_after = Some(after);
+                    (progress.admitted_after, progress.deployment) = (Some(after), deployment);
                     if let Some(waker) = progress.waker.take_if(|_| progress.is_admission_awaited) {
                         waker.wake();
                     }
@@ -523,6 +523,8 @@ impl Driver {
                 self.manager.handle_timeout(now);
             }
             self.dispatch_outputs(now);
+            self.models
+                .set_deployment_states(self.manager.get_deployments());
             let mut status = self.manager.get_status(now);
             self.has_started = self.has_started || (status.is_ready && !self.models.is_loading());
             status.is_ready &= self.has_started;

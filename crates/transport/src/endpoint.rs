@@ -559,6 +559,6 @@ async fn build_node_info(
         name,
         incarnation: rand::random(),
         location: options.get_location(),
-        deployment: config.model.get_deployment(),
+        deployment: config.get_deployment(),
     })
 }

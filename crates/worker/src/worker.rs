@@ -345,9 +345,9 @@ impl<E: Engine> Worker<E> {
         self.role.get_role()
     }
 
-    /// Returns whether the stream brings the blocks of a worker that leaves.
-    pub fn is_adoption(&self, fetch: FetchId) -> bool {
-        self.blocks.is_adoption(fetch)
+    /// Returns the size of the stream's blocks. Those of a worker that leaves may have any size.
+    pub fn get_fetched_block_bytes(&self, fetch: FetchId) -> Option<u64> {
+        self.blocks.get_fetched_block_bytes(fetch)
     }
 
     pub fn get_store(&self) -> &Store<E::Payload> {

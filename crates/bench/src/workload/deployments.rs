@@ -209,24 +209,29 @@ impl DeploymentOptions {
         (self.rollout_downtime).unwrap_or(scale_time(DEFAULT_DOWNTIME, is_short_run))
     }
 
-    /// Returns the replacements in time order. Both roles advance at the same rate, and the last worker
-    /// restarts at the end of the period. A rollback undoes the replacements from the first one on.
+    /// Returns the replacements in time order. Both roles advance at the same rate. Their last workers
+    /// stop together, since neither can serve alone, and restart at the end of the period.
+    /// A rollback undoes the replacements from the first one on.
     pub fn plan_replacements(&self, fleet: FleetSize, is_short_run: bool) -> Vec<Replacement> {
         let Some(RolloutPeriod { start, duration }) = self.rollout else {
             return Vec::new();
         };
-        let list_progress =
-            |count: u32| (0..count).map(move |index| (f64::from(index) + 0.5) / f64::from(count));
+        let list_progress = |count: u32| {
+            (0..count).map(move |index| {
+                1.0 - f64::from(count - 1 - index) / f64::from((count - 1).max(1))
+            })
+        };
         let worker_indices = (list_progress(fleet.prefill_workers)
             .chain(list_progress(fleet.decode_workers)))
         .enumerate()
         .sorted_by(|left, right| left.1.total_cmp(&right.1))
         .map(|(worker_index, _)| worker_index);
         let downtime = self.get_downtime(is_short_run);
-        let interval = duration.saturating_sub(downtime) / (fleet.get_worker_count() - 1);
+        let last_position = fleet.get_worker_count() - 2;
+        let interval = duration.saturating_sub(downtime) / last_position.max(1);
         let mut replacements: Vec<_> = (worker_indices.zip(0..))
             .map(|(worker_index, position)| Replacement {
-                at: start + interval * position,
+                at: start + interval * last_position.min(position),
                 downtime,
                 worker_index,
                 is_upgrade: true,
@@ -283,7 +288,7 @@ mod tests {
     fn a_rollout_interleaves_the_roles_and_a_rollback_restores_the_replaced_workers() {
         let list_replacements = |rollback: Option<u64>| {
             let options = DeploymentOptions {
-                rollout: "100s:460s".parse().ok(),
+                rollout: "100s:360s".parse().ok(),
                 rollback: rollback.map(Duration::from_secs),
                 ..DeploymentOptions::default()
             };
@@ -292,16 +297,16 @@ mod tests {
                 .collect_vec()
         };
         let upgrades = [
-            (100, 2, true),
-            (200, 0, true),
+            (100, 0, true),
+            (200, 2, true),
             (300, 3, true),
             (400, 1, true),
-            (500, 4, true),
+            (400, 4, true),
         ];
         assert_eq!(list_replacements(None), upgrades);
         assert_eq!(
             list_replacements(Some(250)),
-            [upgrades[0], upgrades[1], (300, 2, false), (400, 0, false)]
+            [upgrades[0], upgrades[1], (300, 0, false), (400, 2, false)]
         );
     }
 }

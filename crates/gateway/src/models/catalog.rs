@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use http::StatusCode;
 use kvfleet_model::EngineKind;
+use kvfleet_protocol::DeploymentId;
 use smallvec::SmallVec;
 
 use super::ServedModel;
@@ -23,9 +24,21 @@ pub(crate) struct ModelCatalog {
     pub(super) default_name: Option<String>,
     /// A deployment with workers is being loaded, so any name may be about to appear.
     pub is_loading: bool,
+    /// The most tokens of one request that each deployment's workers can hold, where that is known.
+    pub(super) worker_limits: Vec<(DeploymentId, u32)>,
 }
 
 impl ModelCatalog {
+    /// Returns the most tokens of a prompt and its answer that both `model` and its workers allow.
+    pub fn get_context_limit(&self, model: &ServedModel) -> u32 {
+        (self.worker_limits.iter())
+            .filter(|(deployment, _)| *deployment == model.deployment)
+            .fold(
+                model.config.model.context_limit,
+                |limit, &(_, max_tokens)| limit.min(max_tokens),
+            )
+    }
+
     /// Returns the models with workers, or all if none has any.
     pub fn get_listed_models(&self) -> &[Arc<ServedModel>] {
         match self.live_count {

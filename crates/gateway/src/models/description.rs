@@ -10,7 +10,7 @@ use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use kvfleet_config::{ApiConfig, Config, RequestsConfig};
-use kvfleet_model::ModelConfig;
+use kvfleet_model::{EngineKind, ModelConfig};
 use kvfleet_protocol::DeploymentId;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,12 @@ pub fn describe_deployment(config: &Config) -> anyhow::Result<Bytes> {
             .then(|| TokenizerFiles::from_config(config))
             .transpose()?,
     };
+    // A worker that no gateway could use must not pass its health check, or a rollout would continue.
+    if let Some(files) = &description.tokenizer_files
+        && config.model.engine != EngineKind::Simulated
+    {
+        Tokenizers::default().get_or_build(files, config)?;
+    }
     let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
     std::io::Write::write_all(&mut encoder, &serde_json::to_vec(&description)?)?;
     Ok(encoder.finish()?.into())
@@ -62,7 +68,7 @@ pub(super) fn load_models(
     config.requests = description.requests;
     config.gateway.tokenizer = description.tokenizer_source;
     config.validate().map_err(anyhow::Error::msg)?;
-    let described_deployment = config.model.get_deployment();
+    let described_deployment = config.get_deployment();
     ensure!(
         described_deployment.get_id() == deployment,
         "the worker has described another deployment, {described_deployment}"

@@ -7,8 +7,8 @@ use std::time::Duration;
 use kvfleet_config::Config;
 use kvfleet_protocol::NetworkCommand;
 use kvfleet_protocol::{
-    DEFAULT_MODEL_NAME, Deployment, DeploymentId, DescriptionPart, Message, NetworkEvent, NodeId,
-    Timestamp,
+    DEFAULT_MODEL_NAME, Deployment, DeploymentId, DeploymentState, DescriptionPart, Message,
+    NetworkEvent, NodeId, Timestamp,
 };
 use kvfleet_transport::Endpoint;
 use tokio::sync::watch;
@@ -77,6 +77,7 @@ pub(crate) struct ModelDiscovery {
     entries: Vec<Entry>,
     /// `config` names a model, as opposed to having the default name of one that was never served.
     has_default_name: bool,
+    states: Arc<[DeploymentState]>,
     loads: JoinSet<(DeploymentId, LoadResult)>,
     catalog: watch::Sender<Arc<ModelCatalog>>,
     pub tokenizers: Arc<Tokenizers>,
@@ -87,7 +88,7 @@ impl ModelDiscovery {
     pub fn new(config: &Config) -> anyhow::Result<Self> {
         let tokenizers = Arc::<Tokenizers>::default();
         let tokenizer = tokenizers.get_or_build(&TokenizerFiles::from_config(config)?, config)?;
-        let deployment = config.model.get_deployment();
+        let deployment = config.get_deployment();
         let id = deployment.get_id();
         let entries = vec![Entry {
             deployment,
@@ -100,9 +101,10 @@ impl ModelDiscovery {
         let has_default_name = config.model.name != DEFAULT_MODEL_NAME;
         Ok(Self {
             config: config.clone(),
-            catalog: watch::Sender::new(build_catalog(&entries, has_default_name)),
+            catalog: watch::Sender::new(build_catalog(&entries, &[], has_default_name)),
             entries,
             has_default_name,
+            states: Arc::default(),
             loads: JoinSet::new(),
             tokenizers,
         })
@@ -114,6 +116,14 @@ impl ModelDiscovery {
 
     pub fn is_loading(&self) -> bool {
         self.catalog.borrow().is_loading
+    }
+
+    /// Takes [`crate::requests::RequestManager::get_deployments`].
+    pub fn set_deployment_states(&mut self, states: &Arc<[DeploymentState]>) {
+        if !Arc::ptr_eq(&self.states, states) {
+            self.states = states.clone();
+            self.publish_catalog();
+        }
     }
 
     pub fn observe_event(&mut self, now: Timestamp, event: &NetworkEvent, endpoint: &mut Endpoint) {
@@ -251,11 +261,19 @@ impl ModelDiscovery {
     }
 
     fn publish_catalog(&self) {
-        (self.catalog).send_replace(build_catalog(&self.entries, self.has_default_name));
+        (self.catalog).send_replace(build_catalog(
+            &self.entries,
+            &self.states,
+            self.has_default_name,
+        ));
     }
 }
 
-fn build_catalog(entries: &[Entry], has_default_name: bool) -> Arc<ModelCatalog> {
+fn build_catalog(
+    entries: &[Entry],
+    states: &[DeploymentState],
+    has_default_name: bool,
+) -> Arc<ModelCatalog> {
     let (live_entries, departed_entries): (Vec<_>, Vec<_>) =
         entries.iter().partition(|entry| !entry.workers.is_empty());
     Arc::new(ModelCatalog {
@@ -264,6 +282,9 @@ fn build_catalog(entries: &[Entry], has_default_name: bool) -> Arc<ModelCatalog>
             .collect(),
         live_count: (live_entries.iter().map(|entry| entry.get_models().len())).sum(),
         default_name: has_default_name.then(|| entries[0].deployment.name.clone()),
+        worker_limits: (states.iter().filter(|state| state.max_context_tokens > 0))
+            .map(|state| (state.deployment.get_id(), state.max_context_tokens))
+            .collect(),
         // Only a first attempt counts, or one broken deployment would keep the gateway unhealthy.
         is_loading: live_entries.iter().any(|entry| {
             entry.download_count == 1

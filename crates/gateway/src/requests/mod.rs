@@ -107,7 +107,7 @@ impl<C> RequestManager<C> {
     pub fn new(config: &Config, seed: u64) -> Self {
         Self {
             config: config.requests.clone(),
-            own_deployment: config.model.get_deployment().get_id(),
+            own_deployment: config.get_deployment().get_id(),
             deployments: Arc::default(),
             deployment_ids: Vec::new(),
             traffic_rules: TrafficRules::default(),

@@ -51,7 +51,7 @@ pub(super) struct FleetTracker {
 impl FleetTracker {
     pub fn new(config: &Config, seed: u64, now: Timestamp) -> Self {
         Self {
-            deployments: DeploymentTable::new(&config.model.get_deployment()),
+            deployments: DeploymentTable::new(&config.get_deployment()),
             workers: WorkerTable::default(),
             sessions: WorkerMap::default(),
             silence: SilenceMonitor::new(&config.scheduler),

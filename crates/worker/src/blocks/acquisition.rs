@@ -44,9 +44,16 @@ pub(crate) struct AcquisitionOptions {
     pub used_at: Option<Timestamp>,
     /// Present if the blocks come from a worker that leaves.
     pub adoption: Option<Box<Adoption>>,
+    /// Present for a copy order, whose blocks may be those of another deployment.
+    pub ordered_block_bytes: Option<u64>,
 }
 
 impl AcquisitionOptions {
+    /// Returns `None` for an adoption, which may bring a pool client's values.
+    pub(super) fn get_block_bytes(&self, settings: &Settings) -> Option<u64> {
+        (self.adoption.is_none()).then(|| self.ordered_block_bytes.unwrap_or(settings.block_bytes))
+    }
+
     /// Returns the time of the use that this acquisition makes of its blocks.
     pub(super) fn get_use_time(&self, now: Timestamp) -> Timestamp {
         self.used_at.unwrap_or(now)
@@ -411,10 +418,11 @@ impl Acquisition {
             self.claimed.insert_all(&candidates);
             blocks.remove_all(&candidates);
             // Bytes in flight count against DRAM. If it is full, their insertion fails.
-            let shortfall = (settings.get_byte_count(self.claimed.count_blocks()))
+            // An adoption has reserved the size of its run.
+            let block_bytes = self.options.get_block_bytes(settings).unwrap_or(0);
+            let shortfall = (block_bytes.saturating_mul(self.claimed.count_blocks().into()))
                 .saturating_sub(self.reserved_bytes.get_byte_count());
-            // An adoption has reserved the size of its run, whose blocks may be of any size.
-            if shortfall > 0 && self.options.adoption.is_none() {
+            if shortfall > 0 {
                 self.reserve_dram(now, store, shortfall);
             }
             for range in candidates.iter() {

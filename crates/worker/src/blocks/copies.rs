@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    BlockOwner, Chain, ChainHistory, FetchStep, HandoverOffer, HandoverResult, NetworkCommand,
-    NodeId, Payload, PoolOrder, Retention, Timestamp,
+    ChainHistory, FetchStep, HandoverOffer, HandoverResult, NetworkCommand, NodeId, Payload,
+    PoolOrder, Retention, Timestamp,
 };
 
 use super::acquirer::Acquirer;
@@ -55,9 +55,10 @@ impl Copies {
                 owner,
                 idle_for,
                 history,
-                ..
-            } if ([&step].into_iter().chain(&further_steps))
-                .all(|step| is_within_chain(&step.blocks, &chain)) =>
+                block_bytes,
+            } if u32::try_from(block_bytes).is_ok_and(|byte_count| byte_count > 0)
+                && ([&step].into_iter().chain(&further_steps))
+                    .all(|step| is_within_chain(&step.blocks, &chain)) =>
             {
                 if storage.store.get_deletion_log().is_covered(Some(owner)) {
                     return;
@@ -70,17 +71,22 @@ impl Copies {
                     }
                     let needs_dram =
                         retention != Retention::Home || step.sources.contains(&settings.id);
-                    let options = create_order_options(
-                        now,
-                        chain.clone(),
-                        step,
+                    let options = AcquisitionOptions {
+                        request: None,
+                        chain: chain.clone(),
+                        blocks: step.blocks.clone(),
+                        steps: vec![step],
+                        fallback: Fallback::Abandon,
+                        priority: Priority::new(now, None),
                         retention,
-                        owner,
-                        used_at,
+                        owner: Some(owner),
+                        used_at: Some(used_at),
                         history,
-                    );
+                        adoption: None,
+                        ordered_block_bytes: Some(block_bytes),
+                    };
                     let (id, shortfall) = acquirer.insert_entry(now, storage, options, needs_dram);
-                    let byte_count = settings.get_byte_count(shortfall.unexpected.count_blocks());
+                    let byte_count = block_bytes * u64::from(shortfall.unexpected.count_blocks());
                     if !acquirer.reserve_dram(now, storage, id, byte_count) {
                         acquirer.remove_entry(now, storage, id);
                         continue;
@@ -89,7 +95,9 @@ impl Copies {
                     self.add_copy(now, id);
                 }
             }
-            _ => tracing::warn!("ignored a pool order whose blocks are outside its chain"),
+            _ => tracing::warn!(
+                "ignored a pool order whose block_bytes is invalid, or whose blocks are outside its chain"
+            ),
         }
     }
 
@@ -170,30 +178,6 @@ impl Copies {
     }
 }
 
-fn create_order_options(
-    now: Timestamp,
-    chain: Chain,
-    step: FetchStep,
-    retention: Retention,
-    owner: BlockOwner,
-    used_at: Timestamp,
-    history: ChainHistory,
-) -> AcquisitionOptions {
-    AcquisitionOptions {
-        request: None,
-        chain,
-        blocks: step.blocks.clone(),
-        steps: vec![step],
-        fallback: Fallback::Abandon,
-        priority: Priority::new(now, None),
-        retention,
-        owner: Some(owner),
-        used_at: Some(used_at),
-        history,
-        adoption: None,
-    }
-}
-
 fn create_adoption_options(now: Timestamp, adoption: Adoption) -> AcquisitionOptions {
     let step = FetchStep {
         blocks: adoption.run.get_blocks(),
@@ -211,5 +195,6 @@ fn create_adoption_options(now: Timestamp, adoption: Adoption) -> AcquisitionOpt
         owner: adoption.run.owner,
         used_at: Some(adoption.last_use),
         adoption: Some(Box::new(adoption)),
+        ordered_block_bytes: None,
     }
 }

@@ -164,7 +164,8 @@ impl<P: Payload> InboundStreams<P> {
     ) -> impl Iterator<Item = FetchId> {
         let link_priority =
             settings.get_link_priority(options.priority, range.len() as u32, self.link.get_rate());
-        split_into_streams(range.clone(), settings.block_bytes).map(move |blocks| {
+        let block_bytes = options.ordered_block_bytes.unwrap_or(settings.block_bytes);
+        split_into_streams(range.clone(), block_bytes).map(move |blocks| {
             let fetch = self.meters.open_meter(now, source);
             let opening = self.link.open_flow(now, fetch, source, link_priority);
             let stream = InboundStream {

@@ -532,10 +532,12 @@ impl<P: Payload> BlockManager<P> {
         self.copies.poll_command()
     }
 
-    pub fn is_adoption(&self, fetch: FetchId) -> bool {
+    pub fn get_fetched_block_bytes(&self, fetch: FetchId) -> Option<u64> {
         (self.acquirer.streams.get_stream(fetch))
             .and_then(|stream| self.acquirer.get_entry(stream.owner))
-            .is_some_and(|entry| entry.get_options().adoption.is_some())
+            .map_or(Some(self.settings.block_bytes), |entry| {
+                entry.get_options().get_block_bytes(&self.settings)
+            })
     }
 
     pub fn get_store(&self) -> &Store<P> {

@@ -72,9 +72,10 @@ impl Executors {
         }
     }
 
-    /// Returns the class of a fetch of `byte_count` bytes between workers.
-    pub fn get_fetch_class(&self, byte_count: u64) -> TransferClass {
-        match self.has_large_blocks {
+    /// Returns the class of a fetch between workers.
+    pub fn get_fetch_class(block_bytes: u64, block_count: usize) -> TransferClass {
+        let byte_count = block_bytes * block_count as u64;
+        match block_bytes >= LARGE_BLOCK_BYTES {
             false => TransferClass::Control,
             true if byte_count <= MAX_INTERACTIVE_BYTES as u64 => TransferClass::Interactive,
             true => TransferClass::Bulk,

@@ -13,7 +13,7 @@ use kvfleet_transport::FetchStream;
 use tokio::task::AbortHandle;
 
 use super::engine::ProcessEngine;
-use super::executors::TransferClass;
+use super::executors::{Executors, TransferClass};
 use super::node::Node;
 use super::shared_fetches::read_shared_stream;
 use crate::FetchId;
@@ -38,25 +38,27 @@ pub(super) fn spawn_fetch_task(
     fetch: FetchId,
     source: NodeId,
     request: FetchRequest,
-    is_adoption: bool,
+    block_bytes: Option<u64>,
 ) -> AbortHandle {
     let executors = &node.executors;
     let is_probe = request.probe_bytes.is_some();
     // An adoption may bring a pool client's values, which have any size.
-    let valid_lengths = match is_adoption {
-        true => 0..=node.block_bytes.max(MAX_POOL_VALUE_BYTES as u64),
-        false => node.block_bytes..=node.block_bytes,
+    let valid_lengths = match block_bytes {
+        None => 0..=node.block_bytes.max(MAX_POOL_VALUE_BYTES as u64),
+        Some(byte_count) => byte_count..=byte_count,
     };
-    let class = match is_probe {
-        true => TransferClass::Control,
-        false if is_adoption => TransferClass::Bulk,
-        false => executors.get_fetch_class(request.blocks.len() as u64 * node.block_bytes),
+    let class = match block_bytes {
+        _ if is_probe => TransferClass::Control,
+        None => TransferClass::Bulk,
+        Some(byte_count) => Executors::get_fetch_class(byte_count, request.blocks.len()),
     };
     let node = node.clone();
     executors.spawn_transfer(class, async move {
         let start_time = Instant::now();
         let result = match class {
-            TransferClass::Control => read_shared_stream(&node, fetch, source, request).await,
+            TransferClass::Control => {
+                read_shared_stream(&node, fetch, source, request, valid_lengths).await
+            }
             _ => {
                 Box::pin(read_dedicated_stream(
                     &node,

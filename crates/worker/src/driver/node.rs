@@ -297,6 +297,9 @@ impl<E: ProcessEngine> Node<E> {
             {
                 self.append_audit_line(attempt.request);
             }
+            if let NetworkEvent::Received(scheduler, Message::JoinRefused(reason)) = &event {
+                tracing::warn!(%scheduler, reason, "a scheduler has refused this worker");
+            }
             if let NetworkEvent::Received(peer, Message::DescriptionRequest { offset }) = event {
                 let part = DescriptionPart::new(&self.description, offset);
                 endpoint.execute(NetworkCommand::Send(
@@ -369,8 +372,8 @@ impl<E: ProcessEngine> Node<E> {
                 source,
                 request,
             } => {
-                let is_adoption = core.worker.is_adoption(fetch);
-                let task = inbound::spawn_fetch_task(self, fetch, source, request, is_adoption);
+                let block_bytes = core.worker.get_fetched_block_bytes(fetch);
+                let task = inbound::spawn_fetch_task(self, fetch, source, request, block_bytes);
                 core.fetches.insert(fetch, task);
             }
             BlockCommand::CloseFetch(fetch) => {

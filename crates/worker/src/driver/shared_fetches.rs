@@ -1,6 +1,7 @@
 //! Both ends of the fetches that share one connection for each pair of workers.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use kvfleet_protocol::{Block, FetchReply, FetchRequest, NodeId};
@@ -16,6 +17,7 @@ pub(super) async fn read_shared_stream(
     fetch: FetchId,
     source: NodeId,
     request: FetchRequest,
+    valid_lengths: RangeInclusive<u64>,
 ) -> Result<(), FetchError> {
     let chain = request.chain.clone();
     let mut stream = node.mesh.open_fetch(source, request);
@@ -35,7 +37,7 @@ pub(super) async fn read_shared_stream(
         {
             for (block_index, block) in (*first_index as usize..).zip(blocks) {
                 let is_valid = |&key| node.ignores_checksums || block.verify_checksum(key);
-                if block.bytes.len() as u64 != node.block_bytes
+                if !valid_lengths.contains(&(block.bytes.len() as u64))
                     || !chain.get(block_index).is_some_and(is_valid)
                 {
                     return Err(FetchError::Checksum { block_index });

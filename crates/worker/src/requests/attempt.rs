@@ -169,6 +169,7 @@ impl Attempt {
             owner: Some(self.reservation.prompt.owner),
             used_at: None,
             adoption: None,
+            ordered_block_bytes: None,
         }
     }
 

@@ -61,7 +61,7 @@ impl Requests {
         Self {
             settings: AttemptSettings {
                 worker,
-                deployment: config.model.get_deployment().get_id(),
+                deployment: config.get_deployment().get_id(),
                 role,
                 block_tokens: engine.block_tokens,
                 first_token_target,

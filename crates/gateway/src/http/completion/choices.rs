@@ -25,7 +25,7 @@ use crate::error::ApiError;
 use crate::models::ServedModel;
 use crate::parsing::RequestOptions;
 use crate::preparation::{Estimate, PreparedRequest};
-use crate::requests::{Submission, subtract_delivery_margin};
+use crate::requests::{PromptVersion, Submission, subtract_delivery_margin};
 use crate::storage::derive_stream_key;
 
 /// A choice's index is added to this bit of the request's id, which the gateway's counter never reaches.
@@ -113,8 +113,9 @@ impl ChoiceSubmitter<'_> {
             other.limits == first.limits
                 && other_model.config.requests == model.config.requests
                 && other.options.is_engine_formatted == first.options.is_engine_formatted
-                && other.options.text == first.options.text
-                && Arc::ptr_eq(&other_model.tokenizer, &model.tokenizer)
+                && (!first.options.text.has_stop_condition()
+                    || (other.options.text == first.options.text
+                        && Arc::ptr_eq(&other_model.tokenizer, &model.tokenizer)))
         };
         if versions[1..].iter().all(ends_like_first) {
             // The lease of a background response needs its id, which depends on the version.
@@ -303,7 +304,11 @@ impl ChoiceSubmitter<'_> {
             deployment: model.deployment,
             block_tokens: model.config.model.block_tokens,
             prompt: get_prompt(&candidates[0]),
-            other_versions: Vec::new(),
+            other_versions: Vec::from_iter(candidates[1..].iter().map(|candidate| PromptVersion {
+                deployment: candidate.model.deployment,
+                block_tokens: candidate.model.config.model.block_tokens,
+                prompt: get_prompt(candidate),
+            })),
             limits,
             scope: options.get_scope(&self.head.tenant),
             priority: options.priority,

@@ -315,18 +315,8 @@ impl CompletionHandler {
         result
     }
 
-    /// Returns the most tokens of a prompt and its answer that both the model and the workers allow.
     pub(super) fn get_context_limit(&self, model: &ServedModel) -> u32 {
-        let context_limit = model.config.model.context_limit;
-        match self
-            .submitter
-            .status
-            .get_manager_status()
-            .max_context_tokens
-        {
-            0 => context_limit,
-            max_tokens => context_limit.min(max_tokens),
-        }
+        self.submitter.catalog.borrow().get_context_limit(model)
     }
 
     pub(super) fn get_catalog(&self) -> Arc<ModelCatalog> {

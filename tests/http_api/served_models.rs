@@ -1,0 +1,322 @@
+//! One gateway in front of deployments with different tokenizers, templates, limits and block sizes.
+
+use std::collections::BTreeSet;
+
+use kvfleet_model::{ModelConfig, generate_reference, mix};
+use kvfleet_protocol::OutputLimits;
+use nix::sys::signal::Signal;
+use serde_json::{Map, Value, json};
+
+use crate::client::*;
+use crate::common::{TestCluster, wait_until};
+use crate::documents::*;
+
+const NEW_WORKERS: [&str; 2] = ["prefill-1", "decode-1"];
+/// Its block size is no slot size of a worker with another geometry.
+const NEW_BLOCK_TOKENS: u32 = 274;
+const NEW_VERSION: &str = "v2";
+
+fn start_two_pairs() -> (TestCluster, Client) {
+    let cluster = start_cluster("2", "2", "gateway.drain_delay=0s");
+    let client = create_client(&cluster, "a");
+    (cluster, client)
+}
+
+fn stop_worker(cluster: &TestCluster, name: &str) {
+    cluster.send_signal(name, Signal::SIGTERM);
+    wait_for_exit(cluster, name);
+}
+
+fn wait_for_worker(cluster: &TestCluster, name: &str) {
+    let url = cluster.get_process(name)["admin_url"].as_str().unwrap();
+    wait_until("the worker is healthy", || {
+        ureq::get(format!("{url}/health")).call().ok()
+    });
+}
+
+fn format_word(id: u32) -> String {
+    String::from_iter(
+        mix(id.into())
+            .to_le_bytes()
+            .map(|byte| char::from(b'a' + byte % 26)),
+    )
+}
+
+/// Restarts [`NEW_WORKERS`] with `settings`, another block size, and a tokenizer of [`format_word`] that takes
+/// several parts to send. Its template appends word 1. Its files are gone when this returns.
+fn start_new_workers(cluster: &TestCluster, settings: &[&str]) -> [RestartedNode; 2] {
+    let directory = tempfile::tempdir().unwrap();
+    let vocabulary = Map::from_iter((0..50_000).map(|id| (format_word(id), id.into())));
+    let tokenizer = json!({
+        "version": "1.0", "added_tokens": [], "pre_tokenizer": {"type": "WhitespaceSplit"},
+        "model": {"type": "WordLevel", "vocab": vocabulary, "unk_token": format_word(0)},
+    });
+    std::fs::write(
+        directory.path().join("tokenizer.json"),
+        tokenizer.to_string(),
+    )
+    .unwrap();
+    let template = "{% for message in messages %}{{ message.content }} {% endfor %}".to_owned()
+        + &format_word(1);
+    std::fs::write(directory.path().join("chat_template.jinja"), template).unwrap();
+    NEW_WORKERS.map(|name| {
+        stop_worker(cluster, name);
+        let node = restart_node_with(cluster, name, |argv| {
+            argv.push(format!("--tokenizer={}", directory.path().display()));
+            argv.push(format!("--set=model.block_tokens={NEW_BLOCK_TOKENS}"));
+            argv.extend(settings.iter().map(|setting| format!("--set={setting}")));
+        });
+        wait_for_worker(cluster, name);
+        node
+    })
+}
+
+fn create_new_model(version: Option<&str>) -> ModelConfig {
+    ModelConfig {
+        version: version.map(str::to_owned),
+        block_tokens: NEW_BLOCK_TOKENS,
+        ..ModelConfig::default()
+    }
+}
+
+fn compute_expected_ids(prompt: &[u32], model: &ModelConfig) -> Vec<u32> {
+    let limits = OutputLimits {
+        max_tokens: 4,
+        min_tokens: 0,
+        ignore_eos: true,
+    };
+    generate_reference(prompt, limits, model).0
+}
+
+fn add_limits(mut body: Value) -> Value {
+    (body["max_tokens"], body["ignore_eos"]) = (4.into(), true.into());
+    body["return_token_ids"] = true.into();
+    body
+}
+
+fn get_version(reply: &Reply) -> Option<String> {
+    Some(
+        reply
+            .headers
+            .get("x-model-version")?
+            .to_str()
+            .unwrap()
+            .to_owned(),
+    )
+}
+
+fn list_names(client: &Client) -> Vec<Value> {
+    let models = client.get("/v1/models").read_json(200);
+    (models["data"].as_array().unwrap().iter())
+        .map(|model| model["id"].clone())
+        .collect()
+}
+
+#[test]
+fn a_gateway_learns_a_second_model_and_its_tokenizer_from_the_workers() {
+    let (cluster, client) = start_two_pairs();
+    let settings = [
+        "model.name=second",
+        r#"model.aliases=["alias"]"#,
+        "model.context_limit=2000",
+    ];
+    let workers = start_new_workers(&cluster, &settings);
+    wait_until("the model is listed", || {
+        (list_names(&client) == ["kvfleet-sim", "second", "alias"]).then_some(())
+    });
+    let prompt = Vec::from_iter(2..1000);
+    let expected_ids = compute_expected_ids(&prompt, &create_new_model(None));
+    let check_answers = || {
+        for (name, expected_ids) in [
+            ("second", &expected_ids),
+            ("kvfleet-sim", &compute_answer(&prompt, 4)),
+        ] {
+            // The name follows the prompt, which is hashed as it arrives.
+            let body = add_limits(json!({"prompt": prompt, "model": name}));
+            let answer = client.post(COMPLETIONS, &body).read_json(200);
+            assert_eq!(answer["model"], name);
+            assert_eq!(answer["choices"][0]["token_ids"], json!(expected_ids));
+        }
+        let chat =
+            json!({"model": "alias", "messages": [{"role": "user", "content": format_word(7)}]});
+        let answer = client.post(CHAT, &add_limits(chat)).read_json(200);
+        assert_eq!(answer["prompt_token_ids"], json!([7, 1]));
+    };
+    check_answers();
+    let body = json!({"tokens": [7], "model": "second"});
+    assert_eq!(
+        client.post("/detokenize", &body).read_json(200)["prompt"]
+            .as_str()
+            .unwrap()
+            .trim(),
+        format_word(7)
+    );
+    for (name, expected_status) in [("second", 400), ("kvfleet-sim", 200), ("third", 404)] {
+        let body = json!({"prompt": vec![1; 3000], "model": name});
+        assert_eq!(client.post(COMPLETIONS, &body).status, expected_status);
+    }
+
+    kill_node(&cluster, "gateway-0");
+    let _gateway = restart_node(&cluster, "gateway-0");
+    wait_for_health(&client);
+    assert_eq!(list_names(&client).len(), 3);
+    check_answers();
+
+    drop(workers);
+    wait_until("the model is no longer listed", || {
+        (list_names(&client) == ["kvfleet-sim"]).then_some(())
+    });
+    let reply = client.send("POST", COMPLETIONS, r#"{"model": "second", "prompt": [1]}"#);
+    reply.unwrap().read_error(503, "request_refused");
+    assert_eq!(complete_document(&client, 0, None), 0);
+}
+
+#[test]
+fn a_session_keeps_its_version_although_the_versions_have_different_tokenizers() {
+    let (cluster, client) = start_two_pairs();
+    let _workers = start_new_workers(&cluster, &["model.version=v2"]);
+    let (mut versions, mut session_count) = (BTreeSet::new(), 0);
+    wait_until("both versions have had sessions", || {
+        session_count += 1;
+        let document =
+            Vec::from_iter((0..600).map(|index| format_word(session_count + index))).join(" ");
+        let mut session_versions = BTreeSet::new();
+        for (turn, choice_count) in [1, 3, 1].into_iter().enumerate() {
+            let messages = vec![json!({"role": "user", "content": document}); turn + 1];
+            let reply = client.post(
+                CHAT,
+                &add_limits(json!({"messages": messages, "n": choice_count})),
+            );
+            let (version, answer) = (get_version(&reply), reply.read_json(200));
+            assert_eq!(answer["system_fingerprint"], json!(version));
+            let prompt = convert_to_ids(&answer["prompt_token_ids"]);
+            assert_eq!(prompt.len() == 600 * (turn + 1) + 1, version.is_some());
+            let model = (version.as_deref()).map_or_else(ModelConfig::default, |version| {
+                create_new_model(Some(version))
+            });
+            for index in 0..choice_count {
+                assert_eq!(
+                    answer["choices"][index]["token_ids"],
+                    json!(compute_expected_ids(&prompt, &model))
+                );
+            }
+            session_versions.insert(version);
+        }
+        assert_eq!(session_versions.len(), 1, "session {session_count} moved");
+        versions.extend(session_versions);
+        (versions.len() == 2 && session_count >= 10).then_some(())
+    });
+}
+
+#[test]
+fn every_api_names_its_version_and_a_stored_conversation_outlives_it() {
+    let (cluster, client) = start_two_pairs();
+    let workers = start_new_workers(&cluster, &["model.version=v2"]);
+    let text = format_word(7);
+    let messages = json!([{"role": "user", "content": text}]);
+    let mut session_count = 0;
+    let [completion, _, _, response] = [
+        (COMPLETIONS, json!({"prompt": text})),
+        (CHAT, json!({"messages": messages, "max_tokens": 2})),
+        (
+            "/v1/messages",
+            json!({"messages": messages, "max_tokens": 2}),
+        ),
+        (
+            "/v1/responses",
+            json!({"input": text, "max_output_tokens": 2}),
+        ),
+    ]
+    .map(|(path, mut body)| {
+        wait_until("the new version answers", || {
+            session_count += 1;
+            body["cache_salt"] = session_count.to_string().into();
+            let reply = client.post(path, &body);
+            assert_eq!(reply.status, 200);
+            (get_version(&reply)? == NEW_VERSION).then_some(reply)
+        })
+    });
+    let mut resuming_client = create_client(&cluster, "a");
+    let epoch = completion.headers["x-cache-epoch"].to_str().unwrap();
+    resuming_client
+        .headers
+        .push(("x-cache-epoch", epoch.to_owned()));
+    for id in 0..10 {
+        let reply = resuming_client.post(COMPLETIONS, &add_limits(json!({"prompt": [7, id]})));
+        assert_eq!(get_version(&reply).unwrap(), NEW_VERSION);
+    }
+
+    drop(workers);
+    wait_until("the gateway has lost the version", || {
+        let model = client.get("/v1/models/kvfleet-sim").read_json(200);
+        model["kvfleet_versions"][1].is_null().then_some(())
+    });
+    let reply = resuming_client.send("POST", COMPLETIONS, r#"{"prompt": [7, 1]}"#);
+    let error = reply
+        .unwrap()
+        .read_error(503, "request_refused")
+        .to_string();
+    assert!(error.contains("another deployment"), "{error}");
+
+    let response = response.read_json(200);
+    let [continued, repeated] = [
+        json!({"previous_response_id": response["id"], "input": text}),
+        json!({"input": [messages[0], response["output"][0], messages[0]]}),
+    ]
+    .map(|mut body| {
+        (body["cache_salt"], body["max_output_tokens"]) =
+            (session_count.to_string().into(), 4.into());
+        let reply = client.post("/v1/responses", &body);
+        assert_eq!(get_version(&reply), None);
+        reply.read_json(200)["output"][0]["content"][0]["text"].take()
+    });
+    assert!(
+        continued.is_string() && continued == repeated,
+        "{continued}, {repeated}"
+    );
+}
+
+#[test]
+fn workers_that_restart_with_another_geometry_serve_and_erase_their_old_blocks() {
+    let (cluster, client) = start_two_pairs();
+    let readers = ["prefill-0", "decode-0"];
+    readers.iter().for_each(|name| stop_worker(&cluster, name));
+    wait_for_hit(&client, 0);
+    let _holders = start_new_workers(&cluster, &["model.name=second"]);
+    let _readers = readers.map(|name| restart_node(&cluster, name));
+    for name in readers {
+        wait_for_worker(&cluster, name);
+        assert_eq!(count_disk_blocks(cluster.get_process(name)), 0);
+    }
+    let count_indexed_blocks = || {
+        let state: Value =
+            serde_json::from_str(&fetch_admin_page(&cluster, "scheduler-0", "/state")).unwrap();
+        let stores = state["index"].as_object().unwrap().values();
+        (stores.flat_map(|store| {
+            ["dram", "ssd"].map(|tier| store[tier]["block_count"].as_u64().unwrap())
+        }))
+        .sum::<u64>()
+    };
+    let stored_count: u64 = list_workers(&cluster).map(count_disk_blocks).sum();
+    wait_until("the old blocks are indexed", || {
+        (count_indexed_blocks() >= stored_count).then_some(())
+    });
+    assert_eq!(complete_document(&client, 0, None), DOCUMENT_BLOCKS);
+
+    let body = json!({"model": "second", "prompt": vec![1; 10 * NEW_BLOCK_TOKENS as usize + 1]});
+    let count_cached_tokens = || {
+        client.post(COMPLETIONS, &body).read_json(200)["usage"]["prompt_tokens_details"]["cached_tokens"].take()
+    };
+    wait_until("the second model has a hit", || {
+        (count_cached_tokens() == 10 * NEW_BLOCK_TOKENS).then_some(())
+    });
+    wait_until("every node confirms a deletion", || {
+        (client.send("DELETE", "/v1/cache", "").ok()).filter(|reply| reply.status == 200)
+    });
+    assert_eq!(count_fleet_disk_blocks(&cluster), 0);
+    wait_until("no block is indexed", || {
+        (count_indexed_blocks() == 0).then_some(())
+    });
+    assert_eq!(complete_document(&client, 0, None), 0);
+    assert_eq!(count_cached_tokens(), 0);
+}
