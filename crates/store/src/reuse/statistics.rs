@@ -83,7 +83,7 @@ impl ReuseStatistics {
     }
 
     /// Each class starts from the distribution of all classes, scaled to its own number of reuses.
-    /// Where it has few observations, a prior that grows with its use count is added.
+    /// Where it has few observations, a prior hazard that grows with its use count is added.
     pub fn estimate_probabilities(&self, capacity_bytes: f64) -> ByClass<ByAge> {
         let sum_classes =
             |bytes: &ByClass<ByAge>, bin: usize| bytes.iter().map(|bins| bins[bin]).sum::<f64>();
@@ -110,7 +110,7 @@ impl ReuseStatistics {
                     pooled[bin] * scale * shrink_ratio(reused[bin], expected[bin] * scale);
                 let prior_weight =
                     1.0 / (1.0 + observed[bin] / (1.0 + capacity_bytes * PRIOR_CAPACITY_SHARE));
-                let probability = remainder.min(learned + prior * prior_weight);
+                let probability = remainder.min(learned + remainder * prior * prior_weight);
                 remainder -= probability;
                 probability
             })
