@@ -28,6 +28,7 @@ the code of their time, and [the docs](../docs/architecture.md) describe the pre
 - [demotion-headroom](demotion-headroom.md): Counting evictable copies as headroom gained the most. An adaptive headroom gained nothing.
 - [ssd-format](ssd-format.md): Fixed slots with checksummed records need no header, sync or compaction.
 - [pool-order-bursts](pool-order-bursts.md): Copy orders grew with the square of a prompt's length. They are hints, so a full connection drops them.
+- [cache-lifetimes](cache-lifetimes.md): Schedulers grant lifetimes from the reported room of the homes, and a prewarm ends with its prefill.
 - [cache-policies](cache-policies.md): A tag in a block's key carries its retention policy along every path that copies it.
 - [wear-budget](wear-budget.md): Spending a day's SSD writes in its busiest hours gives 1.2 to 1.3 times the capacity of a flat cap.
 - [learned-value](learned-value.md): SSD admission gives nearly all of the gain, and needs turn counts that outlast an eviction.

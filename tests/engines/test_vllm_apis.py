@@ -236,3 +236,22 @@ def test_an_agent_runs_a_tool_loop(urls, is_streaming):
     agents.set_tracing_disabled(True)
     assert isinstance(asyncio.run(run_agent()).final_output, Forecast)
     assert cities == ["Paris"]
+
+
+def test_a_prewarm_fills_the_pool_and_changes_no_answer(urls):
+    question = {"role": "user", "content": "A clause of the contract. " * 60}
+    tool = {"name": NAME, "input_schema": FUNCTION["parameters"]}
+    options = {"messages": [question], "tools": [tool]}
+    messages = anthropic.Anthropic(base_url=urls[0], api_key="unused").messages
+    first, second = (
+        messages.create(
+            model=MODEL, max_tokens=0, cache_control={"type": "ephemeral"}, **options
+        )
+        for _ in range(2)
+    )
+    assert (first.content, first.usage.output_tokens) == ([], 0)
+    granted_tokens = first.usage.cache_lifetime["tokens"]
+    assert second.usage.cache_read_input_tokens == granted_tokens
+    assert first.usage.cache_read_input_tokens < granted_tokens
+    actual, expected = (summarize_message(url, False, options) for url in urls)
+    assert actual == expected

@@ -34,6 +34,7 @@ class Cluster:
     url: str
     client: openai.OpenAI
     process_ids: dict[str, int]
+    processes: list[dict[str, object]]
 
 
 @contextmanager
@@ -52,7 +53,7 @@ def start_cluster(state_directory: Path, *extra_flags: str) -> Iterator[Cluster]
             url = manifest["gateway_urls"][0]
             process_ids = {node["name"]: node["pid"] for node in manifest["processes"]}
             with openai.OpenAI(base_url=f"{url}/v1", api_key="unused") as client:
-                yield Cluster(url, client, process_ids)
+                yield Cluster(url, client, process_ids, manifest["processes"])
         finally:
             up.terminate()
 

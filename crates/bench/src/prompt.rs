@@ -62,6 +62,7 @@ impl PromptContent {
             log_position: None,
             namespace,
             cache_policy: Default::default(),
+            cache_hints: Default::default(),
             request_nonce: 0,
             owner: Default::default(),
             chain: block_seeds.iter().map(derive_key).collect(),

@@ -46,6 +46,9 @@ pub struct PoolConfig {
     /// so others' blocks are evicted first. Zero gives plain LRU.
     #[serde(with = "kvfleet_model::duration")]
     pub share_protection: Duration,
+    /// The share of each worker's cache that blocks with a requested lifetime may take. A tenant gets no
+    /// more of it than it leaves free. Zero grants no lifetime.
+    pub lifetime_share: f64,
     /// Which blocks leave a full worker first: `lru`, or `learned`, those with the fewest expected hits
     /// for their space. That keeps hits through scans and loops, and is off because the learned orders
     /// lost up to a point of hits on a public trace. Use it for such traffic. See journal/learned-value.md.
@@ -64,6 +67,7 @@ impl Default for PoolConfig {
             stripe_blocks: 24,
             max_idle_age: Duration::from_hours(24),
             share_protection: Duration::from_mins(30),
+            lifetime_share: 0.25,
             eviction: BlockOrder::Lru,
             ssd_admission: None,
         }
@@ -96,6 +100,12 @@ impl PoolConfig {
             "pool.stripe_blocks",
             self.stripe_blocks,
             "positive",
+        )?;
+        require(
+            (0.0..=0.9).contains(&self.lifetime_share),
+            "pool.lifetime_share",
+            self.lifetime_share,
+            "from 0 to 0.9",
         )?;
         require(
             !self.max_idle_age.is_zero(),

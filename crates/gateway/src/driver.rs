@@ -331,11 +331,13 @@ impl RequestContext {
                 tokens,
                 finish_reason,
                 cached_tokens,
+                lifetime,
                 ..
             } => {
                 let completion = Completion {
                     finish_reason,
                     cached_tokens,
+                    lifetime,
                     is_stopped_by_client: false,
                 };
                 (tokens, Some(Ok(completion)))
@@ -367,6 +369,7 @@ impl RequestContext {
                 let completion = Completion {
                     finish_reason: FinishReason::Stop,
                     cached_tokens: cached_tokens.unwrap_or(0),
+                    lifetime: outcome.and_then(|outcome| outcome.ok()?.lifetime),
                     is_stopped_by_client: true,
                 };
                 let last_tokens = &received_tokens[filter.delivered_count..filter.checked_count];

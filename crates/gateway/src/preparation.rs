@@ -369,6 +369,7 @@ impl Preparer<'_> {
             )));
         }
         prompt.cache_policy = options.cache_policy;
+        prompt.cache_hints = options.get_cache_hints(token_count, self.config.model.block_tokens);
         if is_generating && self.config.model.engine != EngineKind::Simulated {
             let token_ids = get_token_ids();
             check_token_ids(field, &token_ids, &self.config.model)?;

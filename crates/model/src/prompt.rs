@@ -1,6 +1,6 @@
 //! Prefix hashes and storage keys.
 
-use kvfleet_protocol::{BlockKey, BlockOwner, CachePolicy, Namespace, Prompt};
+use kvfleet_protocol::{BlockKey, BlockOwner, CacheHints, CachePolicy, Namespace, Prompt};
 use sha2::{Digest, Sha256};
 
 use crate::{EngineKind, ModelConfig};
@@ -133,6 +133,7 @@ impl PrefixHasher {
             engine_input: None,
             namespace,
             cache_policy: CachePolicy::default(),
+            cache_hints: CacheHints::default(),
             request_nonce: 0,
             owner: BlockOwner::default(),
             chain: (hashes.clone().map(|hash| derive_key(&namespace, hash))).collect(),
@@ -169,6 +170,7 @@ pub fn extend_prompt(prompt: &Prompt, tokens: &[u32], block_tokens: u32) -> Prom
     Prompt {
         engine_input,
         cache_policy: prompt.cache_policy,
+        cache_hints: prompt.cache_hints,
         log_position: prompt.log_position.clone(),
         chain: [&prompt.chain[..], &extension.chain[..]].concat().into(),
         block_seeds: [&prompt.block_seeds[..], &extension.block_seeds[..]].concat(),

@@ -1,7 +1,9 @@
-//! A request's limits on the caching of its blocks.
+//! A request's limits on the caching of its blocks, and what it asks of the cache.
 //!
 //! The limits are part of each block's key. No node can copy, forward or store a block without its
 //! key, so no path between nodes can lose them.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +24,27 @@ pub struct CachePolicy {
     /// Only the blocks that end within this many tokens are read from the cache or stay in it.
     /// It is at most the length of the client's prompt, and so excludes the answer.
     pub max_cached_tokens: Option<u32>,
+}
+
+/// What a request asks of the cache. Unlike a [`CachePolicy`], it changes no key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CacheHints {
+    pub lifetime: Option<CacheLifetime>,
+    /// The request ends with its prefill. Its decode worker fetches and computes nothing.
+    pub is_prewarm: bool,
+}
+
+impl CacheHints {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// The home copies of a chain's first `block_count` blocks are not evicted for `duration`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CacheLifetime {
+    pub block_count: u32,
+    pub duration: Duration,
 }
 
 /// Where a block may be kept.

@@ -141,7 +141,10 @@ impl Message {
     pub fn is_droppable(&self) -> bool {
         match self {
             Self::PlanShared(request, _) => request.new_excluded_workers.is_none(),
-            Self::PoolOrder(_) | Self::Preconnect { .. } | Self::Probe { .. } => true,
+            Self::PoolOrder(order) => {
+                !matches!(&**order, PoolOrder::Copy { history, .. } if history.lifetime.is_some())
+            }
+            Self::Preconnect { .. } | Self::Probe { .. } => true,
             _ => false,
         }
     }

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    AttemptId, BlockOwner, BlockRange, CacheScope, Chain, DeploymentId, LogPosition, NodeId,
-    OutputLimits, RemoteSource, Retention, TenantId,
+    AttemptId, BlockOwner, BlockRange, CacheHints, CacheLifetime, CacheScope, Chain, DeploymentId,
+    LogPosition, NodeId, OutputLimits, RemoteSource, Retention, TenantId,
 };
 
 /// The most prefill workers that compute one prompt.
@@ -49,6 +49,8 @@ pub struct PlanRequest {
     pub estimate_chain: Option<Chain>,
     pub prompt_tokens: u32,
     pub limits: OutputLimits,
+    #[serde(default, skip_serializing_if = "CacheHints::is_empty")]
+    pub cache_hints: CacheHints,
     /// What is left of the time-to-first-token target.
     pub first_token_budget: Duration,
     /// What is left of the request's deadline.
@@ -112,7 +114,8 @@ impl PlanRequest {
     }
 }
 
-/// What a scheduler remembers of the requests before one, even if their blocks were evicted.
+/// What a scheduler tells the homes of a request's blocks about their value: the requests before it,
+/// even if their blocks were evicted, and any lifetime.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainHistory {
     /// The earlier turns of the request's session, or 0 if none is known.
@@ -121,6 +124,9 @@ pub struct ChainHistory {
     pub reused_block_count: u32,
     /// The time since that one.
     pub idle_for: Duration,
+    /// What was granted of [`CacheHints::lifetime`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lifetime: Option<CacheLifetime>,
 }
 
 /// Where the blocks of one range come from.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockKey, BlockOwner, CachePolicy, Chain, LogPosition};
+use crate::{BlockKey, BlockOwner, CacheHints, CachePolicy, Chain, LogPosition};
 
 /// Binds storage keys to a model, its geometry, a tenant and a cache salt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub struct Prompt {
     pub namespace: Namespace,
     /// Set before admission, which binds the keys to it.
     pub cache_policy: CachePolicy,
+    #[serde(default, skip_serializing_if = "CacheHints::is_empty")]
+    pub cache_hints: CacheHints,
     /// Set at admission, by [`Self::bind_cache_policy`].
     pub request_nonce: u64,
     /// Set at admission, by [`Self::set_owner`].

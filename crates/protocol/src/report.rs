@@ -142,6 +142,22 @@ pub struct WorkerLoad {
     pub ssd_drive_writes_per_day: f32,
     /// The time since the last use of the home copy that the worker would lose next.
     pub oldest_home_age: Duration,
+    /// Absent while no block has a lifetime.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lifetimes: Option<Box<LifetimeUsage>>,
+}
+
+/// A worker's home copies that have a [`crate::CacheLifetime`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LifetimeUsage {
+    pub total_bytes: u64,
+    /// Those without an SSD copy.
+    pub unwritten_bytes: u64,
+    /// The tenants with the most bytes.
+    pub tenant_bytes: Vec<(TenantId, u64)>,
+    /// The most bytes of any other tenant.
+    pub max_unlisted_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use kvfleet_bench::{Outcome, RequestRecord, RunPlan, ScheduledRequest, ViolationKind, Violations};
 use kvfleet_client::{CompletionError, CompletionState, ResumePacer};
-use kvfleet_gateway::requests::{Failure, PromptVersion, RequestEvent, Submission};
+use kvfleet_gateway::requests::{
+    Failure, GrantedLifetime, PromptVersion, RequestEvent, Submission,
+};
 use kvfleet_model::{extend_prompt, mix};
 use kvfleet_protocol::{
     AttachCondition, BlockKey, CacheScope, FinishReason, LeaseTerms, NodeId, OutputLimits, Plan,
@@ -18,6 +20,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashSet;
 use slab::Slab;
 
+use crate::cache_hints::HintChecker;
 use crate::cache_policies::CachePolicies;
 use crate::domain_router::DomainRouter;
 use crate::event::ClientInput;
@@ -79,6 +82,7 @@ struct Client {
     versions: Vec<PromptVersion>,
     limits: OutputLimits,
     is_scored: bool,
+    opened_at: Timestamp,
     /// The plan of the latest attempt.
     plan: Option<Arc<Plan>>,
     lease: Option<LeaseTerms>,
@@ -100,6 +104,7 @@ pub(crate) struct Clients {
     completed_requests: Vec<RequestId>,
     pub cache_policies: CachePolicies,
     pub streams: Streams,
+    cache_hints: HintChecker,
     clients: Slab<Client>,
     /// By slot: the request that is open on a gateway. It is apart from `clients` so that it stays
     /// in the cache.
@@ -147,6 +152,7 @@ impl Clients {
             completed_requests: Vec::new(),
             cache_policies: CachePolicies::new(plan.seed, plan.model.block_tokens),
             streams: Streams::default(),
+            cache_hints: HintChecker::new(plan.seed),
             clients: Slab::new(),
             request_ids: Vec::new(),
             scenario: scenario.clone(),
@@ -293,6 +299,7 @@ impl Clients {
                 tokens,
                 finish_reason,
                 cached_tokens,
+                lifetime,
                 ..
             } => {
                 self.checker.add_chunk(slot, elapsed, tokens);
@@ -306,6 +313,9 @@ impl Clients {
                             "request {id} hit {cached_tokens} tokens with max_cached_tokens {limit}"
                         )
                     });
+                }
+                if self.scenario.has_cache_hints {
+                    self.check_hints(now, id, tokens, cached_tokens, lifetime);
                 }
                 return self.finish_client(now, slot, Outcome::Completed, Some(finish_reason));
             }
@@ -392,6 +402,43 @@ impl Clients {
         }
     }
 
+    /// `tokens` are the last of the completed request `id`.
+    fn check_hints(
+        &mut self,
+        now: Timestamp,
+        id: RequestId,
+        tokens: &[u32],
+        cached_tokens: u32,
+        mut lifetime: Option<GrantedLifetime>,
+    ) {
+        let Client {
+            versions,
+            opened_at,
+            ..
+        } = &self.clients[get_slot(id)];
+        let version = &versions[0];
+        let (times, hints) = (*opened_at..now, version.prompt.cache_hints);
+        if self.scenario.planted_bug == Some(PlantedBug::DropLifetime) {
+            lifetime = hints.lifetime.map(|lifetime| GrantedLifetime {
+                tokens: lifetime.block_count * version.block_tokens,
+                seconds: lifetime.duration.as_secs() as u32,
+            });
+        }
+        let promised_tokens = self.cache_hints.count_promised_tokens(&times, version);
+        if (self.scenario.requires_granted_hits && cached_tokens < promised_tokens)
+            || !(self.cache_hints).record_grant(&times, version, lifetime.unwrap_or_default())
+            || lifetime.is_some() != hints.lifetime.is_some()
+            || (hints.is_prewarm && !tokens.is_empty())
+        {
+            self.violations.add_violation(ViolationKind::Leak, || {
+                format!(
+                    "request {id} with {hints:?} hit {cached_tokens} of {promised_tokens} promised tokens, \
+                     was granted {lifetime:?} and ended with {tokens:?}"
+                )
+            });
+        }
+    }
+
     /// Overlaps the cache misses that the events of `batch` would take one after another.
     pub fn preload_request_ids(&self, batch: &TokenBatch) {
         for run in &batch.runs {
@@ -472,6 +519,24 @@ impl Clients {
         for version in &mut versions[1..] {
             Arc::make_mut(&mut version.prompt).cache_policy = cache_policy;
         }
+        if self.scenario.has_cache_hints
+            && let Some(prewarm) = self.cache_hints.draw_hints(&mut versions)
+        {
+            let limits = OutputLimits {
+                max_tokens: 1,
+                min_tokens: 0,
+                ignore_eos: false,
+            };
+            self.open_client(
+                now,
+                &ScheduledRequest {
+                    limits,
+                    ..arrival.clone()
+                },
+                prewarm,
+                false,
+            );
+        }
         if self.random.random_bool(self.scenario.disconnect_share) {
             let key = self.open_client(now, &arrival, versions.clone(), false);
             let delay = MAX_TIME_TO_DISCONNECT.mul_f64(self.random.random::<f64>().powi(4));
@@ -519,6 +584,7 @@ impl Clients {
             lease: None,
             replayed_count: 0,
             pending_prompt: None,
+            opened_at: now,
         });
         self.request_ids
             .resize(self.request_ids.len().max(slot + 1), None);
@@ -570,6 +636,9 @@ impl Clients {
         };
         if self.scenario.planted_bug == Some(PlantedBug::DropCachePolicy) {
             Arc::make_mut(&mut prompt).cache_policy = Default::default();
+        }
+        if self.scenario.planted_bug == Some(PlantedBug::DropLifetime) {
+            Arc::make_mut(&mut prompt).cache_hints.lifetime = None;
         }
         let tenant = &self.plan.tenants[usize::from(client.record.tenant_index)];
         let submission = Box::new(Submission {

@@ -3,6 +3,7 @@
 //! [`run_simulation`] turns a [`Scenario`] into the report that `kvfleet bench` gives for real
 //! processes. The same scenario always gives the same history, on any number of threads.
 
+mod cache_hints;
 mod cache_policies;
 mod clients;
 mod degradation;

@@ -44,6 +44,10 @@ pub struct Scenario {
     pub has_cache_policies: bool,
     /// Streams have leases, and clients attach to them before they continue by token ids.
     pub has_stream_leases: bool,
+    /// Some requests ask for a lifetime, and some have a prewarm beside them.
+    pub has_cache_hints: bool,
+    /// A miss of a granted prefix is a violation. Worker faults and slow links cause such misses.
+    pub requires_granted_hits: bool,
     pub planted_bug: Option<PlantedBug>,
     /// The threads that run the nodes. It changes the speed, never the history.
     pub thread_count: usize,
@@ -67,6 +71,8 @@ pub enum PlantedBug {
     GrantEveryClaim,
     /// Breaks cache policies: a gateway receives every request without its policy.
     DropCachePolicy,
+    /// Clients take a lifetime as granted without asking for it.
+    DropLifetime,
     /// Breaks deletion: a disk reports an erasure that it has not executed.
     SkipErasure,
     /// Breaks deletion: a worker that starts after a torn write does not scrub its slots.
@@ -109,6 +115,8 @@ impl Scenario {
             disconnect_share: 0.0,
             has_cache_policies: false,
             has_stream_leases: false,
+            has_cache_hints: false,
+            requires_granted_hits: false,
             planted_bug: None,
             thread_count: 1,
         }

@@ -68,6 +68,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     scenario.disconnect_share = pick(random, &[0.0, 0.1]);
     scenario.has_stream_leases = !seed.is_multiple_of(2);
     scenario.has_cache_policies = seed.is_multiple_of(10);
+    scenario.has_cache_hints = seed % 10 == 5 || seed.is_multiple_of(20);
     if seed.is_multiple_of(20) {
         let Config { hardware, pool, .. } = &mut scenario.config;
         pool.eviction = BlockOrder::Learned;

@@ -196,6 +196,23 @@ fn the_checker_detects_writes_and_hits_against_a_cache_policy() {
     }
 }
 
+#[test]
+fn granted_prefixes_hit_while_small_caches_turn_over_with_and_without_a_wear_budget() {
+    for drive_writes_per_day in [None, Some(100.0)] {
+        let mut scenario = create_scenario(2, 100, &[]);
+        scenario.config.hardware.dram_capacity = ByteSize::gb(48);
+        scenario.config.hardware.ssd_capacity = ByteSize::gb(100);
+        // A plan computes blocks again if that is faster than their SSD.
+        scenario.config.hardware.ssd_read_rate = ByteSize::gb(70);
+        scenario.config.hardware.ssd_drive_writes_per_day = drive_writes_per_day;
+        (scenario.has_cache_hints, scenario.requires_granted_hits) = (true, true);
+        scenario.has_real_payloads = false;
+        let violations = run_scenario(&scenario).check.violations;
+        assert!(violations.is_empty(), "{violations:?}");
+        assert_detected(scenario, PlantedBug::DropLifetime, ViolationKind::Leak);
+    }
+}
+
 /// One request, whose answer crosses a block boundary, loses a node after each of its frames.
 #[test]
 fn an_answer_survives_a_kill_at_every_frame_boundary() {

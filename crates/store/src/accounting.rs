@@ -28,6 +28,8 @@ pub(crate) struct Accounting {
     pub dirty_bytes: u64,
     pub memory_only_home_bytes: u64,
     pub transient_bytes: u64,
+    pub lifetime_bytes: u64,
+    pub dirty_lifetime_bytes: u64,
     pub pinned_bytes: u64,
     pub reserved_bytes: u64,
     pub unscrubbed_bytes: u64,
@@ -49,6 +51,10 @@ impl Accounting {
         adjust_total(&mut self.dram_bytes, Span::is_in_dram);
         adjust_total(&mut self.home_bytes, |span| span.dram == DramState::Home);
         adjust_total(&mut self.dirty_bytes, Span::is_dirty);
+        adjust_total(&mut self.lifetime_bytes, Span::has_lifetime);
+        adjust_total(&mut self.dirty_lifetime_bytes, |span| {
+            span.has_lifetime() && span.is_dirty()
+        });
         adjust_total(&mut self.memory_only_home_bytes, Span::is_memory_only_home);
         adjust_total(&mut self.transient_bytes, |span| {
             span.is_in_dram() && span.class == BlockClass::Transient

@@ -47,6 +47,8 @@ pub(crate) struct Span {
     pub slot_offset: u32,
     pub slot_class_index: SlotClassIndex,
     pub last_use: Timestamp,
+    /// The end of a lifetime that a scheduler has granted, or zero. Only home copies have one.
+    pub lifetime_end: Timestamp,
     pub reuse: ReuseState,
     /// That of the keys. Transient blocks are never home copies.
     pub class: BlockClass,
@@ -108,6 +110,10 @@ impl Span {
         self.dram == DramState::Home && self.class == BlockClass::Persistent && !self.is_on_ssd()
     }
 
+    pub fn has_lifetime(&self) -> bool {
+        self.lifetime_end != Timestamp::ZERO
+    }
+
     pub fn is_memory_only_home(&self) -> bool {
         self.dram == DramState::Home && self.class == BlockClass::MemoryOnly
     }
@@ -145,6 +151,7 @@ impl Span {
         }
         if !self.is_home() {
             self.reuse = ReuseState::default();
+            self.lifetime_end = Timestamp::ZERO;
         }
         if self.is_vacant() {
             self.block_bytes = 0;

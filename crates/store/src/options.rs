@@ -8,6 +8,9 @@ use kvfleet_protocol::{BlockOwner, CacheScope, NO_POOL_SALT, Timestamp, WorkerPr
 use crate::disk::RECORD_BYTES;
 use crate::extent::Span;
 
+/// Orders the blocks with a lifetime after all others.
+const LIFETIME_EVICTION_OFFSET: Duration = Duration::from_nanos(1 << 62);
+
 /// Capacities count payload bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StoreOptions {
@@ -60,8 +63,9 @@ impl StoreOptions {
     /// Returns the time by which the last tier orders its evictions.
     pub(crate) fn get_eviction_time(&self, span: &Span) -> Timestamp {
         match self.eviction {
+            _ if span.has_lifetime() => span.lifetime_end + LIFETIME_EVICTION_OFFSET,
             BlockOrder::Lru => span.last_use,
-            BlockOrder::Learned => span.last_use + span.reuse.get_lifetime(),
+            BlockOrder::Learned => span.last_use + span.reuse.get_retention_time(),
         }
     }
 

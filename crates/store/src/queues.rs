@@ -16,7 +16,7 @@ use crate::table::{ExtentId, ExtentRange, ExtentTable};
 #[derive(Clone, Copy)]
 pub(crate) enum Queue {
     /// Unpinned surplus copies, by expiry. The other queues are by last use, plus any learned
-    /// lifetime where an eviction from the last tier loses the blocks.
+    /// retention time where an eviction from the last tier loses the blocks.
     Surplus,
     /// Unpinned home copies in DRAM with an SSD copy.
     CleanHome,
@@ -32,9 +32,13 @@ pub(crate) enum Queue {
     Ssd,
     /// Those of them that are neither model blocks nor in DRAM.
     SsdOnlyValue,
+    /// Home copies with a lifetime, by its end.
+    Lifetime,
+    /// Those of them that can be written to SSD.
+    LifetimeDemotion,
 }
 
-const QUEUES: [Queue; 8] = [
+const QUEUES: [Queue; 10] = [
     Queue::Surplus,
     Queue::CleanHome,
     Queue::DirtyHome,
@@ -43,6 +47,8 @@ const QUEUES: [Queue; 8] = [
     Queue::Admission,
     Queue::Ssd,
     Queue::SsdOnlyValue,
+    Queue::Lifetime,
+    Queue::LifetimeDemotion,
 ];
 
 const NOT_QUEUED: Timestamp = Timestamp::MAX;
@@ -61,7 +67,9 @@ impl Queue {
             Self::DirtyHome => is_unpinned && span.is_dirty(),
             Self::MemoryOnlyHome => is_unpinned && span.is_memory_only_home(),
             Self::Admission if options.ssd_admission == BlockOrder::Lru => false,
-            Self::Demotion | Self::Admission => {
+            Self::Lifetime | Self::LifetimeDemotion if !span.has_lifetime() => false,
+            Self::Lifetime => return span.lifetime_end,
+            Self::Demotion | Self::Admission | Self::LifetimeDemotion => {
                 span.is_dirty()
                     && span.ssd == SsdState::Absent
                     && !extent.is_covered
@@ -85,7 +93,9 @@ impl Queue {
                 Timestamp(u64::from(span.reuse.admission_rank) << 56 | !span.last_use.0 >> 8)
             }
             Self::Ssd => options.get_eviction_time(span),
-            Self::DirtyHome | Self::MemoryOnlyHome if options.ssd_bytes == 0 => {
+            Self::DirtyHome | Self::MemoryOnlyHome
+                if options.ssd_bytes == 0 || span.has_lifetime() =>
+            {
                 options.get_eviction_time(span)
             }
             _ => span.last_use,
@@ -100,6 +110,7 @@ pub(crate) struct QueuePositions {
     rank: u32,
     /// Set while the extent counts towards a tenant.
     tenant_index: Option<u32>,
+    lifetime_bytes: u64,
     held_bytes: u64,
     charged_bytes: u64,
     bookkeeping_bytes: u64,
@@ -111,6 +122,7 @@ impl Default for QueuePositions {
             times: [NOT_QUEUED; QUEUES.len()],
             rank: 0,
             tenant_index: None,
+            lifetime_bytes: 0,
             held_bytes: 0,
             charged_bytes: 0,
             bookkeeping_bytes: 0,
@@ -126,6 +138,8 @@ struct TenantQueues {
     tenant: Option<TenantId>,
     /// Home and SSD copies, each block counted once.
     held_bytes: u64,
+    /// Those of them with a lifetime.
+    lifetime_bytes: u64,
     /// `held_bytes` plus the bookkeeping of those copies.
     charged_bytes: u64,
     /// [`crate::bookkeeping::Bookkeeping::ssd_only_bytes`].
@@ -138,6 +152,11 @@ impl TenantQueues {
     fn set_held_bytes(&mut self, positions: &mut QueuePositions, bytes: u64) {
         let old_bytes = std::mem::replace(&mut positions.held_bytes, bytes);
         self.held_bytes = self.held_bytes + bytes - old_bytes;
+    }
+
+    fn set_lifetime_bytes(&mut self, positions: &mut QueuePositions, bytes: u64) {
+        let old_bytes = std::mem::replace(&mut positions.lifetime_bytes, bytes);
+        self.lifetime_bytes = self.lifetime_bytes + bytes - old_bytes;
     }
 
     fn set_bookkeeping_bytes(&mut self, positions: &mut QueuePositions, bytes: u64) {
@@ -185,8 +204,8 @@ impl Candidate {
 /// is at least an equal share, is not lowered by tenants with little data, and never includes the
 /// largest tenant, so a lone tenant has plain LRU.
 pub(crate) struct Queues {
-    /// Added to the protection of a share under learned eviction, so that no lifetime outweighs it.
-    pub max_lifetime: Duration,
+    /// Added to the protection of a share under learned eviction, so that no learned time outweighs it.
+    pub max_retention_time: Duration,
     options: StoreOptions,
     tenants: Slab<TenantQueues>,
     index_by_tenant: FxHashMap<Option<TenantId>, u32>,
@@ -199,7 +218,7 @@ impl Queues {
     pub fn new(options: StoreOptions) -> Self {
         Self {
             options,
-            max_lifetime: Duration::ZERO,
+            max_retention_time: Duration::ZERO,
             tenants: Slab::new(),
             index_by_tenant: FxHashMap::default(),
             charged_bytes: 0,
@@ -211,12 +230,19 @@ impl Queues {
         (self.tenants.iter()).map(|(_, queues)| (queues.tenant, queues.held_bytes))
     }
 
+    pub fn list_lifetime_bytes(&self) -> impl Iterator<Item = (TenantId, u64)> {
+        (self.tenants.iter())
+            .filter(|(_, queues)| queues.lifetime_bytes > 0)
+            .filter_map(|(_, queues)| Some((queues.tenant?, queues.lifetime_bytes)))
+    }
+
     /// Restores the invariant after a change to the extent's spans.
     pub fn enqueue_extent<P>(&mut self, id: ExtentId, extent: &mut Extent<P>) {
-        let held_bytes = (extent.iter_spans())
-            .filter(|(_, span)| span.is_home())
-            .map(|(blocks, span)| span.count_bytes(&blocks))
-            .sum();
+        let (mut held_bytes, mut lifetime_bytes) = (0, 0);
+        for (blocks, span) in extent.iter_spans().filter(|(_, span)| span.is_home()) {
+            held_bytes += span.count_bytes(&blocks);
+            lifetime_bytes += span.count_bytes(&blocks) * u64::from(span.has_lifetime());
+        }
         let positions = &mut extent.queue_positions;
         let tenant_index = *positions.tenant_index.get_or_insert_with(|| {
             positions.rank = !extent.start;
@@ -230,6 +256,7 @@ impl Queues {
         self.set_charged_bytes(tenant_index, positions, charged_bytes);
         let queues = &mut self.tenants[tenant_index as usize];
         queues.set_held_bytes(positions, held_bytes);
+        queues.set_lifetime_bytes(positions, lifetime_bytes);
         queues.set_bookkeeping_bytes(positions, extent.bookkeeping.ssd_only_bytes);
         for queue in QUEUES {
             let get_time = |span| queue.get_time(span, extent, &self.options);
@@ -251,6 +278,7 @@ impl Queues {
             queues.move_entry(queue, id, positions, NOT_QUEUED);
         }
         queues.set_held_bytes(positions, 0);
+        queues.set_lifetime_bytes(positions, 0);
         queues.set_bookkeeping_bytes(positions, 0);
         queues.extent_count -= 1;
         if queues.extent_count == 0 {
@@ -280,7 +308,9 @@ impl Queues {
                     (time, blocks, span)
                 })
                 .min_by_key(|(time, blocks, _)| match queue {
-                    Queue::Demotion | Queue::Admission => (*time, blocks.start),
+                    Queue::Demotion | Queue::Admission | Queue::LifetimeDemotion => {
+                        (*time, blocks.start)
+                    }
                     _ => (*time, !blocks.start),
                 })?;
             if time == queued_time {
@@ -310,7 +340,7 @@ impl Queues {
         };
         let mut protection = self.options.share_protection;
         if self.options.eviction == BlockOrder::Learned && !protection.is_zero() {
-            protection = protection.saturating_add(self.max_lifetime);
+            protection = protection.saturating_add(self.max_retention_time);
         }
         move |queues| match get_bytes(queues) * total_bytes < squared_bytes {
             true => protection,

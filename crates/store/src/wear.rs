@@ -20,8 +20,19 @@ const WINDOW_INTERVALS: usize = INTERVALS_PER_DAY + 1;
 const WRITES_PER_EXCESS_BYTE: f64 = 0.5;
 /// An interval's writes are spread evenly, and may be ahead of that by this share of it.
 const PACING_LEAD: f64 = 0.05;
+/// Blocks with a lifetime get at least this share of the mean rate, and so cannot spend the peak's writes at night.
+const LIFETIME_WRITE_SHARE: f64 = 0.25;
 /// The history is saved this many times for each budget.
 const SAVES_PER_BUDGET: u64 = 1024;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WritePriority {
+    Normal,
+    /// Has [`LIFETIME_WRITE_SHARE`] where the plan has less.
+    Lifetime,
+    /// Ignores the plan.
+    Drain,
+}
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Interval {
@@ -95,18 +106,22 @@ impl WearBudget {
         self.presaved_bytes = self.presaved_bytes.saturating_sub(byte_count);
     }
 
-    /// Returns how many bytes of a write of `byte_count` may begin now. A worker that `is_draining`
-    /// ignores the plan.
-    pub fn limit_write(&self, now: Timestamp, byte_count: u64, is_draining: bool) -> u64 {
-        if self.daily_bytes.is_none() {
+    /// Returns how many bytes of a write of `byte_count` may begin now.
+    pub fn limit_write(&self, now: Timestamp, byte_count: u64, priority: WritePriority) -> u64 {
+        let Some(daily_bytes) = self.daily_bytes else {
             return byte_count;
-        }
-        let (limit, share) = match is_draining {
-            true => (self.available_bytes, 1.0),
-            false => (
-                self.planned_bytes,
-                (self.get_progress(now) + PACING_LEAD).min(1.0),
-            ),
+        };
+        let paced_share = (self.get_progress(now) + PACING_LEAD).min(1.0);
+        let (limit, share) = match priority {
+            WritePriority::Normal => (self.planned_bytes, paced_share),
+            WritePriority::Lifetime => {
+                let min_bytes = LIFETIME_WRITE_SHARE * daily_bytes as f64 / WINDOW_INTERVALS as f64;
+                (
+                    self.planned_bytes.max(min_bytes).min(self.available_bytes),
+                    paced_share,
+                )
+            }
+            WritePriority::Drain => (self.available_bytes, 1.0),
         };
         match (limit * share - self.history.current.written_bytes) as u64 {
             // Waiting for the whole write keeps its blocks in consecutive slots.

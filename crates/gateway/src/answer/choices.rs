@@ -7,7 +7,7 @@ use kvfleet_model::ModelConfig;
 use kvfleet_protocol::StreamPosition;
 use serde_json::{Map, Value};
 
-use super::events::{AnswerEvent, Content, Usage, get_finish_reason_name};
+use super::events::{AnswerEvent, Content, LIFETIME_KEY, Usage, get_finish_reason_name};
 use super::{
     AnswerFormat, AnswerHead, EMPTY_COMMENT, EventId, EventIdWriter, end_event, write_error_event,
 };
@@ -274,6 +274,9 @@ fn write_usage(usage: &Usage, output: &mut Vec<u8>) {
             write_integer(value, output);
             output.push(b'}');
         }
+    }
+    if let Some(lifetime) = usage.lifetime {
+        write_field(LIFETIME_KEY, lifetime, output);
     }
     output.push(b'}');
 }

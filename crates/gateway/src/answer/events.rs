@@ -9,12 +9,14 @@ use serde_json::{Map, Value};
 use super::deltas::DeltaQueue;
 use super::text::{AnswerText, StopReason};
 use crate::parsing::RequestOptions;
+use crate::requests::GrantedLifetime;
 use crate::tokenizer::Tokenizer;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Completion {
     pub finish_reason: FinishReason,
     pub cached_tokens: u32,
+    pub lifetime: Option<GrantedLifetime>,
     /// The last token met a stop condition of the client.
     pub is_stopped_by_client: bool,
 }
@@ -55,6 +57,8 @@ pub(super) struct ChoiceEnd {
     reasoning_tokens: Option<u32>,
 }
 
+pub(super) const LIFETIME_KEY: &str = "cache_lifetime";
+
 /// The totals of a response so far.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Usage {
@@ -62,6 +66,8 @@ pub(crate) struct Usage {
     pub completion_tokens: u32,
     /// The prompt tokens that were computed for none of the finished choices.
     pub cached_tokens: u32,
+    /// The longest prefix that a finished choice was granted.
+    pub lifetime: Option<GrantedLifetime>,
     /// Present if the engine has a reasoning parser.
     pub reasoning_tokens: Option<u32>,
     /// That of the choice that ended last.
@@ -75,6 +81,7 @@ impl Usage {
             prompt_tokens,
             completion_tokens: 0,
             cached_tokens: prompt_tokens,
+            lifetime: None,
             reasoning_tokens: None,
             finish_reason: FinishReason::Stop,
             open_choice_count: choice_count,
@@ -86,12 +93,26 @@ impl Usage {
         self.open_choice_count == 0
     }
 
+    /// Returns the tokens that were computed and have a lifetime, which providers call written.
+    pub(super) fn count_written_tokens(&self) -> u32 {
+        (self.lifetime.unwrap_or_default().tokens).saturating_sub(self.cached_tokens)
+    }
+
+    /// Returns the usage `object` of an API with any granted lifetime.
+    pub(super) fn add_lifetime(&self, mut object: Value) -> Value {
+        if let Some(lifetime) = self.lifetime {
+            object[LIFETIME_KEY] = serde_json::json!(lifetime);
+        }
+        object
+    }
+
     pub(super) fn count_event(&mut self, token_count: usize, event: &AnswerEvent<'_>) {
         self.completion_tokens += token_count as u32;
         if let Some(end) = &event.end {
             self.open_choice_count -= 1;
             self.finish_reason = end.completion.finish_reason;
             self.cached_tokens = self.cached_tokens.min(end.completion.cached_tokens);
+            self.lifetime = self.lifetime.max(end.completion.lifetime);
             if let Some(count) = end.reasoning_tokens {
                 *self.reasoning_tokens.get_or_insert(0) += count;
             }

@@ -145,10 +145,24 @@ fn parse_input(call: &Item) -> Option<Map<String, Value>> {
 
 /// Anthropic's three counts of input tokens add up to the prompt.
 fn build_usage(usage: &Usage) -> Value {
-    json!({
-        "input_tokens": usage.prompt_tokens - usage.cached_tokens,
-        "cache_creation_input_tokens": 0,
+    // `pool.max_idle_age` can make a lifetime shorter than either of Anthropic's.
+    let (five_minute_tokens, one_hour_tokens) = match usage.lifetime.unwrap_or_default().seconds {
+        ..300 => (0, 0),
+        300..3600 => (usage.count_written_tokens(), 0),
+        3600.. => (0, usage.count_written_tokens()),
+    };
+    let created_tokens = five_minute_tokens + one_hour_tokens;
+    let mut object = json!({
+        "input_tokens": usage.prompt_tokens - usage.cached_tokens - created_tokens,
+        "cache_creation_input_tokens": created_tokens,
         "cache_read_input_tokens": usage.cached_tokens,
         "output_tokens": usage.completion_tokens,
-    })
+    });
+    if usage.lifetime.is_some() {
+        object["cache_creation"] = json!({
+            "ephemeral_5m_input_tokens": five_minute_tokens,
+            "ephemeral_1h_input_tokens": one_hour_tokens,
+        });
+    }
+    usage.add_lifetime(object)
 }

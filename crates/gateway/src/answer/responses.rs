@@ -115,6 +115,7 @@ impl AnswerFormat for ResponsesFormat {
         let status = match event.end.as_ref().map(|end| end.completion.finish_reason) {
             None => IN_PROGRESS,
             Some(FinishReason::Stop) => COMPLETED,
+            Some(_) if self.options.is_prewarm => COMPLETED,
             Some(FinishReason::Length) => INCOMPLETE,
         };
         if !self.options.is_streaming {
@@ -384,11 +385,14 @@ fn build_part(item: &Item) -> Option<Value> {
 }
 
 fn build_usage(usage: &Usage) -> Value {
-    json!({
+    usage.add_lifetime(json!({
         "input_tokens": usage.prompt_tokens,
-        "input_tokens_details": {"cached_tokens": usage.cached_tokens, "cache_write_tokens": 0},
+        "input_tokens_details": {
+            "cached_tokens": usage.cached_tokens,
+            "cache_write_tokens": usage.count_written_tokens(),
+        },
         "output_tokens": usage.completion_tokens,
         "output_tokens_details": {"reasoning_tokens": usage.reasoning_tokens.unwrap_or(0)},
         "total_tokens": usage.prompt_tokens + usage.completion_tokens,
-    })
+    }))
 }

@@ -39,6 +39,7 @@ fn write_deltas(api: Api, is_streaming: bool, deltas: &[(usize, Value)]) -> Stri
         assert!(queues[index].record_tokens(1));
         token_counts[index] += 1;
         let completion = delta["finish_reason"].as_str().map(|reason| Completion {
+            lifetime: None,
             finish_reason: match reason {
                 "length" => FinishReason::Length,
                 _ => FinishReason::Stop,

@@ -111,6 +111,9 @@ pub(super) struct Fields {
     pub cache_salt: Option<String>,
     pub prompt_cache_retention: Option<String>,
     pub prompt_cache_options: Option<Map<String, Value>>,
+    /// The longest lifetime in the parts of the request that an adapter has taken.
+    #[serde(skip)]
+    pub marked_lifetime: Option<std::time::Duration>,
     pub priority: Option<i64>,
 
     pub messages: Option<Vec<Message>>,

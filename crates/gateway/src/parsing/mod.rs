@@ -234,6 +234,13 @@ impl ParsedRequest {
             };
             return Ok((options, input));
         }
+        let tools = fields.tools.iter().flatten().filter_map(Value::as_object);
+        let lifetime = cache_options::find_marked_lifetime(
+            &mut tools.chain(fields.messages.iter().flatten()),
+        )?;
+        if lifetime > options.lifetime {
+            Arc::make_mut(&mut options).lifetime = lifetime;
+        }
         let conversation = convert_chat_fields(fields, &options, config)?;
         if conversation.variables["add_generation_prompt"] == false {
             let role = (conversation.messages.last()).and_then(|message| message["role"].as_str());

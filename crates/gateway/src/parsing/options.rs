@@ -2,14 +2,17 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kvfleet_config::{ApiConfig, Config};
 use kvfleet_model::{EngineKind, ModelConfig};
-use kvfleet_protocol::{CachePolicy, CacheScope, OutputLimits, SamplingParameters, TenantId};
+use kvfleet_protocol::{
+    CacheHints, CacheLifetime, CachePolicy, CacheScope, OutputLimits, SamplingParameters, TenantId,
+};
 use serde::{Deserialize, Serialize};
 
 use super::answer_format::needs_engine_format;
-use super::cache_options::parse_cache_policy;
+use super::cache_options::{find_marked_lifetime, get_options_lifetime, parse_cache_policy};
 use super::fields::{Fields, StopStrings};
 use crate::api::{Api, Operation};
 use crate::error::ApiError;
@@ -33,6 +36,7 @@ pub(crate) struct SavedOptions {
     priority: i64,
     salt: u64,
     cache_policy: CachePolicy,
+    is_prewarm: bool,
     is_engine_formatted: bool,
     echoed_fields: Arc<str>,
     primary_eos_token_id: Option<u32>,
@@ -50,6 +54,7 @@ impl SavedOptions {
             priority: self.priority,
             salt: self.salt,
             cache_policy: self.cache_policy,
+            is_prewarm: self.is_prewarm,
             is_engine_formatted: self.is_engine_formatted,
             echoed_fields: self.echoed_fields,
             primary_eos_token_id: self.primary_eos_token_id,
@@ -77,6 +82,10 @@ pub(crate) struct RequestOptions {
     salt: u64,
     /// A limit on the cached tokens is 0 until the prompt is tokenized.
     pub cache_policy: CachePolicy,
+    /// The longest that the request asks for. Those of a chat's messages count once it is rendered.
+    pub(super) lifetime: Option<Duration>,
+    /// No token is generated. `limits` allow one, because plans need that.
+    pub is_prewarm: bool,
     /// A background response always is, so that any client can stream it later.
     pub is_streaming: bool,
     pub is_background: bool,
@@ -122,11 +131,6 @@ impl RequestOptions {
             max_tokens_field.unwrap_or("max_tokens"),
             fields.min_tokens.unwrap_or(0),
         );
-        if max_tokens == 0 {
-            return Err(ApiError::reject_value(format!(
-                "`{field}` is 0, but must be at least 1"
-            )));
-        }
         if min_tokens > max_tokens {
             return Err(ApiError::reject_value(format!(
                 "`min_tokens` is {min_tokens}, but must be at most `{field}`, which is {max_tokens}"
@@ -151,6 +155,12 @@ impl RequestOptions {
             last_prompt_ids: last_prompt_ids.into(),
             ..validate_text_options(fields, &config.api)?
         };
+        let cache_options = fields.prompt_cache_options.as_ref();
+        let prewarm = cache_options.and_then(|options| options.get("prewarm"));
+        let is_prewarm = max_tokens == 0 || prewarm.is_some_and(|value| value == true);
+        let lifetime = find_marked_lifetime(&mut std::iter::once(&fields.other_fields))?
+            .max(fields.marked_lifetime)
+            .max(get_options_lifetime(cache_options));
         let mut options = Self {
             limits: OutputLimits {
                 max_tokens,
@@ -164,11 +174,13 @@ impl RequestOptions {
                 fields.prompt_cache_retention.as_deref(),
                 fields.prompt_cache_options.as_ref(),
             )?,
+            lifetime,
+            is_prewarm,
             api,
             operation,
             choice_count,
             sampling: validate_sampling(fields, &text.stop_token_ids, config)?,
-            is_engine_formatted: needs_engine_format(fields, api, config)?,
+            is_engine_formatted: needs_engine_format(fields, api, config)? && !is_prewarm,
             answer_format: None,
             echoed_fields: Arc::default(),
             stored_input: None,
@@ -186,6 +198,9 @@ impl RequestOptions {
                 && stream_options.continuous_usage_stats == Some(true),
             returns_token_ids: fields.return_token_ids == Some(true),
         };
+        if is_prewarm {
+            (options.limits.max_tokens, options.limits.min_tokens) = (1, 0);
+        }
         if operation != Operation::Generate {
             // A client seldom gives its `cache_salt` here, so a deletion would miss the cached ids.
             options.cache_policy.max_cached_tokens = Some(0);
@@ -202,6 +217,7 @@ impl RequestOptions {
             priority: self.priority,
             salt: self.salt,
             cache_policy: self.cache_policy,
+            is_prewarm: self.is_prewarm,
             is_engine_formatted: self.is_engine_formatted,
             echoed_fields: self.echoed_fields.clone(),
             primary_eos_token_id: self.primary_eos_token_id,
@@ -216,6 +232,19 @@ impl RequestOptions {
         match self.api {
             Api::Completions => "prompt",
             _ => "messages",
+        }
+    }
+
+    /// `prompt_tokens` and `cache_policy` must be final.
+    pub fn get_cache_hints(&self, prompt_tokens: u32, block_tokens: u32) -> CacheHints {
+        let block_count =
+            self.cache_policy.max_cached_tokens.unwrap_or(prompt_tokens) / block_tokens;
+        CacheHints {
+            lifetime: (self.lifetime).map(|duration| CacheLifetime {
+                block_count,
+                duration,
+            }),
+            is_prewarm: self.is_prewarm,
         }
     }
 

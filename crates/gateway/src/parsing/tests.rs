@@ -311,7 +311,10 @@ fn errors_name_the_field_or_the_limit() {
             "`structured_outputs`",
         ),
         (r#"{"prompt":"a","logprobs":0}"#, "`logprobs`"),
-        (r#"{"prompt":"a","max_tokens":0}"#, "`max_tokens` is 0"),
+        (
+            r#"{"prompt":"a","max_tokens":0,"min_tokens":1}"#,
+            "`min_tokens` is 1",
+        ),
         (r#"{"prompt":"a","max_tokens":-1}"#, "`max_tokens`"),
         (r#"{"prompt":"a","max_tokens":1048576}"#, "1048576"),
         (r#"{"prompt":"a","min_tokens":17}"#, "`min_tokens` is 17"),

@@ -1,6 +1,6 @@
 //! A started attempt: prefill completion and token relay.
 
-use kvfleet_protocol::{AttemptId, Message, NodeId, Timestamp, TokenBatch, TokenRun};
+use kvfleet_protocol::{AttemptId, FinishReason, Message, NodeId, Timestamp, TokenBatch, TokenRun};
 
 use super::RequestManager;
 use super::request::Phase;
@@ -34,6 +34,12 @@ impl<C> RequestManager<C> {
         if std::mem::take(&mut request.attempt.participants[index].is_pending) {
             request.count_reported_prefill(computed_tokens);
             if !request.attempt.has_pending_participant() {
+                request.record_granted_lifetime();
+                if request.submission.prompt.cache_hints.is_prewarm {
+                    request.delivery.advance(now, 0);
+                    let event = QueuedEvent::Completed(0, FinishReason::Length);
+                    return self.finish_request(now, slot, event);
+                }
                 let decode_worker = request.attempt.participants[0].worker;
                 self.open_lease(now, slot, true);
                 self.send_to_worker(now, decode_worker, Message::Activate(attempt));

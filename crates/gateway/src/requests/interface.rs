@@ -162,6 +162,13 @@ impl Failure {
     }
 }
 
+/// The prompt's first `tokens` stay cached for `seconds`. Responses have it as `usage.cache_lifetime`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+pub struct GrantedLifetime {
+    pub tokens: u32,
+    pub seconds: u32,
+}
+
 /// A request yields `Refused`, or `Admitted`, any number of `Tokens`, then `Completed` or `Failed`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RequestEvent<'a> {
@@ -179,6 +186,8 @@ pub enum RequestEvent<'a> {
         finish_reason: FinishReason,
         /// Prompt tokens minus those computed for this request.
         cached_tokens: u32,
+        /// Present if the request asked for a lifetime.
+        lifetime: Option<GrantedLifetime>,
         /// More than 1 if the request moved to other workers after admission.
         started_attempt_count: u32,
     },

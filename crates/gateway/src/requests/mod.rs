@@ -182,6 +182,7 @@ impl<C> RequestManager<C> {
             *prompt = Arc::new(Prompt {
                 namespace: Namespace::default(),
                 cache_policy: prompt.cache_policy,
+                cache_hints: Default::default(),
                 request_nonce: prompt.request_nonce,
                 owner: Default::default(),
                 log_position: None,

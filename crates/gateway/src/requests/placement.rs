@@ -70,6 +70,7 @@ impl<C> RequestManager<C> {
                 .limits
                 .subtract_tokens(request.attempt.offset)
                 .apply_stop_condition(submission.has_stop_condition),
+            cache_hints: prompt.cache_hints,
             first_token_budget,
             deadline_after: request.get_failure_time() - now,
             is_admitted: request.is_admitted(),

@@ -1,13 +1,13 @@
 //! The state of one open request.
 
-use kvfleet_protocol::{AttemptId, Chain, NodeId, Precedence, StreamKey, Timestamp};
+use kvfleet_protocol::{AttemptId, CacheLifetime, Chain, NodeId, Precedence, StreamKey, Timestamp};
 use smallvec::SmallVec;
 
 use super::attempt::Attempt;
 use super::client_retries::compute_fingerprint;
 use super::leases::LeaseState;
 use super::playout::Delivery;
-use super::{Refusal, Submission, subtract_delivery_margin};
+use super::{GrantedLifetime, Refusal, Submission, subtract_delivery_margin};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
@@ -71,6 +71,8 @@ pub(super) struct AttemptHistory {
     computed_tokens: u32,
     /// What attempts have computed beyond their plans, because fetches failed.
     unplanned_tokens: u32,
+    /// That of the last attempt whose prefill has finished.
+    granted_lifetime: CacheLifetime,
     /// The cached tokens of the request that began the answer, if that was another one.
     pub leased_cached_tokens: Option<u32>,
 }
@@ -186,6 +188,24 @@ impl<C> Request<C> {
                 .computed_tokens
                 .saturating_add(self.history.unplanned_tokens),
         )
+    }
+
+    pub fn record_granted_lifetime(&mut self) {
+        let plan = (self.attempt.placement.as_ref()).and_then(|placement| placement.plan.as_ref());
+        self.history.granted_lifetime = plan
+            .and_then(|plan| plan.history.lifetime)
+            .unwrap_or_default();
+    }
+
+    /// Returns `None` unless the request asked for a lifetime.
+    pub fn get_granted_lifetime(&self) -> Option<GrantedLifetime> {
+        let granted = self.history.granted_lifetime;
+        (self.submission.prompt.cache_hints.lifetime).map(|_| GrantedLifetime {
+            tokens: granted
+                .block_count
+                .saturating_mul(self.submission.block_tokens),
+            seconds: granted.duration.as_secs() as u32,
+        })
     }
 
     /// Accounts for the `token_count` tokens that one prefill worker of the live attempt has computed.

@@ -27,7 +27,7 @@ impl OutcomeSummary {
         targets: LatencyTargets,
     ) {
         let first_token_after = request.delivery.first_at - request.submission.arrived_at;
-        let interval_count = request.output.len() as u32 - 1;
+        let interval_count = request.output.len().saturating_sub(1) as u32;
         let is_good = first_token_after <= targets.first_token
             && request.delivery.last_at - request.delivery.first_at
                 <= targets.token_interval * interval_count

@@ -160,6 +160,7 @@ impl<C> RequestTable<C> {
                 tokens: &request.output[start..],
                 finish_reason,
                 cached_tokens: request.get_cached_tokens(),
+                lifetime: request.get_granted_lifetime(),
                 started_attempt_count: request.history.started_attempt_count,
             },
             QueuedEvent::Refused(refusal, retry_after) => RequestEvent::Refused {

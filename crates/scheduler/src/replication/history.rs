@@ -48,6 +48,7 @@ impl HistoryTable {
                 use_count: entry.use_count,
                 reused_block_count,
                 idle_for: now - entry.used_at,
+                lifetime: None,
             })
         });
         history.unwrap_or_default()

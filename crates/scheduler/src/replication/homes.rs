@@ -12,7 +12,7 @@ use crate::index::ChainLookup;
 use crate::table::ShardedTable;
 
 /// After a request's first token, the time for its homes to fetch and report their stripes.
-const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
+pub(super) const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum StripeState {

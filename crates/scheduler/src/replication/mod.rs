@@ -9,6 +9,7 @@ mod demand;
 mod history;
 mod homes;
 mod layout;
+mod lifetimes;
 mod placement;
 mod repair;
 mod storage;
@@ -36,13 +37,14 @@ use demand::DemandTracker;
 pub(crate) use history::HistoryTable;
 use homes::{HomeDirectory, Stripe, StripeState, Stripes};
 use layout::LayoutSelector;
+use lifetimes::LifetimeQuotas;
 use placement::Placement;
 use repair::RepairScan;
 
 /// Participants keep their copies until the homes have theirs and the index lists them.
 const SURPLUS_KEEP_FOR: Duration = Duration::from_secs(2);
 const HOT_SURPLUS_KEEP_FOR: Duration = Duration::from_secs(15);
-/// Longer than nearly every answer takes to decode.
+/// Longer than nearly every answer takes to decode. A prewarm keeps its copy in DRAM as long.
 const MIGRATION_COPY_KEEP_FOR: Duration = Duration::from_secs(30);
 /// Far longer than a gateway takes to admit or cancel a plan.
 const PREPARED_PLAN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -54,8 +56,9 @@ struct PreparedPlan {
     block_bytes: f64,
     chain: Chain,
     owner: BlockOwner,
-    /// `None` under LRU, and for a resumed request, which is no further turn.
-    history: Option<ChainHistory>,
+    history: ChainHistory,
+    /// False under LRU, and for a resumed request, which is no further turn.
+    is_counted_turn: bool,
     stripes: Stripes,
     /// Each with the number of `sources` that it tries.
     copies: SmallVec<[(WorkerIndex, BlockRange, Retention, usize); 8]>,
@@ -130,6 +133,7 @@ pub struct Pool {
     demand: DemandTracker,
     histories: HistoryTable,
     has_learned_order: bool,
+    lifetimes: LifetimeQuotas,
     replicator: Replicator,
     repair: RepairScan,
     /// By the hash of the attempt.
@@ -148,6 +152,7 @@ impl Pool {
             histories: HistoryTable::default(),
             has_learned_order: [config.get_eviction_order(), config.get_admission_order()]
                 .contains(&BlockOrder::Learned),
+            lifetimes: LifetimeQuotas::new(config),
             replicator: Replicator::new(seed),
             repair: RepairScan::default(),
             prepared_plans: ShardedTable::default(),
@@ -163,6 +168,7 @@ impl Pool {
         profile: &WorkerProfile,
     ) {
         self.placement.add_worker(worker, location, profile);
+        self.lifetimes.add_worker(worker, profile);
         self.demand.record_link_rate(profile.link_bytes_per_second);
     }
 
@@ -187,6 +193,7 @@ impl Pool {
         report: &WorkerReport,
         state: &WorkerState,
     ) {
+        self.lifetimes.handle_load(worker, &report.load);
         (self.demand).record_link_rate(report.load.rates.map(|rates| rates.egress as f64));
         self.placement
             .handle_report(now.as_secs_f64(), worker, report, state);
@@ -208,12 +215,18 @@ impl Pool {
             // A worker was removed after the decision, so its reservation will fail.
             return;
         };
-        let participants = [prefill, decode];
+        // The decode worker of a prewarm gets no block.
+        let is_prewarm = request.cache_hints.is_prewarm;
+        let participants = [prefill, if is_prewarm { prefill } else { decode }];
+        let sources = assignments.into_iter().rev().skip(is_prewarm.into());
+        let sources: SmallVec<_> = sources.map(|assignment| assignment.worker).collect();
         let demand = self
             .demand
             .record_request(now, &request.chain, lookup, prices.block_bytes);
         let is_hot = self.replicator.observe_demand(now, request, &demand, true);
-        let keep_for = if is_hot {
+        let keep_for = if is_prewarm {
+            MIGRATION_COPY_KEEP_FOR
+        } else if is_hot {
             HOT_SURPLUS_KEEP_FOR
         } else {
             SURPLUS_KEEP_FOR
@@ -222,8 +235,25 @@ impl Pool {
             assignment.retention = Retention::Surplus { keep_for };
             assignment.home_ranges.clear();
         }
-        let stripes =
+        let mut stripes =
             self.assign_homes(now, request, lookup, demand.is_branch, participants, prices);
+        if is_prewarm {
+            stripes.retain(|stripe| stripe.state != StripeState::Duplicate);
+        }
+        self.handle_cancelled(request.attempt);
+        let history = self.find_history(now, request);
+        let lifetime = (self.lifetimes).grant_lifetime(
+            now,
+            request,
+            prices.block_bytes as u64,
+            &stripes,
+            plan.predicted_first_token_after,
+        );
+        plan.history = ChainHistory {
+            lifetime,
+            ..history.unwrap_or_default()
+        };
+        let granted_end = lifetime.map_or(0, |lifetime| lifetime.block_count);
         let mut copies = SmallVec::new();
         for Stripe {
             blocks,
@@ -234,9 +264,12 @@ impl Pool {
             let Some(home) = workers.get_active_id(*worker) else {
                 continue;
             };
+            // The index may be stale, so the home of a granted block gets sources too.
+            let needs_order = matches!(state, StripeState::New | StripeState::Duplicate)
+                || blocks.start < granted_end;
             match state {
-                StripeState::New | StripeState::Duplicate if !keep_as_home(plan, home, blocks) => {
-                    copies.push((*worker, blocks.clone(), Retention::Home, 2));
+                _ if needs_order && !keep_as_home(plan, is_prewarm, home, blocks) => {
+                    copies.push((*worker, blocks.clone(), Retention::Home, sources.len()));
                 }
                 // A home that is not read, because other copies are, would otherwise be evicted.
                 StripeState::Stored(_) if demand.is_refresh_due && !is_read_by_plan(plan, home) => {
@@ -245,25 +278,28 @@ impl Pool {
                 _ => {}
             }
             // A migration needs a copy that does not fail with the decode worker.
-            if home == plan.decode.worker && !is_hot && *state != StripeState::Duplicate {
+            if home == plan.decode.worker
+                && !is_hot
+                && !is_prewarm
+                && *state != StripeState::Duplicate
+            {
                 let keep_for = request.deadline_after.min(MIGRATION_COPY_KEEP_FOR);
                 copies.push((prefill, blocks.clone(), Retention::Surplus { keep_for }, 1));
             }
         }
-        let sources = [&plan.decode].into_iter().chain(plan.prefill.last());
         let prepared = Box::new(PreparedPlan {
             attempt: request.attempt,
             expires_at: now + PREPARED_PLAN_TIMEOUT,
             block_bytes: prices.block_bytes,
             chain: request.chain.clone(),
             owner: request.get_owner(),
-            history: self.find_history(now, request),
+            history: plan.history,
+            is_counted_turn: history.is_some(),
             stripes,
             copies,
-            sources: sources.map(|assignment| assignment.worker).collect(),
+            sources,
             first_token_after: plan.predicted_first_token_after,
         });
-        self.take_prepared_plan(request.attempt);
         self.prepared_plans.insert_expiring(
             hash_identifier(request.attempt),
             Some(prepared),
@@ -338,15 +374,14 @@ impl Pool {
                 prepared.block_bytes,
                 step,
                 retention,
-                (
-                    prepared.owner,
-                    Duration::ZERO,
-                    prepared.history.unwrap_or_default(),
-                ),
+                (prepared.owner, Duration::ZERO, prepared.history),
             );
         }
-        if let Some(history) = prepared.history {
-            self.histories.record_request(now, &prepared.chain, history);
+        if let Some(lifetime) = prepared.history.lifetime {
+            self.lifetimes.record_prefix(now, &prepared.chain, lifetime);
+        }
+        if prepared.is_counted_turn {
+            (self.histories).record_request(now, &prepared.chain, prepared.history);
         }
         for stripe in &prepared.stripes {
             if stripe.state == StripeState::New {
@@ -367,7 +402,9 @@ impl Pool {
     }
 
     pub fn handle_cancelled(&mut self, attempt: AttemptId) {
-        self.take_prepared_plan(attempt);
+        if let Some(prepared) = self.take_prepared_plan(attempt) {
+            self.lifetimes.cancel_grant(attempt, &prepared.stripes);
+        }
     }
 
     /// Another scheduler's plan. That scheduler orders its copies; this one only follows the
@@ -407,9 +444,9 @@ impl Pool {
 }
 
 /// Returns whether `home` is a participant that obtains all of `blocks`, and marks them if so.
-fn keep_as_home(plan: &mut Plan, home: NodeId, blocks: &BlockRange) -> bool {
-    let mut assignments = plan.prefill.iter_mut().chain([&mut plan.decode]);
-    assignments
+fn keep_as_home(plan: &mut Plan, is_prewarm: bool, home: NodeId, blocks: &BlockRange) -> bool {
+    (plan.prefill.iter_mut())
+        .chain((!is_prewarm).then_some(&mut plan.decode))
         .find(|assignment| assignment.worker == home && blocks.end <= assignment.block_count)
         .map(|assignment| assignment.home_ranges.push(blocks.clone()))
         .is_some()

@@ -46,7 +46,7 @@ pub(crate) struct ReuseState {
 
 impl ReuseState {
     /// Returns how long after their last use the blocks are worth their space.
-    pub fn get_lifetime(self) -> Duration {
+    pub fn get_retention_time(self) -> Duration {
         get_bin_start(self.kept_bin_count.into())
     }
 
@@ -109,7 +109,7 @@ impl ReuseModel {
         state.admission_rank = value.admission_rank;
     }
 
-    pub fn get_max_lifetime(&self) -> Duration {
+    pub fn get_max_retention_time(&self) -> Duration {
         let bin_counts = self.values.iter().map(|value| value.count_kept_bins(0));
         get_bin_start(bin_counts.max().unwrap_or(0).into())
     }

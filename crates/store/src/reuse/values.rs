@@ -1,4 +1,4 @@
-//! Turns the probabilities of reuse into lifetimes and an order of admission.
+//! Turns the probabilities of reuse into retention times and an order of admission.
 
 use std::array::from_fn;
 use std::ops::Range;

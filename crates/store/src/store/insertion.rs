@@ -67,7 +67,10 @@ impl<P: Payload> Store<P> {
         }
         let mut new_bytes = self.sum_bytes(payloads);
         let mut resident_extent_ranges = ExtentRanges::new();
-        for ExtentRange { id, blocks } in self.use_extent_ranges(now, chain, &blocks) {
+        // An answer extends its chain seconds after its request has counted the hits on the prefix.
+        for ExtentRange { id, blocks } in
+            self.refresh_extent_ranges(now, chain, &blocks, first_index)
+        {
             for (blocks, span) in self.table.get(id).iter_spans_in(blocks) {
                 if span.is_in_dram() {
                     new_bytes -= self.sum_bytes(slice_payloads(&blocks));

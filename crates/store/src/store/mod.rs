@@ -8,6 +8,7 @@ mod drive_loss;
 mod eviction;
 mod handover;
 mod insertion;
+mod lifetimes;
 mod removal;
 mod scrub;
 mod ssd_transfers;
@@ -273,12 +274,13 @@ impl<P: Payload> Store<P> {
         }
     }
 
-    /// Removes unpinned copies: surplus ones, and with `includes_home` those of every tier.
+    /// Removes unpinned copies: surplus ones, and with `includes_home` those of every tier that
+    /// have no lifetime.
     pub fn remove(&mut self, chain: &[BlockKey], blocks: BlockRange, includes_home: bool) {
         let used_bytes = self.ssd_space.get_used_bytes();
         for extent_range in self.find_extent_ranges_in(chain, &blocks) {
             self.update_spans(&extent_range, |span| {
-                if includes_home {
+                if includes_home && !span.has_lifetime() {
                     span.remove_unless_pinned();
                 } else if span.pin_count == 0 && span.dram == DramState::Surplus {
                     span.dram = DramState::Absent;
@@ -332,6 +334,7 @@ impl<P: Payload> Store<P> {
         load.ssd_drive_writes_per_day = (self.iter_drive_statuses(now))
             .map(|drive| drive.drive_writes_per_day as f32)
             .fold(0.0, f32::max);
+        load.lifetimes = self.measure_lifetime_usage();
         load.ssd_used_bytes = self.ssd_space.get_used_bytes();
         load.ssd_usable_bytes = self.ssd_space.get_usable_bytes();
     }
@@ -378,9 +381,27 @@ impl<P: Payload> Store<P> {
         chain: &[BlockKey],
         blocks: &BlockRange,
     ) -> ExtentRanges {
+        self.refresh_extent_ranges(now, chain, blocks, 0)
+    }
+
+    /// The same, but only the uses from `first_hit_index` on count as hits.
+    fn refresh_extent_ranges(
+        &mut self,
+        now: Timestamp,
+        chain: &[BlockKey],
+        blocks: &BlockRange,
+        first_hit_index: u32,
+    ) -> ExtentRanges {
         let extent_ranges = self.table.find_extent_ranges(chain, blocks.end);
         for extent_range in &extent_ranges {
-            self.count_hits(now, extent_range);
+            let blocks = extent_range.blocks.start.max(first_hit_index)..extent_range.blocks.end;
+            self.count_hits(
+                now,
+                &ExtentRange {
+                    blocks,
+                    ..*extent_range
+                },
+            );
             let extent = self.table.get_mut(extent_range.id);
             extent.refresh_prefix(now, extent_range.blocks.end);
         }

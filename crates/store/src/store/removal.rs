@@ -17,6 +17,7 @@ impl<P: Payload> Store<P> {
     /// Removes the unpinned blocks that are transient, or have been idle for `max_idle_age`. The
     /// first call also corrects the times of a disk whose clock was ahead.
     pub fn expire_blocks(&mut self, now: Timestamp) {
+        self.end_lifetimes(now);
         while self.accounting.transient_bytes > 0
             && let Some(surplus) = self.peek_queue(Queue::Surplus)
             && surplus.time == Timestamp::ZERO

@@ -15,6 +15,7 @@ use crate::pin::Pin;
 use crate::queues::{Candidate, Queue};
 use crate::ssd_space::{SsdSpace, compute_slot_bytes, count_slots};
 use crate::table::ExtentRange;
+use crate::wear::WritePriority;
 
 /// Demotion keeps this fraction of DRAM free or evictable without loss, surplus copies included.
 const HEADROOM_SHARE: f64 = 0.05;
@@ -189,7 +190,8 @@ impl<P: Payload> Store<P> {
     ///
     /// While the SSD has free space every idle home copy is due. After that copies are due only
     /// shortly before DRAM needs their space, so that the tiers hold different blocks, or when
-    /// the worker `is_draining`. No write exceeds the wear budget.
+    /// the worker `is_draining`. Copies with a lifetime are due at once, and go first. No write
+    /// exceeds the wear budget.
     pub fn begin_demotion(
         &mut self,
         now: Timestamp,
@@ -216,7 +218,13 @@ impl<P: Payload> Store<P> {
         let model_bytes = self.options.block_bytes;
         let spare_bytes =
             self.ssd_space.get_usable_bytes() / (model_bytes * SLOTS_PER_SPARE_SLOT) * model_bytes;
-        let is_urgent = is_draining || self.is_headroom_low();
+        let lifetime_candidate = self.find_unwritten_lifetime();
+        let priority = match lifetime_candidate {
+            _ if is_draining => WritePriority::Drain,
+            Some(_) => WritePriority::Lifetime,
+            None => WritePriority::Normal,
+        };
+        let is_urgent = priority != WritePriority::Normal || self.is_headroom_low();
         let free_bytes = self.ssd_space.get_free_bytes();
         if !is_urgent && free_bytes <= 2 * spare_bytes {
             return None;
@@ -224,11 +232,11 @@ impl<P: Payload> Store<P> {
         let is_selective = self.options.ssd_admission == BlockOrder::Learned
             && self.overflow.loss_share > MAX_UNSELECTED_LOSS_SHARE
             && is_urgent;
-        let candidate = self.peek_queue(if is_selective {
-            Queue::Admission
-        } else {
-            Queue::Demotion
-        })?;
+        let queue = match is_selective {
+            true => Queue::Admission,
+            false => Queue::Demotion,
+        };
+        let candidate = lifetime_candidate.or_else(|| self.peek_queue(queue))?;
         let slot_bytes = compute_slot_bytes(candidate.span.block_bytes, model_bytes);
         let charged_bytes = self.options.get_charged_slot_bytes(slot_bytes);
         let has_free_slot = free_bytes >= 2 * spare_bytes + charged_bytes;
@@ -240,7 +248,7 @@ impl<P: Payload> Store<P> {
             .clamp(1, count_blocks(&extent_range.blocks).into());
         let limits = self.drives.iter_writable(now).filter_map(|(index, drive)| {
             let byte_count =
-                (drive.wear).limit_write(now, block_count * u64::from(slot_bytes), is_draining);
+                (drive.wear).limit_write(now, block_count * u64::from(slot_bytes), priority);
             Some((index, byte_count / u64::from(slot_bytes) * charged_bytes))
                 .filter(|limit| limit.1 > 0)
         });

@@ -85,7 +85,7 @@ impl<P: Payload> Store<P> {
             return;
         };
         if model.update_values(now, self.overflow.evicted_age) {
-            self.queues.max_lifetime = model.get_max_lifetime();
+            self.queues.max_retention_time = model.get_max_retention_time();
             if self.unranked_ids.is_empty() {
                 self.unranked_ids = 0..self.table.extents.capacity() as ExtentId;
             }

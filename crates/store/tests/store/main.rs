@@ -7,6 +7,7 @@ mod disk;
 mod drives;
 mod interleavings;
 mod learned_order;
+mod lifetimes;
 mod model;
 mod operations;
 mod purge;

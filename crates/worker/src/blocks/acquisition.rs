@@ -246,6 +246,7 @@ impl Acquisition {
             store.retain(used_at, chain, range.clone(), Retention::Home);
         }
         store.apply_history(chain, options.blocks.clone(), options.history);
+        store.extend_lifetime(now, chain, options.blocks.clone(), options.history.lifetime);
     }
 
     /// Returns the missing blocks that `chain` has too.

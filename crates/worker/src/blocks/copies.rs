@@ -66,7 +66,15 @@ impl Copies {
                 let used_at = now - idle_for;
                 for step in [step].into_iter().chain(further_steps) {
                     (storage.store).retain(used_at, &chain, step.blocks.clone(), retention);
-                    if step.sources.is_empty() || !self.can_start_copy(storage) {
+                    (storage.store).extend_lifetime(
+                        now,
+                        &chain,
+                        step.blocks.clone(),
+                        history.lifetime,
+                    );
+                    // The quota of lifetimes bounds their copies, which a client has been promised.
+                    let is_promised = history.lifetime.is_some() && !storage.is_closed();
+                    if step.sources.is_empty() || !(is_promised || self.can_start_copy(storage)) {
                         continue;
                     }
                     let needs_dram =

@@ -124,6 +124,7 @@ impl<E: ProcessEngine> Collector for WorkerCollector<E> {
         #[rustfmt::skip]
         let gauges = [
             ("prefill_queue_tokens", "Prompt tokens that wait for compute", queued_tokens),
+            ("lifetime_bytes", "Home copies with a granted lifetime", load.lifetimes.as_ref().map_or(0, |usage| usage.total_bytes)),
             ("running_sequences", "Sequences in the decode batch", load.running_sequences.into()),
             ("running_context_tokens", "Context tokens in the decode batch", load.running_context_tokens),
             ("egress_backlog_bytes", "Block bytes that wait to be sent", load.egress_backlog_bytes),

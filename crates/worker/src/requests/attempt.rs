@@ -133,6 +133,11 @@ impl Attempt {
         (self.segment_index).map_or(&plan.decode, |index| &plan.prefill[index])
     }
 
+    /// Returns whether this is the decode worker of a request that ends with its prefill.
+    pub fn is_unused_decode(&self) -> bool {
+        self.segment_index.is_none() && self.reservation.prompt.cache_hints.is_prewarm
+    }
+
     pub fn is_last_segment(&self) -> bool {
         (self.segment_index).is_some_and(|index| index + 1 == self.reservation.plan.prefill.len())
     }
@@ -154,11 +159,15 @@ impl Attempt {
     pub fn create_acquisition_options(&self, now: Timestamp) -> AcquisitionOptions {
         let assignment = self.get_assignment();
         let last_segment = self.reservation.plan.prefill.last();
+        let (blocks, steps) = match self.is_unused_decode() {
+            true => (0..0, Vec::new()),
+            false => (0..assignment.block_count, assignment.fetches.clone()),
+        };
         AcquisitionOptions {
             request: Some(self.get_id().request),
             chain: self.reservation.prompt.chain.clone(),
-            blocks: 0..assignment.block_count,
-            steps: assignment.fetches.clone(),
+            blocks,
+            steps,
             fallback: match self.segment_index {
                 Some(_) => Fallback::Compute,
                 None => Fallback::Handoff(last_segment.map(|segment| segment.worker)),

@@ -275,6 +275,9 @@ impl DecodeRequests {
         else {
             return;
         };
+        if request.attempt.is_unused_decode() {
+            return;
+        }
         let blocks = &*context.blocks;
         let status = blocks.get_status(acquisition);
         let input = DecodeInput {

@@ -9,7 +9,7 @@ use super::{
     parse_object, wrap_function,
 };
 use crate::error::ApiError;
-use crate::parsing::cache_options::BREAKPOINT_KEY;
+use crate::parsing::cache_options::{BREAKPOINT_KEY, find_marked_lifetime};
 use crate::parsing::fields::{FieldTable, Fields, StopStrings, UNSUPPORTED_CAUSE, reject_fields};
 use crate::parsing::messages::strip_billing_header;
 use crate::parsing::reject_empty;
@@ -170,11 +170,13 @@ pub(in crate::parsing) fn adapt_request(
             "`{BREAKPOINT_KEY}` needs /v1/chat/completions or /v1/responses"
         )));
     }
+    let marked_lifetime = find_marked_lifetime(&mut std::iter::once(&body))?;
     let request: Request = deserialize_value("", body)?;
     if request.messages.is_empty() {
         return Err(reject_empty("messages"));
     }
     let mut fields: Fields = deserialize_value("", request.other_fields)?;
+    fields.marked_lifetime = marked_lifetime;
     fields.stop = request
         .stop_sequences
         .map(StopStrings::Many)

@@ -199,7 +199,7 @@ fn errors_of_a_response_name_its_fields() {
         ("previous_response_id", r#""resp_1""#, "response_store"),
         ("background", "true", "`background`"),
         ("truncation", r#""auto""#, "`truncation`"),
-        ("max_output_tokens", "0", "`max_output_tokens` is 0"),
+        ("max_output_tokens", "-1", "`max_output_tokens`"),
         ("temperature", r#""1""#, "`temperature`"),
         ("tools", r#"[{"type":"web_search"}]"#, "`tools[0]"),
         (

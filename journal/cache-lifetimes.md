@@ -1,0 +1,25 @@
+# Lifetimes and prewarms
+
+## Problem
+
+`prompt_cache_options.ttl` and `cache_control` were accepted and ignored, and `max_tokens: 0` got a 400. At rated load a document leaves the pool after 30 idle minutes.
+
+## Design
+
+These options were compared by reasoning, not by runs.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Who grants? | The scheduler, from the homes' reported bytes and its own grants of the last seconds. The plan carries the grant. | Asking each home is exact, but adds a round trip to up to 25 workers. A ledger in the scheduler alone forgets the quotas at a restart. |
+| What is a tenant's quota? | As much of a worker's share as the tenant leaves free | With a fixed share, a few tenants take everything. An equal share needs the number of tenants, and cannot be taken back. |
+| How does a grant respect the wear budget? | Unwritten blocks wait in DRAM, where their bytes are limited too. The promise then holds at any write rate. | Reserving writes needs the budget's plan in the scheduler. |
+| Which tokens? | The whole cached prompt, with the longest lifetime of the request | Locating each marker renders a chat once more for each. A lifetime is a minimum, so covering more is valid. |
+| Is a renewal free? | Yes: the scheduler remembers the ends of granted prefixes. After a failover, a renewal needs room once. | A tenant at its quota could otherwise keep no document. |
+| How does a prewarm skip decode? | It has an ordinary plan for one token. The decode worker holds a reservation and fetches nothing, and the gateway ends the request with its prefill. | Discarding one token moves the whole prompt to a decode engine. A plan without a decode worker would be a second case in every booking. |
+
+Orders with a lifetime are never dropped for a backlog. They are still lost if the scheduler fails between its plan and the admission, and a lifetime is not saved on disk.
+
+## Checks
+
+The simulator's check that a granted prefix hits first failed for 4 requests in 200 s on 2+3 workers. With ten times the SSD read rate none fails, which fits
+the planner's rule of computing blocks again if their read is too slow. So a lifetime promises that the blocks stay, and not that a plan reads them.
