@@ -256,3 +256,71 @@ fn an_alias_is_listed_and_shares_the_blocks_of_its_model() {
     );
     assert_eq!(complete_as("other").status, 404);
 }
+
+#[test]
+fn a_share_and_a_rollback_apply_at_one_gateway_and_survive_a_restart_of_the_control_plane() {
+    let cluster = TestCluster::start(&[
+        "--prefill=2",
+        "--decode=2",
+        "--gateways=1",
+        "--schedulers=2",
+    ]);
+    let client = Client::new(cluster.get_gateway_url(0));
+    let _workers = ["prefill-1", "decode-1"].map(|name| switch_version(&cluster, name, &[]));
+    // The first scheduler learns the rules only through the gateway.
+    let url = cluster.get_process("scheduler-1")["admin_url"]
+        .as_str()
+        .unwrap();
+    let run_command = |arguments: &str| {
+        let output = Command::new(BINARY)
+            .args(arguments.split(' '))
+            .args(["--url", url])
+            .output()
+            .unwrap();
+        output
+            .status
+            .success()
+            .then(|| String::from_utf8(output.stdout).unwrap())
+    };
+    let wait_for_share = |expected: usize| {
+        wait_until("the new version gets its share of 8 sessions", || {
+            let mut count = 0;
+            for _ in 0..8 {
+                let reply = client
+                    .send("POST", COMPLETIONS, r#"{"prompt": [1], "max_tokens": 1}"#)
+                    .ok()
+                    .filter(|reply| reply.status == 200)?;
+                count += usize::from(reply.read_json(200)["system_fingerprint"] == VERSION);
+            }
+            (count == expected).then_some(())
+        })
+    };
+    wait_for_share(4);
+    assert_eq!(run_command("traffic kvfleet-sim@v3 --roll-back"), None);
+    run_command("traffic kvfleet-sim@v2 --share 25%").unwrap();
+    wait_for_share(2);
+    let status = run_command("status").unwrap();
+    let row = status
+        .lines()
+        .find(|line| line.starts_with("kvfleet-sim@v2"));
+    assert_eq!(
+        Vec::from_iter(row.unwrap().split_whitespace().take(4)),
+        ["kvfleet-sim@v2", "1+1", "25.0%", "25.0%"]
+    );
+
+    let names = ["scheduler-0", "scheduler-1", "gateway-0"];
+    for name in names {
+        kill_node(&cluster, name);
+    }
+    let _nodes = names.map(|name| restart_node(&cluster, name));
+    wait_for_share(2);
+    wait_until("the metrics have the share", || {
+        fetch_admin_page(&cluster, "scheduler-0", "/metrics")
+            .contains("kvfleet_scheduler_deployment_share{deployment=\"kvfleet-sim@v2\"} 0.25\n")
+            .then_some(())
+    });
+    run_command("traffic kvfleet-sim@v2 --roll-back").unwrap();
+    wait_for_share(0);
+    kill_node(&cluster, "decode-0");
+    wait_for_share(8);
+}

@@ -108,6 +108,8 @@ pub enum Message {
         /// The scheduler's gateways, each of which dials the worker.
         gateway_count: usize,
         authority: RoleAuthority,
+        /// The worker's deployment takes no requests, and another version of its model does.
+        is_superseded: bool,
     },
     /// The shortest time between the stream's reports, once its snapshot is complete.
     ReportInterval(Duration),

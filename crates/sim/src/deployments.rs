@@ -74,7 +74,7 @@ impl<E: PayloadMode> Deployments<E> {
                 model,
                 ..config.clone()
             };
-            let deployment = config.model.get_deployment();
+            let deployment = config.get_deployment();
             SimulatedDeployment {
                 engine: E::create_engine(&config.model),
                 id: deployment.get_id(),

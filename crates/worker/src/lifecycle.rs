@@ -12,6 +12,8 @@ use crate::engine::EngineLoad;
 const MIN_DRAIN_TIME: Duration = Duration::from_millis(100);
 /// After a drain has returned its requests, other workers get this long to finish their fetches.
 const FINAL_FETCH_TIMEOUT: Duration = Duration::from_millis(500);
+/// The answers of a superseded version cannot move, so its last workers drain for at least this long.
+const SUPERSEDED_DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 /// Work may take this many times its expected time, plus `worker.engine_timeout`, before the
 /// engine counts as hung.
 const ENGINE_SLOWDOWN_LIMIT: u32 = 4;
@@ -40,6 +42,8 @@ pub(crate) struct Lifecycle {
     drain_timeout: Duration,
     engine_timeout: Duration,
     drain: DrainState,
+    /// As a scheduler last said.
+    pub is_superseded: bool,
     is_engine_available: bool,
     engine_progress: EngineProgress,
     /// When the engine last showed progress or had no work.
@@ -52,6 +56,7 @@ impl Lifecycle {
             drain_timeout: config.worker.drain_timeout,
             engine_timeout: config.worker.engine_timeout,
             drain: DrainState::Serving,
+            is_superseded: false,
             is_engine_available: true,
             engine_progress: EngineProgress::Load(EngineLoad::default()),
             engine_progress_at: now,
@@ -85,9 +90,14 @@ impl Lifecycle {
         }
     }
 
+    fn get_drain_timeout(&self) -> Duration {
+        self.drain_timeout
+            .max(SUPERSEDED_DRAIN_TIMEOUT * u32::from(self.is_superseded))
+    }
+
     /// Returns whether the remaining requests must move to other workers.
     pub fn is_request_return_due(&self, now: Timestamp) -> bool {
-        matches!(self.drain, DrainState::Draining { started_at } | DrainState::Decommissioning { started_at } if now >= started_at + self.drain_timeout)
+        matches!(self.drain, DrainState::Draining { started_at } | DrainState::Decommissioning { started_at } if now >= started_at + self.get_drain_timeout())
     }
 
     /// Returns true once, when the process may exit. `is_idle` says that nothing would be lost.
@@ -96,7 +106,7 @@ impl Lifecycle {
             return false;
         };
         let is_drained = (now >= started_at + MIN_DRAIN_TIME && is_idle())
-            || now >= started_at + self.drain_timeout + FINAL_FETCH_TIMEOUT;
+            || now >= started_at + self.get_drain_timeout() + FINAL_FETCH_TIMEOUT;
         if is_drained {
             self.drain = DrainState::Drained;
         }

@@ -510,9 +510,11 @@ impl<E: Engine> Worker<E> {
         if let Message::FleetSize {
             gateway_count,
             authority,
+            is_superseded,
             ..
         } = message
         {
+            self.lifecycle.is_superseded = is_superseded;
             self.startup.record_gateway_count(now, gateway_count);
             self.role.set_scheduler_authority(scheduler, authority);
         }

@@ -18,6 +18,8 @@ use crate::versions::{VersionInput, VersionShare, compute_shares};
 pub(super) struct DeploymentControl {
     pub roles: RoleObserver,
     pub authority: RoleAuthority,
+    /// It takes no requests, and another version of its model does.
+    pub is_superseded: bool,
     pub last_planned_at: Timestamp,
     pub traffic: TrafficHistory,
     totals: TrafficSummary,
@@ -73,6 +75,7 @@ impl Scheduler {
                 .or_insert_with(|| DeploymentControl {
                     roles: RoleObserver::new(&self.config, index, now),
                     authority: RoleAuthority::default(),
+                    is_superseded: false,
                     last_planned_at: now,
                     traffic: TrafficHistory::new(now),
                     totals: TrafficSummary::default(),
@@ -168,6 +171,13 @@ impl Scheduler {
                     .entry(&entry.deployment.name)
                     .or_default()
                     .extend([(index, input)]);
+            }
+        }
+        for (index, entry) in deployments.iter() {
+            if let Some(control) = self.controls.get_mut(&entry.id) {
+                control.is_superseded = models
+                    .get(&*entry.deployment.name)
+                    .is_some_and(|(indices, _)| !indices.contains(&index));
             }
         }
         for (indices, inputs) in models.into_values() {

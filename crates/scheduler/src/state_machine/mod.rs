@@ -573,11 +573,10 @@ impl Scheduler {
             }
             (self.readiness).record_peer_worker_count(report.peer_worker_count);
             let deployment = fleet.get_deployments()[fleet.get_workers()[worker].deployment].id;
+            let control = self.controls.get(&deployment);
             let settings = StreamSettings {
-                authority: self
-                    .controls
-                    .get(&deployment)
-                    .map_or_else(RoleAuthority::default, |control| control.authority),
+                is_superseded: control.is_some_and(|control| control.is_superseded),
+                authority: control.map_or_else(RoleAuthority::default, |control| control.authority),
                 ..self.stream_settings
             };
             fleet.handle_report(now, worker, report, settings, telemetry, &mut self.outputs);

@@ -27,6 +27,7 @@ pub(super) struct StreamSettings {
     pub active_worker_count: u32,
     pub gateway_count: usize,
     pub authority: RoleAuthority,
+    pub is_superseded: bool,
 }
 
 /// Returns the shortest useful time between one worker's reports. A standby needs them only often
@@ -123,6 +124,7 @@ impl ReportStream {
                 active_worker_count: worker_count,
                 gateway_count,
                 authority,
+                is_superseded,
             } = settings;
             if std::mem::replace(&mut self.requested_interval, report_interval) != report_interval {
                 send(Message::ReportInterval(report_interval));
@@ -131,6 +133,7 @@ impl ReportStream {
                 worker_count,
                 gateway_count,
                 authority,
+                is_superseded,
             });
             send(Message::Ping(now.0));
         }

@@ -155,6 +155,7 @@ fn a_new_worker_is_healthy_once_the_gateways_have_connected_or_had_the_time_to()
     assert_eq!(list_health(&mut cluster, 100), [false, false]);
     for (worker, gateway_count) in [(0, 1), (1, 2)] {
         let message = Message::FleetSize {
+            is_superseded: false,
             worker_count: 2,
             gateway_count,
             authority: RoleAuthority::Standby,
