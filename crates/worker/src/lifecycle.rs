@@ -42,8 +42,8 @@ pub(crate) struct Lifecycle {
     drain_timeout: Duration,
     engine_timeout: Duration,
     drain: DrainState,
-    /// As a scheduler last said.
-    pub is_superseded: bool,
+    /// As of a scheduler's last ping.
+    pub has_superseded_answers: bool,
     is_engine_available: bool,
     engine_progress: EngineProgress,
     /// When the engine last showed progress or had no work.
@@ -56,7 +56,7 @@ impl Lifecycle {
             drain_timeout: config.worker.drain_timeout,
             engine_timeout: config.worker.engine_timeout,
             drain: DrainState::Serving,
-            is_superseded: false,
+            has_superseded_answers: false,
             is_engine_available: true,
             engine_progress: EngineProgress::Load(EngineLoad::default()),
             engine_progress_at: now,
@@ -92,7 +92,7 @@ impl Lifecycle {
 
     fn get_drain_timeout(&self) -> Duration {
         self.drain_timeout
-            .max(SUPERSEDED_DRAIN_TIMEOUT * u32::from(self.is_superseded))
+            .max(SUPERSEDED_DRAIN_TIMEOUT * u32::from(self.has_superseded_answers))
     }
 
     /// Returns whether the remaining requests must move to other workers.

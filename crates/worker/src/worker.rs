@@ -514,7 +514,7 @@ impl<E: Engine> Worker<E> {
             ..
         } = message
         {
-            self.lifecycle.is_superseded = is_superseded;
+            self.lifecycle.has_superseded_answers = is_superseded && self.requests.has_attempts();
             self.startup.record_gateway_count(now, gateway_count);
             self.role.set_scheduler_authority(scheduler, authority);
         }

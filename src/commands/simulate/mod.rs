@@ -30,7 +30,7 @@ const MAX_REAL_PAYLOAD_WORKERS: u32 = 100;
 const SEED_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The flags and groups of flags that `--seeds` replaces.
-const SCENARIO_FLAGS: [&str; 27] = [
+const SCENARIO_FLAGS: [&str; 26] = [
     "session_shares",
     "fixed_share",
     "independent_domains",
@@ -56,9 +56,17 @@ const SCENARIO_FLAGS: [&str; 27] = [
     "policies",
     "find",
     "Objective",
-    "WorkloadOptions",
     "ConfigArgs",
 ];
+
+/// Adds the workload's flags. Their clap group is empty, because [`WorkloadOptions`] flattens another struct.
+fn list_scenario_flags() -> Vec<clap::Id> {
+    let command = <WorkloadOptions as clap::Args>::augment_args(clap::Command::default());
+    let workload_flags = command.get_arguments().map(|flag| flag.get_id().clone());
+    workload_flags
+        .chain(SCENARIO_FLAGS.map(Into::into))
+        .collect()
+}
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -154,11 +162,11 @@ struct FaultArgs {
     restarts_per_minute: f64,
     /// Check the promises on one generated scenario for each seed. The seed chooses the cluster,
     /// the workload and the faults. A single seed prints its scenario and report
-    #[arg(long, value_name = "FIRST..END", value_parser = parse_seeds, conflicts_with_all = SCENARIO_FLAGS)]
+    #[arg(long, value_name = "FIRST..END", value_parser = parse_seeds, conflicts_with_all = list_scenario_flags())]
     seeds: Option<Range<u64>>,
     /// Check only the promises of deletion, under restarts, partitions and old or empty disks on
     /// workers and schedulers
-    #[arg(long, value_name = "FIRST..END", value_parser = parse_seeds, conflicts_with = "seeds", conflicts_with_all = SCENARIO_FLAGS)]
+    #[arg(long, value_name = "FIRST..END", value_parser = parse_seeds, conflicts_with = "seeds", conflicts_with_all = list_scenario_flags())]
     deletion_seeds: Option<Range<u64>>,
 }
 

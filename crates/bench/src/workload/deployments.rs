@@ -99,6 +99,10 @@ pub struct DeploymentOptions {
     /// Replace every worker with one of a new version, at even intervals
     #[arg(long, value_name = "START:DURATION")]
     pub rollout: Option<RolloutPeriod>,
+    /// Replace prefill workers ahead of decode workers, and slow down toward the end
+    #[arg(long, requires = "rollout")]
+    #[serde(default)]
+    pub taper_rollout: bool,
     /// From this time on, prefer the old version, and restore its workers at the same intervals
     #[arg(long, value_name = "TIME", requires = "rollout", value_parser = parse_run_time)]
     pub rollback: Option<Duration>,
@@ -221,7 +225,14 @@ impl DeploymentOptions {
                 1.0 - f64::from(count - 1 - index) / f64::from((count - 1).max(1))
             })
         };
+        // A taper lets the old version's sessions end on it, so a fleet at load 0.9 refuses none. It is off
+        // by default because Kubernetes replaces workers evenly. Use it above load 0.8 (journal/rollouts.md).
+        let taper = |progress: f64, delayed_share: f64, exponent| {
+            let share = f64::from(self.taper_rollout) * delayed_share;
+            (1.0 - share) * progress + share * progress.powi(exponent)
+        };
         let worker_indices = (list_progress(fleet.prefill_workers)
+            .map(|progress| taper(progress, 0.25, 12))
             .chain(list_progress(fleet.decode_workers)))
         .enumerate()
         .sorted_by(|left, right| left.1.total_cmp(&right.1))
@@ -231,7 +242,12 @@ impl DeploymentOptions {
         let interval = duration.saturating_sub(downtime) / last_position.max(1);
         let mut replacements: Vec<_> = (worker_indices.zip(0..))
             .map(|(worker_index, position)| Replacement {
-                at: start + interval * last_position.min(position),
+                at: start
+                    + (interval * last_position).mul_f64(taper(
+                        f64::from(last_position.min(position)) / f64::from(last_position.max(1)),
+                        0.3,
+                        6,
+                    )),
                 downtime,
                 worker_index,
                 is_upgrade: true,
