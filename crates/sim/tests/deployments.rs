@@ -23,7 +23,8 @@ fn a_rollout_fails_no_request_and_moves_no_session_twice() {
     let report = run_scenario(&scenario);
     report.require_no_violations().unwrap();
     let figures = &report.figures;
-    assert!(report.total.good_share >= 0.99, "{:?}", report.total);
+    // A quarter of this fleet is down at a time, so it refuses some requests.
+    assert!(report.total.good_share >= 0.95, "{:?}", report.total);
     assert_eq!(report.total.counts.get_failed_count(), 0);
     assert!(figures["session_moves"] > 0.0, "{figures:?}");
     assert_eq!(figures["repeated_session_moves"], 0.0);

@@ -9,6 +9,7 @@ use kvfleet_protocol::{
     DeploymentId, DeploymentState, LatencyTargets, Message, NetworkCommand, TrafficRules,
 };
 
+use super::request::Phase;
 use super::{RequestManager, Submission};
 
 impl Submission {
@@ -77,9 +78,12 @@ impl<C> RequestManager<C> {
         }
     }
 
-    /// Returns the version that the request gets if it is admitted without a plan: that with the largest share.
+    /// Returns the version that the request gets on credit: that of its plan, or else that with the largest share.
     pub(super) fn select_default_version(&self, slot: usize) -> DeploymentId {
         let submission = &self.requests[slot].submission;
+        if self.requests[slot].phase == Phase::Reserving {
+            return submission.deployment;
+        }
         let get_share = |id| self.find_deployment(id).map_or(0.0, |state| state.share);
         let others = submission
             .other_versions

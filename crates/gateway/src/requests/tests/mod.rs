@@ -10,6 +10,7 @@ mod migration;
 mod playout;
 mod silence;
 mod slow_peers;
+mod versions;
 
 use std::net::SocketAddr;
 

@@ -1,0 +1,76 @@
+//! Requests that offer several versions.
+
+use kvfleet_protocol::{Deployment, DeploymentId, DeploymentState, RejectionReason};
+
+use super::*;
+
+/// Submits `REQUEST` for the default version, for which the harness plans, and for another with all of the share and credit. Returns the other.
+fn submit_two_versions(harness: &mut Harness) -> DeploymentId {
+    let deployment = Deployment {
+        version: Some("other".to_owned()),
+        ..Deployment::default()
+    };
+    let id = deployment.get_id();
+    let state = DeploymentState {
+        deployment,
+        is_ready: true,
+        share: 1.0,
+        max_context_tokens: 0,
+    };
+    let credit = AdmissionCredit {
+        deployment: id,
+        prefill_tokens: u64::MAX,
+        decode_tokens: u64::MAX,
+        valid_for: AdmissionCredit::LIFETIME,
+        ..AdmissionCredit::default()
+    };
+    harness.receive(get_scheduler(0), Message::Deployments([state].into()));
+    harness.receive(get_scheduler(0), Message::Credit(credit.into()));
+    let mut submission = harness.create_submission(REQUEST);
+    submission.other_versions.push(PromptVersion {
+        deployment: id,
+        block_tokens: submission.block_tokens,
+        prompt: submission.prompt.clone(),
+    });
+    harness.manager.submit(harness.now, submission, ());
+    harness.collect_outputs();
+    id
+}
+
+fn get_admitted_version(harness: &Harness) -> DeploymentId {
+    assert_eq!(harness.events, [Observed::Admitted]);
+    let requests = &harness.manager.requests;
+    requests[requests.find_slot(REQUEST).unwrap()]
+        .submission
+        .deployment
+}
+
+#[test]
+fn a_late_plan_for_another_version_than_the_credited_one_reserves_nothing() {
+    let mut harness = Harness::new();
+    let expected = submit_two_versions(&mut harness);
+    harness.advance_milliseconds(40);
+    harness.receive_plan(0, get_attempt(1), 0);
+    assert_eq!(get_admitted_version(&harness), expected);
+    assert!(
+        harness
+            .find_recipients(|message| matches!(message, Message::Reserve(_)))
+            .is_empty()
+    );
+}
+
+#[test]
+fn credit_does_not_change_the_version_of_a_request_that_is_reserving_workers() {
+    let mut harness = Harness::new();
+    submit_two_versions(&mut harness);
+    credit::grant_credit(&mut harness, 0, 1, &[]);
+    harness.receive_plan(0, get_attempt(1), 0);
+    harness.receive(
+        get_decode(0),
+        Message::ReserveReply(get_attempt(1), Err(RejectionReason::WouldBeLate)),
+    );
+    harness.advance_milliseconds(28);
+    harness.receive_plan(0, get_attempt(2), 1);
+    harness.advance_milliseconds(15);
+    assert_eq!(get_admitted_version(&harness), DeploymentId::default());
+}
