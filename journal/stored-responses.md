@@ -17,7 +17,7 @@ cannot live in the pool. Gateways keep it in a directory or in S3, through `obje
 | Admission | The id has the prompt's length and the history's size. | Waiting for the read makes refusals late. |
 | `cache_salt` | A follow-up must repeat it. | Admission needs the scope before the read, and without the salt a deletion would miss the follow-up's blocks. |
 
-The local back end syncs nothing by default. With `with_fsync` it syncs writes but not deletions, so a deletion first writes an
+The local back end syncs nothing by default. With `with_fsync` it syncs writes but not deletions, so a deletion writes an
 empty object. It also hides the files of interrupted writes from listings; 19 kills of gateways left two, and expiry now removes them.
 
 A follow-up that waits for a dead store would hold reservations that other requests need. So a read may take only 2 s, and once a probe
@@ -51,15 +51,15 @@ header would not have fixed the same items when a client resends them.
 **Concurrent deletions failed.** With two of one response, 0.5% got a 502: the back end's automatic cleanup removed the directory that the
 other call still used. Only expiry removes directories now.
 
+**A response in progress could not be deleted.** It got a 404, and was stored afterwards. [Stream leases](stream-leases.md) has the fix.
+
+**Follow-ups with a slow store were priced as uncached.** With a mock S3, 8+12 workers and 54 requests/s, 100% completed at a latency of 0 ms, 99.7% at 25,
+98.8% at 60, and 94.5 and 95.3% at 100. A chain of 2 KB does not fit into an id, and a table of chains in the scheduler would take gigabytes. So the id has
+the first block's key, and the scheduler assumes that its holders have the whole previous prompt. That is too optimistic if only a shared start is cached.
+
+**Choices were priced as uncached.** They were submitted as estimates, only because those wait before they start. They are now held with their real keys.
+
 ## Open
 
-- A deletion cannot tell a response in progress from an unknown id, so it gives a 404 and the text is stored later. A tombstone for every
-  unknown id would let a client fill the store. A marker before the first event would add a write to the time to first token.
-  `a_response_can_be_deleted_while_it_streams` is the expected failure.
-- Two reads from a remote S3 will often exceed 20 ms. Follow-ups are then admitted as uncached prompts, which a loaded fleet refuses. The id
-  should also name the cached chain, in a form that the scheduler can look up. With a mock S3, 8+12 workers and 54 requests/s of
-  60,000 tokens, 100% completed at a latency of 0 ms, 99.7% at 25, 98.8% at 60, and 94.5 and 95.3% at 100, where resending completed 100%.
-  `a_follow_up_with_a_slow_store_read_is_admitted_as_cached` is the expected failure.
 - The default memory for bodies holds about 800 uploads of 240 KB that wait for their answers' ends.
-- The store has no metrics of its own, and `chaos` sends no stored responses.
-- `background: true` and `Last-Event-ID` are not built.
+- The store has no metrics of its own.

@@ -1,6 +1,11 @@
 """The gateway's Responses, Messages and tokenizer routes, compared with those of its engine."""
 
 import asyncio
+import itertools
+import json
+import os
+import signal
+import urllib.request
 from typing import Literal
 
 import agents
@@ -8,7 +13,7 @@ import anthropic
 import openai
 import pydantic
 import pytest
-from harness import MODEL, post_json, start_vllm_cluster
+from harness import MODEL, post_json, start_process, start_vllm_cluster
 from test_vllm_cluster import create_reasoning_tokenizer, get_plain_url
 from tool_calls import WEATHER_TOOL
 
@@ -33,13 +38,13 @@ FORMAT = {"type": "json_schema", "schema": Forecast.model_json_schema()}
 
 
 @pytest.fixture(scope="module")
-def urls(tmp_path_factory):
-    """Yield the URLs of the gateway and of an engine."""
+def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("vllm")
     with start_vllm_cluster(
         directory,
         *("--prefill=1", "--decode=1", "--schedulers=1", "--dram-capacity=400MB"),
         *("--set=requests.first_token_target=60s", "--set=requests.base_timeout=5m"),
+        "--gateways=3",
         cache_blocks=32,
         engine_flags=[
             "--max-model-len=1024",
@@ -50,7 +55,13 @@ def urls(tmp_path_factory):
             "--reasoning-parser=qwen3",
         ],
     ) as cluster:
-        yield cluster.get_url(), get_plain_url(cluster)
+        yield cluster
+
+
+@pytest.fixture
+def urls(cluster):
+    """Return the URLs of the first gateway and of an engine."""
+    return cluster.get_url(), get_plain_url(cluster)
 
 
 def summarize_response(url, is_streaming, options):
@@ -255,3 +266,62 @@ def test_a_prewarm_fills_the_pool_and_changes_no_answer(urls):
     assert first.usage.cache_read_input_tokens < granted_tokens
     actual, expected = (summarize_message(url, False, options) for url in urls)
     assert actual == expected
+
+
+def test_a_sampled_chat_resumes_after_its_gateway_is_killed(cluster):
+    urls = cluster.read_manifest()["gateway_urls"]
+    body = {
+        "messages": [QUESTION],
+        "stream": True,
+        "temperature": 1.5,
+        "max_tokens": 40,
+        "ignore_eos": True,
+        "logprobs": True,
+    }
+
+    def read_chunks(url, last_id=""):
+        request = urllib.request.Request(
+            f"{url}/v1/chat/completions",
+            json.dumps(body).encode(),
+            {"last-event-id": last_id},
+        )
+        with urllib.request.urlopen(request) as stream:
+            for line in stream:
+                if line.startswith(b"id: "):
+                    yield line[4:].strip(), json.loads(next(stream)[6:])
+
+    killed_stream = read_chunks(urls[1])
+    chunks = list(itertools.islice(killed_stream, 8))
+    os.kill(cluster.get_nodes("gateway")[1]["pid"], signal.SIGKILL)
+    chunks += read_chunks(urls[0], chunks[-1][0])
+    assert len(chunks) == body["max_tokens"]
+    assert list(read_chunks(urls[0], chunks[0][0])) == chunks[1:]
+
+
+def test_a_sampled_background_response_survives_its_worker_and_then_its_gateway(
+    cluster,
+):
+    """It must be the last test, because the restarted worker ends with it."""
+    client, _, killed_client = (
+        openai.OpenAI(base_url=f"{url}/v1", api_key="unused").responses
+        for url in cluster.read_manifest()["gateway_urls"]
+    )
+    stream = killed_client.create(
+        model=MODEL,
+        input=[QUESTION],
+        temperature=1.5,
+        max_output_tokens=100,
+        background=True,
+        stream=True,
+        extra_body={"ignore_eos": True},
+    )
+    events = list(itertools.islice(stream, 8))
+    (worker,) = cluster.get_nodes("decode")
+    os.kill(worker["pid"], signal.SIGKILL)
+    with start_process(worker["argv"], cluster.directory / "restarted.log"):
+        events += itertools.islice(stream, 40)
+        os.kill(cluster.get_nodes("gateway")[2]["pid"], signal.SIGKILL)
+        # From the first event, so that the lease must have the tokens of both attempts.
+        resumed = list(client.retrieve(events[0].response.id, stream=True))
+    assert resumed[: len(events)] == events
+    assert resumed[-1].response.usage.output_tokens == 100

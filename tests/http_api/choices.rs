@@ -59,14 +59,18 @@ fn sixteen_choices_share_one_prefill_and_survive_a_worker() {
 #[test]
 fn choices_that_do_not_all_fit_are_refused_before_any_prefill() {
     let (cluster, client) = start_cluster(&["hardware.decode_memory_tokens=8000"]);
-    let mut request = json!({"prompt": vec![7; 513], "n": 16, "max_tokens": 1000, "ignore_eos": true, "stream": true});
+    let mut request =
+        json!({"prompt": vec![8; 3000], "max_tokens": 2000, "ignore_eos": true, "stream": true});
+    let _open_stream = client.post(COMPLETIONS, &request);
+    let prefill_tokens = count_prefill_tokens(&cluster, 1);
+    request = json!({"prompt": vec![7; 513], "n": 5, "max_tokens": 1000, "ignore_eos": true, "stream": true});
     let reply = client
         .send("POST", COMPLETIONS, request.to_string())
         .unwrap();
     assert_eq!(reply.get_number("x-admitted-after-ms"), None);
     let status = reply.status;
     reply.read_error(status, "request_refused");
-    assert_eq!(count_prefill_tokens(&cluster, 1), 0);
+    assert_eq!(count_prefill_tokens(&cluster, 1), prefill_tokens);
 
     request["n"] = 1.into();
     assert_eq!(client.post(COMPLETIONS, &request).status, 200);
@@ -89,9 +93,7 @@ fn choices_share_blocks_that_they_do_not_cache() {
     }
 }
 
-/// Known issue: the status is 429, although no retry can succeed.
 #[test]
-#[should_panic(expected = "request_refused")]
 fn choices_that_exceed_the_decode_memory_of_the_fleet_are_an_invalid_request() {
     let (_cluster, mut client) = start_cluster(&["hardware.decode_memory_tokens=8000"]);
     // No credit covers this deadline, so only a scheduler can admit the choices.

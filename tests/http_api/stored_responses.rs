@@ -76,9 +76,7 @@ fn a_response_can_be_deleted_while_it_streams() {
     }
 }
 
-/// Known issue: the estimate of a follow-up has no block keys until its history is read.
 #[test]
-#[should_panic(expected = "request_refused")]
 fn a_follow_up_with_a_slow_store_read_is_admitted_as_cached() {
     let (cluster, mut client) = start_cluster(&["hardware.prefill_tokens_per_second=2000"]);
     let upload = json!({"input": " cat".repeat(8192), "max_output_tokens": 1});

@@ -22,8 +22,8 @@ use crate::mailbox::MailboxAddress;
 use crate::models::{ModelCatalog, ModelDiscovery, Tokenizers};
 use crate::monitoring::{GatewayStatus, REPORT_INTERVAL, Reporter};
 use crate::requests::{
-    DeletedScopes, DeletionOutcome, Failure, LeaseTask, Output, RequestEvent, RequestManager,
-    Submission,
+    CachedPrefix, DeletedScopes, DeletionOutcome, Failure, LeaseTask, Output, RequestEvent,
+    RequestManager, Submission,
 };
 
 /// The most inputs of one kind that are handled before the other kinds get a turn.
@@ -99,11 +99,16 @@ pub(crate) enum SubmitMode {
     /// The prompt is a placeholder for `token_count` tokens until [`OpenRequest::provide_prompt`].
     Estimate {
         token_count: u32,
+        cached_prefix: Option<CachedPrefix>,
     },
     /// It continues the answer of its lease.
     Attach(AttachCondition),
 }
 
+#[allow(
+    clippy::large_enum_variant,
+    reason = "the large variant is the usual one"
+)]
 enum Command {
     Submit(Submission, SubmitMode, RequestContext),
     ReleaseHold(RequestId),
@@ -532,6 +537,10 @@ impl Driver {
             self.has_started = self.has_started || (status.is_ready && !self.models.is_loading());
             status.is_ready &= self.has_started;
             *self.status.manager.lock() = status;
+            self.status
+                .deployments
+                .lock()
+                .clone_from(self.manager.get_deployments());
             // An early wake-up is harmless, so the timer is only reset to an earlier time.
             if let Some(timeout_at) = self.manager.poll_timeout()
                 && timer_at.is_none_or(|timer_at| timeout_at < timer_at)
@@ -592,9 +601,16 @@ impl Driver {
             Command::Submit(submission, SubmitMode::Prompt, context) => {
                 self.manager.submit(now, submission, context)
             }
-            Command::Submit(submission, SubmitMode::Estimate { token_count }, context) => {
+            Command::Submit(
+                submission,
+                SubmitMode::Estimate {
+                    token_count,
+                    cached_prefix,
+                },
+                context,
+            ) => {
                 self.manager
-                    .submit_estimate(now, submission, token_count, context);
+                    .submit_follow_up(now, submission, token_count, cached_prefix, context);
             }
             Command::ProvidePrompt(id, prompt, limits, timeout, stop_filter, deltas) => {
                 if let Some(context) = self.manager.find_context_mut(id) {

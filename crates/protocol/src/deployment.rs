@@ -30,6 +30,9 @@ pub struct LatencyTargets {
     pub token_interval: Duration,
 }
 
+/// The most choices of one request.
+pub const MAX_CHOICE_COUNT: u32 = 16;
+
 /// What a scheduler tells gateways of a deployment that has workers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DeploymentState {
@@ -40,6 +43,8 @@ pub struct DeploymentState {
     pub share: f32,
     /// The most tokens of one request that a worker of each role can hold, or 0 if unknown.
     pub max_context_tokens: u32,
+    /// The memory in tokens of the largest [`MAX_CHOICE_COUNT`] decode workers.
+    pub decode_memories: Vec<u64>,
 }
 
 /// An operator's choice for one version.

@@ -47,6 +47,10 @@ pub struct PlanRequest {
     /// have these keys, and none of `chain`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub estimate_chain: Option<Chain>,
+    /// Set for the estimate of a follow-up, whose only real key is the first. The holders of that block are
+    /// assumed to have this many blocks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub assumed_cached_blocks: Option<u32>,
     pub prompt_tokens: u32,
     pub limits: OutputLimits,
     #[serde(default, skip_serializing_if = "CacheHints::is_empty")]

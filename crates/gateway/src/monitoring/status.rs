@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 
 use http::StatusCode;
+use kvfleet_protocol::DeploymentState;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -30,6 +31,8 @@ impl GuardCount {
 pub(crate) struct GatewayStatus {
     /// Written by the driver after each of its turns.
     pub manager: Mutex<ManagerStatus>,
+    /// The same.
+    pub deployments: Mutex<Arc<[DeploymentState]>>,
     pub connections: GuardCount,
     /// Completion requests between their headers and the end of their response.
     pub active_requests: GuardCount,

@@ -81,14 +81,15 @@ pub(crate) fn parse_request(
         api = Api::Chat;
     }
     let token_ids = body.token_ids.as_ref().filter(|_| api == Api::Completions);
-    let options = Arc::new(RequestOptions::new(
+    let mut options = RequestOptions::new(
         fields,
         api,
         operation,
         config,
         context_limit,
         token_ids.map_or(&[], |token_ids| &token_ids.last_ids),
-    )?);
+    )?;
+    options.previous_id = request.storage.previous_id;
     if let Some(length) = fields.cache_salt.as_ref().map(|salt| salt.chars().count())
         && !(1..=MAX_CACHE_SALT_CHARACTERS).contains(&length)
     {
@@ -97,7 +98,7 @@ pub(crate) fn parse_request(
         )));
     }
     Ok(ParsedRequest {
-        options,
+        options: Arc::new(options),
         body,
         request,
     })

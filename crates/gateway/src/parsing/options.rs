@@ -7,7 +7,8 @@ use std::time::Duration;
 use kvfleet_config::{ApiConfig, Config};
 use kvfleet_model::{EngineKind, ModelConfig};
 use kvfleet_protocol::{
-    CacheHints, CacheLifetime, CachePolicy, CacheScope, OutputLimits, SamplingParameters, TenantId,
+    CacheHints, CacheLifetime, CachePolicy, CacheScope, MAX_CHOICE_COUNT, OutputLimits,
+    SamplingParameters, TenantId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -16,10 +17,9 @@ use super::cache_options::{find_marked_lifetime, get_options_lifetime, parse_cac
 use super::fields::{Fields, StopStrings};
 use crate::api::{Api, Operation};
 use crate::error::ApiError;
-use crate::storage::StoredInput;
+use crate::storage::{ResponseId, StoredInput};
 use crate::tokenizer::TextOptions;
 
-const MAX_CHOICE_COUNT: u32 = 16;
 /// Each stop string is compared at every byte of an answer.
 const MAX_STOP_STRING_COUNT: usize = 32;
 /// Up to this much of an answer is held back while it could be the start of a stop string.
@@ -104,6 +104,7 @@ pub(crate) struct RequestOptions {
     pub echoed_fields: Arc<str>,
     /// Present from then on if the response is stored.
     pub stored_input: Option<Arc<StoredInput>>,
+    pub previous_id: Option<ResponseId>,
     /// The role of a chat's last message, if the answer continues it instead of being the assistant's.
     pub continued_role: Option<String>,
     /// [`ApiConfig::primary_eos_token_id`], unless the request ignores it.
@@ -184,6 +185,7 @@ impl RequestOptions {
             answer_format: None,
             echoed_fields: Arc::default(),
             stored_input: None,
+            previous_id: None,
             continued_role: None,
             primary_eos_token_id: (config.api.primary_eos_token_id)
                 .filter(|_| fields.ignore_eos != Some(true)),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    CacheScope, DeploymentId, FinishReason, GatewayState, LeaseTerms, NetworkCommand, OutputLimits,
-    Prompt, RefusalReason, RequestId, Timestamp,
+    BlockKey, CacheScope, DeploymentId, FinishReason, GatewayState, LeaseTerms, NetworkCommand,
+    OutputLimits, Prompt, RefusalReason, RequestId, Timestamp,
 };
 use strum::IntoEnumIterator;
 
@@ -74,6 +74,13 @@ impl Submission {
     pub(super) fn count_prompt_tokens(&self) -> u32 {
         self.prompt.get_token_count(self.block_tokens)
     }
+}
+
+/// The prompt of the previous turn of a conversation, as far as a response id has room for it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct CachedPrefix {
+    pub first_key: BlockKey,
+    pub token_count: u32,
 }
 
 /// What a client knows of the first attempt of a request.

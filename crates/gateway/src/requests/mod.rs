@@ -167,8 +167,20 @@ impl<C> RequestManager<C> {
     pub fn submit_estimate(
         &mut self,
         now: Timestamp,
+        submission: Submission,
+        token_count: u32,
+        context: C,
+    ) {
+        self.submit_follow_up(now, submission, token_count, None, context);
+    }
+
+    /// Like [`Self::submit_estimate`], but `cached_prefix` counts as cached if its first block is.
+    pub fn submit_follow_up(
+        &mut self,
+        now: Timestamp,
         mut submission: Submission,
         token_count: u32,
+        cached_prefix: Option<CachedPrefix>,
         context: C,
     ) {
         for (prompt, block_tokens) in submission.iter_prompts_mut() {
@@ -178,7 +190,13 @@ impl<C> RequestManager<C> {
                 .map(|key| !u128::from_le_bytes(key.0))
                 .chain(std::iter::repeat_with(|| self.random.random()))
                 .take(block_count as usize)
-                .map(BlockKey::from_bits);
+                .map(BlockKey::from_bits)
+                .enumerate()
+                .map(|(index, key)| {
+                    cached_prefix
+                        .filter(|_| index == 0)
+                        .map_or(key, |prefix| prefix.first_key)
+                });
             *prompt = Arc::new(Prompt {
                 namespace: Namespace::default(),
                 cache_policy: prompt.cache_policy,
@@ -193,7 +211,12 @@ impl<C> RequestManager<C> {
                 engine_input: None,
             });
         }
-        self.open_request(now, submission, PromptState::Estimated, context);
+        self.open_request(
+            now,
+            submission,
+            PromptState::Estimated { cached_prefix },
+            context,
+        );
     }
 
     /// Replaces the estimate of an open request by its prompt and the limits and timeout that fit it.

@@ -63,7 +63,13 @@ impl<C> RequestManager<C> {
             chain: prompt.chain.clone(),
             estimate_chain: match &request.prompt_state {
                 PromptState::Exact { estimate_chain } => estimate_chain.clone(),
-                PromptState::Estimated => None,
+                PromptState::Estimated { .. } => None,
+            },
+            assumed_cached_blocks: match request.prompt_state {
+                PromptState::Estimated {
+                    cached_prefix: Some(prefix),
+                } => Some(prefix.token_count / submission.block_tokens),
+                _ => None,
             },
             prompt_tokens: prompt.get_token_count(submission.block_tokens),
             limits: submission
@@ -247,7 +253,9 @@ impl<C> RequestManager<C> {
             },
             has_stop_condition: request.submission.has_stop_condition,
             deadline_after,
-            is_admitted: request.is_admitted(),
+            // A worker would count the assumed blocks as work, since their keys are random.
+            is_admitted: placement.plan_request.assumed_cached_blocks.is_some()
+                || request.is_admitted(),
         };
         let timeout_at = if request.is_admitted() {
             let backoff_count = request.history.backoff_count;

@@ -7,7 +7,7 @@ use super::attempt::Attempt;
 use super::client_retries::compute_fingerprint;
 use super::leases::LeaseState;
 use super::playout::Delivery;
-use super::{GrantedLifetime, Refusal, Submission, subtract_delivery_margin};
+use super::{CachedPrefix, GrantedLifetime, Refusal, Submission, subtract_delivery_margin};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
@@ -45,7 +45,7 @@ pub(super) enum Admission {
 
 pub(super) enum PromptState {
     /// The submitted prompt is a placeholder of about the right length.
-    Estimated,
+    Estimated { cached_prefix: Option<CachedPrefix> },
     Exact {
         /// The chain of the placeholder that the prompt has replaced.
         estimate_chain: Option<Chain>,
@@ -148,7 +148,7 @@ impl<C> Request<C> {
     }
 
     pub fn is_estimate(&self) -> bool {
-        matches!(self.prompt_state, PromptState::Estimated)
+        matches!(self.prompt_state, PromptState::Estimated { .. })
     }
 
     /// Returns why the request has no workers, unless a scheduler gives a reason.

@@ -2,9 +2,11 @@
 
 use std::fmt;
 
-use kvfleet_protocol::{LeaseKind, LeaseTerms, StreamKey};
+use kvfleet_protocol::{BlockKey, LeaseKind, LeaseTerms, StreamKey};
 use sha2::{Digest, Sha256};
 use twox_hash::XxHash3_128;
+
+use crate::requests::CachedPrefix;
 
 /// The bits of [`ResponseId::secret`] that are a checksum of the tenant and the other fields.
 const CHECKSUM_MASK: u128 = u32::MAX as u128;
@@ -34,6 +36,8 @@ pub(crate) struct ResponseId {
     pub prompt_tokens: u32,
     /// About the size of its objects and of its ancestors' turns.
     pub byte_count: u32,
+    /// The key of the first block of its prompt, or 0 if that has none.
+    pub(super) first_key: u128,
 }
 
 impl ResponseId {
@@ -48,6 +52,13 @@ impl ResponseId {
     /// access check: the paths of the objects depend on the tenant.
     pub fn is_bound_to_tenant(self, tenant: &str) -> bool {
         self == self.bind_to_tenant(tenant, self.is_background())
+    }
+
+    pub fn get_cached_prefix(self) -> Option<CachedPrefix> {
+        (self.first_key != 0).then(|| CachedPrefix {
+            first_key: BlockKey(self.first_key.to_le_bytes()),
+            token_count: self.prompt_tokens,
+        })
     }
 
     pub fn is_background(self) -> bool {
@@ -82,6 +93,7 @@ impl ResponseId {
             expires_at: take_number(10)? as u64,
             prompt_tokens: take_number(8)? as u32,
             byte_count: take_number(8)? as u32,
+            first_key: take_number(32)?,
         };
         (id.to_string() == text).then_some(id)
     }
@@ -91,8 +103,13 @@ impl fmt::Display for ResponseId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "resp_{:016x}{:032x}{:010x}{:08x}{:08x}",
-            self.conversation, self.secret, self.expires_at, self.prompt_tokens, self.byte_count
+            "resp_{:016x}{:032x}{:010x}{:08x}{:08x}{:032x}",
+            self.conversation,
+            self.secret,
+            self.expires_at,
+            self.prompt_tokens,
+            self.byte_count,
+            self.first_key
         )
     }
 }

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use bytes::Bytes;
 use kvfleet_config::GatewayConfig;
+use kvfleet_protocol::BlockKey;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
@@ -85,7 +86,7 @@ impl ResponseStore {
         &self,
         stream_secret: u64,
         input: &StoredInput,
-        prompt_tokens: u32,
+        (prompt_tokens, first_key): (u32, Option<&BlockKey>),
         byte_count: usize,
     ) -> ResponseId {
         ResponseId {
@@ -94,6 +95,7 @@ impl ResponseStore {
             secret: u128::from(stream_secret) << 64 | u128::from(rand::random::<u64>()),
             expires_at: get_unix_time() + self.retention.as_secs(),
             prompt_tokens,
+            first_key: first_key.map_or(0, |key| u128::from_le_bytes(key.0)),
             byte_count: (input.history_bytes + byte_count)
                 .try_into()
                 .unwrap_or(u32::MAX),

@@ -75,6 +75,16 @@ impl ChainLookup {
         &self.holdings
     }
 
+    /// Lets each holder of the first block hold the first `block_count`, and drops all other holdings.
+    pub fn assume_prefix(&mut self, block_count: u32) {
+        self.runs.clear();
+        self.is_sampled = false;
+        self.holdings.retain(|holding| {
+            holding.blocks.end = block_count;
+            holding.blocks.start == 0 && block_count > 0
+        });
+    }
+
     /// Returns whether `get_holdings` may omit some.
     pub fn is_sampled(&self) -> bool {
         self.is_sampled

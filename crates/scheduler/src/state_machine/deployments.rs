@@ -199,6 +199,11 @@ impl Scheduler {
                 max_context_tokens: workers
                     .get_max_context_tokens(index, Role::Prefill)
                     .min(workers.get_max_context_tokens(index, Role::Decode)),
+                decode_memories: workers
+                    .iter_largest(index, Role::Decode)
+                    .take(kvfleet_protocol::MAX_CHOICE_COUNT as usize)
+                    .filter_map(|worker| self.fleet.get_session(worker).get_decode_memory_tokens())
+                    .collect(),
             }
         }));
         if states != self.deployment_states {

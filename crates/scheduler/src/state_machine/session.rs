@@ -79,6 +79,10 @@ impl Session {
         (percent < MAX_SLOW_SSD_PERCENT).then(|| percent.round() as u8)
     }
 
+    pub fn get_decode_memory_tokens(&self) -> Option<u64> {
+        Some(self.meter.as_ref()?.profile.decode_memory_tokens)
+    }
+
     pub fn get_max_context_tokens(&self) -> u32 {
         let token_count = match (self.role_status.role, &self.meter) {
             (Role::Prefill, _) => self.dram_tokens,

@@ -152,13 +152,20 @@ impl FleetTracker {
             &mut self.workers,
         );
         self.apply_changes();
-        Some(LocatedRequest::new(
+        let assumed_blocks = request
+            .assumed_cached_blocks
+            .map(|count| count.min(request.chain.len() as u32));
+        let mut located = LocatedRequest::new(
             request,
             deployment,
             received_at,
             excluded,
             &self.get_index().read(),
-        ))
+        );
+        if let Some(block_count) = assumed_blocks {
+            located.lookup.assume_prefix(block_count);
+        }
+        Some(located)
     }
 
     /// Returns the decision among those versions of `request` that have workers.

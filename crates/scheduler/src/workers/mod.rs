@@ -293,6 +293,16 @@ impl WorkerTable {
         (self.context_limits.range(range).next_back()).map_or(0, |limit| limit.2)
     }
 
+    /// Yields the workers of `role`, suspended ones included, the one with the longest context first.
+    pub fn iter_largest(
+        &self,
+        deployment: DeploymentIndex,
+        role: Role,
+    ) -> impl Iterator<Item = WorkerIndex> {
+        let range = (deployment, role, 1, 0)..=(deployment, role, u32::MAX, WorkerIndex::MAX);
+        self.context_limits.range(range).rev().map(|limit| limit.3)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (WorkerIndex, &WorkerState)> {
         (self.states.iter()).map(|(worker, state)| (worker as WorkerIndex, state))
     }

@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use kvfleet_model::build_prompt;
 use kvfleet_protocol::{
-    AttachCondition, LeaseKind, LeaseTerms, Namespace, OutputLimits, Prompt, RequestId,
+    AttachCondition, DeploymentState, LeaseKind, LeaseTerms, Namespace, OutputLimits, Prompt,
+    RequestId,
 };
 use smallvec::SmallVec;
 
@@ -26,7 +27,7 @@ use crate::models::ServedModel;
 use crate::parsing::RequestOptions;
 use crate::preparation::{Estimate, PreparedRequest};
 use crate::requests::{PromptVersion, Submission, subtract_delivery_margin};
-use crate::storage::derive_stream_key;
+use crate::storage::{ResponseId, derive_stream_key};
 
 /// A choice's index is added to this bit of the request's id, which the gateway's counter never reaches.
 const CHOICE_INDEX_SHIFT: u32 = 56;
@@ -84,6 +85,40 @@ struct Candidate<'a> {
     limits: OutputLimits,
     prompt: Arc<Prompt>,
     mode: SubmitMode,
+}
+
+impl Candidate<'_> {
+    /// Fails if even idle decode workers could not hold all choices at their expected length.
+    fn check_decode_memory(&self, deployments: &[DeploymentState]) -> Result<(), ApiError> {
+        let (model, options) = (&self.model.config.model, self.options);
+        let limits = self
+            .limits
+            .apply_stop_condition(options.text.has_stop_condition());
+        let output_tokens = match limits.ignore_eos {
+            true => limits.max_tokens,
+            false => model
+                .mean_output_tokens
+                .max(limits.min_tokens)
+                .min(limits.max_tokens),
+        };
+        let prompt_tokens = match self.mode {
+            SubmitMode::Estimate { token_count, .. } => token_count,
+            _ => self.prompt.get_token_count(model.block_tokens),
+        };
+        let token_count = u64::from(prompt_tokens + output_tokens);
+        let state = deployments
+            .iter()
+            .find(|state| state.deployment.get_id() == self.model.deployment);
+        let memories = state.map_or(&[][..], |state| &state.decode_memories);
+        let max_count: u64 = memories.iter().map(|memory| memory / token_count).sum();
+        if memories.is_empty() || u64::from(options.choice_count) <= max_count {
+            return Ok(());
+        }
+        Err(ApiError::reject_value(format!(
+            "`n` is {}, but the decode workers can hold only {max_count} choices of {token_count} tokens",
+            options.choice_count
+        )))
+    }
 }
 
 /// Submits the choices of one request.
@@ -151,19 +186,25 @@ impl ChoiceSubmitter<'_> {
         estimates: &PerVersion<Estimate>,
         choices: &mut Choices,
     ) -> Result<usize, ApiError> {
-        let candidates = Vec::from_iter(estimates.iter().map(|(model, estimate)| Candidate {
-            model,
-            options: &estimate.options,
-            limits: estimate.options.get_limits(estimate.prompt_tokens),
-            prompt: Arc::new(Prompt {
-                chain: estimate.chain.clone(),
-                cache_policy: estimate.cache_policy,
-                request_nonce: self.request_nonce,
-                ..build_prompt(Namespace::default(), &[], model.config.model.block_tokens)
-            }),
-            mode: SubmitMode::Estimate {
-                token_count: estimate.prompt_tokens,
-            },
+        let candidates = Vec::from_iter(estimates.iter().map(|(model, estimate)| {
+            Candidate {
+                model,
+                options: &estimate.options,
+                limits: estimate.options.get_limits(estimate.prompt_tokens),
+                prompt: Arc::new(Prompt {
+                    chain: estimate.chain.clone(),
+                    cache_policy: estimate.cache_policy,
+                    request_nonce: self.request_nonce,
+                    ..build_prompt(Namespace::default(), &[], model.config.model.block_tokens)
+                }),
+                mode: SubmitMode::Estimate {
+                    token_count: estimate.prompt_tokens,
+                    cached_prefix: estimate
+                        .options
+                        .previous_id
+                        .and_then(ResponseId::get_cached_prefix),
+                },
+            }
         }));
         self.submit_choices(&candidates, choices).await
     }
@@ -251,6 +292,13 @@ impl ChoiceSubmitter<'_> {
         candidates: &[Candidate<'_>],
         choices: &mut Choices,
     ) -> Result<usize, ApiError> {
+        if candidates[0].options.choice_count > 1 {
+            let deployments = self.handler.submitter.status.deployments.lock().clone();
+            let results = candidates
+                .iter()
+                .map(|candidate| candidate.check_decode_memory(&deployments));
+            results.reduce(Result::or).transpose()?;
+        }
         choices.requests.push(self.submit_choice(0, candidates));
         let mut index = 0;
         if candidates.len() > 1 {

@@ -79,7 +79,12 @@ impl ChoiceSubmitter<'_> {
             .prompt
             .get_token_count(model.config.model.block_tokens);
         let byte_count = input.items.len() + options.echoed_fields.len();
-        let id = store.create_id(self.stream_secret, input, prompt_tokens, byte_count);
+        let id = store.create_id(
+            self.stream_secret,
+            input,
+            (prompt_tokens, request.prompt.chain.first()),
+            byte_count,
+        );
         Some(Box::new(UnsavedResponse {
             id: id.bind_to_tenant(tenant, options.is_background),
             store,

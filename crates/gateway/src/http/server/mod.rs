@@ -33,6 +33,7 @@ use super::routes::Router;
 use crate::credentials::CurrentCredentials;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// See [`ConnectionState::acquire_linger_permit`]. Each holds a few kilobytes.
 const MAX_LINGERING_STREAM_COUNT: usize = 16_384;
 
@@ -122,5 +123,9 @@ pub(crate) async fn serve_connections(
 
     // Each connection ends by its own timeouts.
     while tasks.join_next().await.is_some() {}
+    // Background responses have no connection, and end by their deadlines.
+    while router.status.active_requests.get_count() > 0 {
+        sleep(DRAIN_POLL_INTERVAL).await;
+    }
     Ok(())
 }

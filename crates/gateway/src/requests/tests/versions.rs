@@ -12,6 +12,7 @@ fn submit_two_versions(harness: &mut Harness) -> DeploymentId {
     };
     let id = deployment.get_id();
     let state = DeploymentState {
+        decode_memories: Vec::new(),
         deployment,
         is_ready: true,
         share: 1.0,

@@ -1,0 +1,42 @@
+# Stream leases
+
+## Problem
+
+A killed gateway broke all of its streams, 50 of 50 with OpenAI's client. Only the Rust client could continue, by sending the prompt and its
+tokens as a new request. A stock client has text, not tokens, and `starting_after=N` says only how many events it has. With sampling, a second
+attempt gives other tokens, so the first ones must survive somewhere.
+
+## Design
+
+Only the chosen designs were built.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Who keeps the tokens | The decode worker, which has them anyway. It costs one message a stream. | The store needs a write before each chunk, and chats have no store. A second gateway doubles the token traffic. |
+| Finding the worker | Ask all workers, in one batch every 10 ms. | `starting_after` has no room for an address. Schedulers know no finished answers, and may be down. |
+| The attempt's id | An attachment renames it, so the old gateway's `Release` finds nothing. | Reusing the id lets a forged event id collide with another tenant's request. |
+| A second reader | It takes the answer over. | Observers would each have to follow migrations and poll the store for the end. |
+| Sequence numbers | One event a token, and the new gateway writes the answer again from its start. | Recording the batching needs a round trip for each chunk. |
+| No client returns | The worker offers the answer to one gateway after another. | Listing pending responses in the store does not tell which have lost their gateway. |
+| One outcome | Objects are created only if absent. A deletion leaves empty ones. | A marker before the first event adds a write to every stored stream's first token. |
+
+**Stale leases.** A worker that was paused wakes with a lease whose answer has since moved, and sampled other tokens. An event id has a hash of the
+client's tokens, so such a lease does not match. `starting_after` has none. So each attachment and each further attempt of a background response
+first creates the object `claim-N` for the next fencing token. Attachments may follow each other, but none may cross a restart.
+
+The restart is claimed only once workers have accepted the new attempt. Claimed at the loss of the worker, it would let a gateway that is cut off from
+the fleet, but not from the store, invalidate the only lease without being able to continue.
+
+For chats there is no store, so the new gateway sends a fence to every worker. That stops the old gateway unless it has workers of its own.
+
+**Tombstones.** Any well-formed id of the caller's tenant can be deleted, which leaves a few empty objects. That is no more than a stored response of
+one token costs. A checksum of the tenant in the id keeps the 404 for other tenants.
+
+## Bugs
+
+**An empty comment crashes OpenAI's client after an event id.** Its decoder keeps the last id, and then takes `:` and an empty line for an event without
+data. This was found by reading it. The comment now has no empty line.
+
+**A planted bug went undetected.** The simulator granted every claim, and its checker stayed silent. Its clients never left a gateway that was cut off but
+still answered, and every fourth stream was a background response, so with two gateways all were on the healthy one. Background clients now leave an
+unhealthy gateway, and the period is five.
