@@ -56,9 +56,13 @@ def fetch_text(url: str, body: object = None) -> str:
     data = None if body is None else json.dumps(body).encode()
     headers = {"content-type": "application/json", "x-request-timeout-ms": "600000"}
     started_at = time.monotonic()
-    with urllib.request.urlopen(urllib.request.Request(url, data, headers)) as response:
+    try:
+        with urllib.request.urlopen(
+            urllib.request.Request(url, data, headers)
+        ) as response:
+            return str(response.read().decode())
+    finally:
         latencies.append(time.monotonic() - started_at)
-        return str(response.read().decode())
 
 
 def read_metric(worker: dict[str, Any], name: str) -> float:

@@ -26,6 +26,7 @@ the code of their time, and [the docs](../docs/architecture.md) describe the pre
 - [priced-homes](priced-homes.md): On slow links, a document should stay on the workers that already have it.
 - [shared-links](shared-links.md): The links between domains and zones are narrow. Plans must price them, and learn their rates.
 - [demotion-headroom](demotion-headroom.md): Counting evictable copies as headroom gained the most. An adaptive headroom gained nothing.
+- [several-drives](several-drives.md): One store stripes over the drives, and each directory has its own roster entry.
 - [ssd-format](ssd-format.md): Fixed slots with checksummed records need no header, sync or compaction.
 - [pool-order-bursts](pool-order-bursts.md): Copy orders grew with the square of a prompt's length. They are hints, so a full connection drops them.
 - [cache-lifetimes](cache-lifetimes.md): Schedulers grant lifetimes from the reported room of the homes, and a prewarm ends with its prefill.

@@ -22,6 +22,7 @@ FOLLOWERS = "crates/scheduler/src/deletion/followers.rs"
 FOLLOWER = "crates/scheduler/src/deletion/follower.rs"
 REQUESTS = "crates/scheduler/src/deletion/requests.rs"
 FENCE = "crates/protocol/src/deletion_fence.rs"
+RECOVERY = "crates/store/src/disk/recovery.rs"
 STORE = "crates/store/src/store/deletion.rs"
 
 # Name, file, text and replacement. In a replacement, TEXT is the text, and REMOVED is an
@@ -155,6 +156,36 @@ SAFEGUARDS = [
         "self.start_revision.has_new_writes = true;",
         "if !REMOVED { TEXT }",
     ),
+    (
+        "each-drive-has-an-entry",
+        FOLLOWER,
+        "other_ids.copied()",
+        "TEXT.filter(|_| !REMOVED)",
+    ),
+    (
+        "lost-drives-confirm-nothing",
+        STORE,
+        "self.drives .iter_working() .map(|(_, drive)| &drive.starts[..])",
+        "self.drives.all.iter().filter(|drive| !drive.is_lost || REMOVED).map(|drive| &drive.starts[..])",
+    ),
+    (
+        "erase-drive-before-log-start",
+        RECOVERY,
+        "disk.records.clear();",
+        "if !REMOVED { TEXT }",
+    ),
+    (
+        "erase-drive-of-another-cluster",
+        RECOVERY,
+        "(saved.log, *records) = Default::default();",
+        "if REMOVED { saved.log = Default::default(); } else { TEXT }",
+    ),
+    (
+        "apply-other-drives-records",
+        RECOVERY,
+        "is_behind[run.drive]",
+        "TEXT && !REMOVED",
+    ),
     ("erase-before-log-start", STORE, "log.ends_before(segment)", "TEXT && !REMOVED"),
     (
         "erase-for-another-cluster",
@@ -199,12 +230,17 @@ SAFEGUARDS = [
         "TEXT && !REMOVED",
     ),
 ]
-# These close races that no seed has reached, so the scheduler's unit tests script them.
-SCRIPTED_SAFEGUARDS = [
-    "recovery-needs-listed-schedulers",
-    "new-connection-restarts-round",
-    "join-raises-generation",
-]
+SCHEDULER_TESTS = ["-p", "kvfleet-scheduler", "--lib", "deletion::"]
+STORE_TESTS = ["-p", "kvfleet-store", "--test", "store", "drives::"]
+# No seed has reached these cases, so tests script them.
+SCRIPTED_SAFEGUARDS = {
+    "recovery-needs-listed-schedulers": SCHEDULER_TESTS,
+    "new-connection-restarts-round": SCHEDULER_TESTS,
+    "join-raises-generation": SCHEDULER_TESTS,
+    "erase-drive-before-log-start": STORE_TESTS,
+    "erase-drive-of-another-cluster": STORE_TESTS,
+    "apply-other-drives-records": STORE_TESTS,
+}
 
 
 def build_edited_copy() -> Path:
@@ -236,15 +272,7 @@ def build_edited_copy() -> Path:
 def find_failure(command: list[str], name: str) -> str | None:
     """Returns the first line that reports a failed seed or test without the safeguard `name`."""
     if name in SCRIPTED_SAFEGUARDS:
-        command = [
-            "cargo",
-            "test",
-            *CARGO_FLAGS,
-            "-p",
-            "kvfleet-scheduler",
-            "--lib",
-            "deletion::",
-        ]
+        command = ["cargo", "test", *CARGO_FLAGS, *SCRIPTED_SAFEGUARDS[name]]
     environment = os.environ | {"REMOVED": name}
     with subprocess.Popen(
         command, cwd=COPY_DIRECTORY, env=environment, stdout=subprocess.PIPE, text=True
@@ -252,7 +280,7 @@ def find_failure(command: list[str], name: str) -> str | None:
         failures = (
             line.strip()
             for line in process.stdout or []
-            if re.match(r"seed |deletion::.*FAILED", line)
+            if re.match(r"seed |(deletion|drives)::.*FAILED", line)
         )
         failure = next(failures, None)
         process.kill()

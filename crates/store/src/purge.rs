@@ -136,7 +136,10 @@ impl PurgeState {
     pub fn forget_drive(&mut self, drive: DriveIndex) {
         if let Some(erasure) = &mut self.erasure {
             erasure.queued_jobs.retain(|job| job.drive != drive);
-            erasure.unfinished_drives.remove(&drive);
+            if erasure.unfinished_drives.remove(&drive) {
+                // The time for which the job has hung must not become the pause before the next erasure.
+                erasure.started_at = Timestamp::MAX;
+            }
         }
     }
 

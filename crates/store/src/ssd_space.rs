@@ -181,6 +181,9 @@ impl SsdSpace {
         let class = &mut self.classes[usize::from(class_index)];
         self.drives[class.drive].used_bytes -=
             u64::from(count_blocks(&slots)) * self.options.get_charged_slot_bytes(class.slot_bytes);
+        if self.drives[class.drive].is_lost {
+            return;
+        }
         let end = (slots.end).min(count_slots(
             self.options.get_drive_bytes(),
             class.slot_bytes,

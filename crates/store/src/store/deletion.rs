@@ -289,10 +289,13 @@ impl<P: Payload> Store<P> {
                 self.coverage.invalidate_extent(id);
             }
             let is_unverified = !self.is_verified || is_covered;
-            self.changes.record_change(id, self.table.get_mut(id));
-            self.update_spans(&self.table.get_whole_range(id), |span| {
+            let extent = self.table.get_mut(id);
+            // No tier changes, so this bypasses `change_spans`, which is slow for millions of spans.
+            for span in extent.spans.iter_mut().filter(|span| !span.is_vacant()) {
                 span.is_unverified = is_unverified;
-            });
+            }
+            self.changes.record_change(id, extent);
+            self.normalize_extent(id);
         }
         self.take_events();
     }

@@ -5,6 +5,7 @@ use kvfleet_protocol::{Payload, Timestamp};
 use super::Store;
 use crate::drives::{DriveIndex, DriveStatus};
 use crate::extent::SsdState;
+use crate::table::ExtentRange;
 
 impl<P: Payload> Store<P> {
     /// Drops the drive's blocks and stops waiting for its jobs, which may still be returned.
@@ -19,11 +20,19 @@ impl<P: Payload> Store<P> {
         self.purge.forget_drive(drive);
         let class_indices = self.ssd_space.lose_drive(drive);
         for id in self.list_extent_ids() {
-            self.update_spans(&self.table.get_whole_range(id), |span| {
-                if span.is_on_ssd() && class_indices.contains(&span.slot_class_index) {
-                    (span.ssd, span.needs_scrub) = (SsdState::Damaged, false);
-                }
-            });
+            let lost_ranges = Vec::from_iter(
+                (self.table.get(id).iter_spans())
+                    .filter(|(_, span)| {
+                        span.is_on_ssd() && class_indices.contains(&span.slot_class_index)
+                    })
+                    .map(|(blocks, _)| ExtentRange { id, blocks }),
+            );
+            for extent_range in &lost_ranges {
+                self.change_spans(extent_range, |span| {
+                    (span.ssd, span.needs_scrub) = (SsdState::Damaged, false)
+                });
+            }
+            self.normalize_extent(id);
         }
     }
 

@@ -145,9 +145,14 @@ fn a_deletion_waits_for_each_drive_until_that_is_lost() {
     assert_ne!(store.get_confirmed_version(), log.get_version());
     store.lose_drive(hung_job.get_drive());
     store.lose_drive(working_drive);
+    let now = now + Duration::from_secs(30);
     assert!(store.begin_erasure(now).is_none());
     assert_eq!(store.get_confirmed_version(), log.get_version());
     assert_eq!(store.get_digest().ssd.block_count, 6);
+    worker.now = now;
+    log.append(1, create_scope(2));
+    worker.save_log(1, &log);
+    assert_eq!(worker.store.get_confirmed_version(), log.get_version());
 }
 
 #[test]
