@@ -14,18 +14,18 @@ const REGENERATE_HEADER: &str = "x-regenerate";
 const ELAPSED_HEADER: &str = "x-resumed-after-ms";
 /// The value of [`EPOCH_HEADER`] for a request that a deletion may cover.
 const DELETED_EPOCH: &str = "deleted";
-/// In [`EPOCH_HEADER`], it precedes the deployment of a model that has a version.
+/// In [`EPOCH_HEADER`], it precedes any deployment but the default one. Weights can change without a label.
 const DEPLOYMENT_SEPARATOR: char = '@';
 
 fn format_deployment(model: &ServedModel) -> Option<String> {
-    (model.config.model.version.is_some()).then(|| model.deployment.to_string())
+    (model.deployment != Default::default()).then(|| model.deployment.to_string())
 }
 
 fn reject_header(name: &str, value: &HeaderValue, expected: &str) -> ApiError {
     ApiError::reject_value(format!("`{name}` is {value:?}, but must be {expected}"))
 }
 
-/// The deployment that [`EPOCH_HEADER`] names. `None` is one without a version.
+/// The deployment that [`EPOCH_HEADER`] names. `None` is the default one.
 #[derive(Clone)]
 pub(super) struct ResumedVersion(Option<String>);
 
