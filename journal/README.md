@@ -52,6 +52,7 @@ the code of their time, and [the docs](../docs/architecture.md) describe the pre
 - [handover-failures](handover-failures.md): A departing worker must not wait a full timeout for each reply of a failed receiver.
 - [live-changes](live-changes.md): A reload needs two phases, and must never turn authentication off.
 - [deployments](deployments.md): New weights needed a second cluster. With a version in each node's identity and in the keys, they share one.
+- [rollouts](rollouts.md): A split by weight recomputed sessions at every other turn. The scheduler keeps each on the version that has its blocks.
 - [served-models](served-models.md): A gateway pulls each tokenizer from a worker, and prepares a request for every version of its name.
 - [weaker-promises](weaker-promises.md): Where the documents promised less than the requirements.
 

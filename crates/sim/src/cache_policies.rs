@@ -40,10 +40,10 @@ impl CachePolicies {
     }
 
     /// `chain` is that of an attempt of a request whose client has sent `policy`.
-    pub fn record_attempt(&mut self, policy: CachePolicy, chain: &[BlockKey]) {
+    pub fn record_attempt(&mut self, policy: CachePolicy, chain: &[BlockKey], block_tokens: u32) {
         let first_index = match (policy.is_memory_only, policy.max_cached_tokens) {
             (true, _) => 0,
-            (false, Some(token_count)) => token_count / self.block_tokens,
+            (false, Some(token_count)) => token_count / block_tokens,
             (false, None) => return,
         };
         (self.restricted_keys).extend(chain.iter().skip(first_index as usize));

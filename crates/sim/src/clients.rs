@@ -455,8 +455,16 @@ impl Clients {
                 versions,
                 ..
             } = &mut self.clients[get_slot(id)];
-            (self.cache_policies)
-                .record_attempt(versions[0].prompt.cache_policy, &reservation.prompt.chain);
+            for version in versions
+                .iter()
+                .filter(|version| version.deployment == reservation.deployment)
+            {
+                (self.cache_policies).record_attempt(
+                    version.prompt.cache_policy,
+                    &reservation.prompt.chain,
+                    version.block_tokens,
+                );
+            }
             // A later plan is a migration, which admission did not promise.
             let call = record.get_last_call();
             if !call.is_admitted() || record.predicted_first_token_at.is_none() {
