@@ -51,3 +51,19 @@ A failed read only drops blocks, because damage looks the same. A write that fai
 A file lease on one directory's log made an erasure hang. Hits went on, the other drives' writes paused, and after 30 s the drive was lost and they resumed.
 The worker then confirmed nothing for another 30 s, because an erasure is followed by a pause of its own length. A loss now resets that.
 A write that never returns keeps its blocks pinned in DRAM, so a deletion that covers them stays pending until a restart.
+
+## Start and scrub with 3.3 million blocks
+
+`benchmarks/drives.py start`, with blocks of 512 bytes, in the dev profile on 3 shared cores, three runs:
+
+| | After an orderly stop | After a crash |
+| --- | --- | --- |
+| Healthy | 6.1 to 7.0 s | 7.6 to 8.5 s |
+| Indexed by the scheduler | 16 to 17 s | 17 to 19 s |
+| Scrubbed | | 58 to 87 s |
+
+At full size the drives limit the scrub instead: 7.68 TB at 7 GB/s take 18 minutes. The loss of a drive paused the worker for 0.6 s, and for 0.33 s once it
+changed only that drive's spans. A verification pauses it about as long.
+
+In one run the worker answered nothing for 40 s. Small reads from the page cache run under its lock, and each read of the scrub starts the next.
+The scrub now always uses the drives' threads. The table is from before that change.

@@ -168,7 +168,8 @@ impl FileDisk {
 
     /// Returns all of a small job's blocks if the page cache holds them. Never waits for the device.
     pub fn read_cached(&self, job: &SsdRead) -> Option<Vec<Block>> {
-        if job.get_byte_count() >= LARGE_BLOCK_BYTES as u64 {
+        // Each read of a scrub starts the next, so a cached tier would hold the caller until its end.
+        if job.used_at.is_none() || job.get_byte_count() >= LARGE_BLOCK_BYTES as u64 {
             return None;
         }
         let files = (self
