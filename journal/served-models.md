@@ -52,3 +52,16 @@ The tiers already held pool values of any size, and keys cover the geometry, so 
 An adapter is a name of its deployment, not a deployment, because it shares the workers and their load. Its keys cover a digest of its files.
 vLLM reads those files again when an adapter has left its cache or is replaced at run time. The pool connector observes each load, and
 stops sharing blocks. A worker could not do that without failing the handoff, so it refuses the settings that allow a second read.
+
+## Runs on real processes
+
+Each was run once, at 85f07d5f, on three cores of an overloaded machine.
+
+| Run | Result |
+| --- | --- |
+| `bench --prefill 12 --decode 18 --load 0.9 --short-run --warm-up 90s --duration 200s --seed 101 --rollout 100s:180s --rollback 190s` | 6% good, and 5% without the rollout, so the timings say nothing. The hit ratios were 61.7% and about the same. One of 23,422 requests had a wrong answer. |
+| `chaos --seed 7 --load 0.4 --duration 90s --rollout 12s:55s` | No violation in 2,411 requests. 86 failed, for a cause that was not examined, so 94.93% completed where 95% must. |
+
+The wrong answer differed from its named version at the first token, and was admitted at the cutoff, 31 ms after its arrival. At that commit,
+credit gave a request the version with the largest share even while it was reserving another version's workers. 970eeb47 keeps the
+planned version. That fits the record, but the run was not repeated.
