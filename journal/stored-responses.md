@@ -37,6 +37,10 @@ ran on three cores of a busy machine, in the development profile. Each cell is s
 Every follow-up was good, and no stored one sent over 1,439 bytes. Turn 50 has under 200 samples a run, too few for a p99. A first run of
 seed 2 stopped in its setup, on an error that the script did not yet print. 1,813 further such turns had none.
 
+Seeds 11 to 13 ran for 110 s, each on four otherwise idle cores. Every stored follow-up was good and sent at most 1,486 bytes. Storing changed the follow-ups' p99 by
+-7, +8 and -236 ms. At turn 50 it added 7 to 8 ms to the median, and 15, 90 and 706 ms to the p99, against a target of 30. That p99 is the fifth slowest of about 470 requests,
+and that of resent follow-ups varied from 206 to 825 ms, so the runs cannot tell the store's cost from prefill queues.
+
 For 50 s, 40 clients branched conversations while nodes were killed 30 times and paused 10 times. After a restart of the cluster, all 9,780
 completed responses were readable, hidden from another tenant, and equal to the answer for the resent conversation.
 

@@ -32,6 +32,22 @@ For chats there is no store, so the new gateway sends a fence to every worker. T
 **Tombstones.** Any well-formed id of the caller's tenant can be deleted, which leaves a few empty objects. That is no more than a stored response of
 one token costs. A checksum of the tenant in the id keeps the 404 for other tenants.
 
+## Measurements
+
+`benchmarks/streams/stream_faults.py`, 8+12 workers, 60 requests/s, 19 faults of gateways in 95 s. Each run had 6 cores for its cluster and clients, and a release build without LTO.
+
+| Seed | Resumed streams | Stall of chats: p50 / p99, ms | Of background responses | Prefill beyond the answers' uncached tokens |
+| --- | --- | --- | --- | --- |
+| 11 | 4,605 | 191 / 422 | 195 / 463 | 3.6% |
+| 12 | 4,489 | 218 / 458 | 210 / 413 | 4.0% |
+| 13 | 4,509 | 183 / 614 | 183 / 644 | 4.1% |
+
+Every stream with text completed, and the checker found no violation. Seed 13 misses the target of 500 ms. The median is 10 to 15 ms at 8 requests/s, so the burst
+of about 300 reconnects is the likely cause; it was not profiled. The excess prefill was not attributed. It includes the requests that a fault interrupted before
+their first token. About 8% of the new requests were refused, and 0.4% failed without a token.
+
+With SeaweedFS, 2+3 workers and 20 faults, among them two kills of the store, all 290 responses survived a kill of every node. 30 background clients gave up after their 20 connections.
+
 ## Bugs
 
 **An empty comment crashes OpenAI's client after an event id.** Its decoder keeps the last id, and then takes `:` and an empty line for an event without
