@@ -145,7 +145,7 @@ impl From<Failure> for ApiError {
             ),
             Failure::RetriesExhausted => (
                 StatusCode::BAD_GATEWAY,
-                "its workers or schedulers were lost and no others could continue it",
+                "its schedulers or workers were lost and no others could continue it",
             ),
             Failure::EngineFailed => (
                 StatusCode::BAD_GATEWAY,
