@@ -89,6 +89,10 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         &mut Xoshiro256PlusPlus::seed_from_u64(mix(mix(seed))),
         &mut scenario,
     );
+    add_retries(
+        &mut Xoshiro256PlusPlus::seed_from_u64(mix(seed.rotate_left(32))),
+        &mut scenario.workload,
+    );
     if seed >= FIRST_DEPLOYMENT_SEED {
         deployments::add_deployments(
             &mut Xoshiro256PlusPlus::seed_from_u64(mix(mix(seed) ^ 3)),
@@ -96,6 +100,16 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         );
     }
     scenario
+}
+
+/// Makes the clients of a share of the seeds retry, with or without headers.
+fn add_retries(random: &mut impl Rng, workload: &mut WorkloadOptions) {
+    match random.random_range(0..12) {
+        0 => workload.retries = 2,
+        1 => workload.retries = 40,
+        2 => (workload.retries, workload.retry_interval) = (40, Some(Duration::from_millis(100))),
+        _ => {}
+    }
 }
 
 /// Divides the SSD space of a share of the clusters among several drives, and makes some fail.
