@@ -48,6 +48,7 @@ impl<C> RequestManager<C> {
         request.history.unplaced_attempt_count += 1;
         request.attempt.asked_at = now;
         let mut first_token_budget = (submission.arrived_at + targets.first_token) - now;
+        first_token_budget = first_token_budget.saturating_sub(self.round_trip.predict_stall(now));
         if request.is_admitted() {
             first_token_budget = first_token_budget.max(RESUMED_FIRST_TOKEN_BUDGET);
         }
@@ -177,6 +178,9 @@ impl<C> RequestManager<C> {
         }
         placement.booking_schedulers.retain(|id| *id != scheduler);
         let budget = placement.plan_request.first_token_budget;
+        if is_overdue {
+            (self.round_trip).record_stall(now, now - request.attempt.asked_at, budget);
+        }
         let narrow_fits = budget.mul_f64(OVERDUE_PLAN_BUDGET_SHARE)..budget;
         if !matches!(reply.result, Err(RefusalReason::Unavailable)) {
             self.client_retries.end_outage();

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use kvfleet_protocol::Timestamp;
+
 use super::REFUSAL_CUTOFF;
 
 /// On a steady network, a reply that is this much later than the mean is overdue.
@@ -23,6 +25,8 @@ const SMOOTHING_DIVISOR: u32 = 16;
 pub(super) struct RoundTripEstimate {
     mean: Duration,
     deviation: Duration,
+    /// The longest recent wait for an overdue plan, beyond the mean, and when it stops counting.
+    stall: (Duration, Timestamp),
 }
 
 impl Default for RoundTripEstimate {
@@ -31,6 +35,7 @@ impl Default for RoundTripEstimate {
         Self {
             mean: Duration::ZERO,
             deviation: Duration::from_millis(4),
+            stall: (Duration::ZERO, Timestamp::ZERO),
         }
     }
 }
@@ -43,6 +48,21 @@ impl RoundTripEstimate {
         let sample = sample.min(2 * self.get_reply_timeout());
         self.deviation = smooth(self.deviation, sample.abs_diff(self.mean));
         self.mean = smooth(self.mean, sample);
+    }
+
+    pub fn record_stall(&mut self, now: Timestamp, wait: Duration, lifetime: Duration) {
+        let length = wait.saturating_sub(self.mean);
+        if length >= self.predict_stall(now) {
+            self.stall = (length, now + lifetime);
+        }
+    }
+
+    /// Returns how long a plan request may wait before its scheduler runs, which that scheduler cannot see.
+    pub fn predict_stall(&self, now: Timestamp) -> Duration {
+        match now < self.stall.1 {
+            true => self.stall.0,
+            false => Duration::ZERO,
+        }
     }
 
     pub fn get_mean(&self) -> Duration {
