@@ -68,7 +68,7 @@ def measure_cluster(args: argparse.Namespace, stack: ExitStack) -> dict[str, Any
 
     start_time, report_path = int(time.time()) + 3, directory / "report.json"
     flags = f"--load {args.load} --seed {args.seed} --start-at {start_time} "
-    flags += f"--warm-up {WARM_UP_SECONDS}s --duration {SCORED_SECONDS}s"
+    flags += f"--warm-up {WARM_UP_SECONDS}s --duration {SCORED_SECONDS}s --http2"
     bench = start_command(
         "bench", "--attach", directory, "--json", report_path, *flags.split()
     )
@@ -78,7 +78,8 @@ def measure_cluster(args: argparse.Namespace, stack: ExitStack) -> dict[str, Any
         socket_counts = [count_sockets(worker) for worker in workers]
         totals.append(read_totals(workers))
     bench.wait()
-    total = json.loads(report_path.read_text())["total"]
+    report = json.loads(report_path.read_text())
+    total = report["total"]
     return {
         "worker_count": len(workers),
         "mean_sockets": mean(socket_counts),
@@ -87,6 +88,7 @@ def measure_cluster(args: argparse.Namespace, stack: ExitStack) -> dict[str, Any
         "dials_per_request": (totals[1][1] - totals[0][1]) / total["offered"],
         "good_ratio": total["good"] / total["offered"],
         "time_to_first_token": total["ttft"],
+        "generator_lag": report["generator_lag"],
     }
 
 

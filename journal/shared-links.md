@@ -59,8 +59,9 @@ On `hot-prefix` up to 13% of the blocks were planned as computed, although none 
 
 **A flat network.** With 40+60 workers at load 1.12 (seed 4311, 140 s), the history digest equals that of release 0.4.0.
 
-**A sudden hot prefix** still crosses too often: 12.5 times between six domains for a burst of 2,500 readers. The likely cause is that the table of blocks in flight
-keeps only five bookings of a chain, so a decision does not see every domain that is already fetching it.
+**A sudden hot prefix.** The table of blocks in flight kept five bookings of a chain, so a burst forgot which domains were already fetching it. A displaced booking now stays if it
+was the first of its domain. A finished plan also replaces a remote source with a nearer one that the lookup's sample of eight holders lacked. For 2,500 simultaneous readers in three zones, the
+plans cross zone links twice. The earlier figure of 5.5 crossings included the handoffs of a block that each question completed.
 
 ## Other workloads
 
@@ -81,7 +82,30 @@ gain, and were not kept:
 | No plan joins a backlog of 200 ms if it has a choice | 77.4 | 99.7 | 30.9 | 92.8 | 54.2 |
 | Plans use 60% of a rate | 75.8 | 99.6 | 39.5 | 92.2 | 66.9 |
 
-The next step is to make shared links a resource of shedding, and to predict them as processor sharing.
+## Saturated links
+
+Each cell is the mean good share of the offered and of the admitted requests. `random` seeds 5 and 12 ran in three zones at loads 0.8, 0.9 and 1.0, for 50 s after 20 s.
+"One role" is 4+6 workers in two such domains at 16:1 and load 0.9, on two seeds. These are tuning runs, and seed 5 is chaotic: unrelated changes moved its last two rows between 93.0% and 99.3% of admitted.
+
+| Changes, cumulative within each group | Seed 5 | Seed 12 | One role |
+| --- | --- | --- | --- |
+| None | 34.6; 66.5 | 84.1; 94.6 | 76.7; 96.7 |
+| A path's own stall timeout | 40.3; 74.0 | 85.7; 96.4 | 77.3; 97.5 |
+| A window can shrink to one block | 39.7; 73.1 | 85.7; 96.0 | 78.9; 97.9 |
+| Those, and refusing every crossing beyond a backlog of 400 ms | 53.8; 96.0 | 81.1; 98.0 | 30.6; 100 |
+| Instead by rank, with an admitted share of (400 ms / backlog)^2 | 51.8; 78.9 | 83.6; 95.8 | 78.4; 99.4 |
+| That, only after an excess demand of 1 s | 44.8; 75.2 | 84.5; 95.6 | 79.0; 98.9 |
+| (200 ms / backlog)^2 | 56.8; 89.7 | 82.6; 96.7 | 76.0; 100 |
+| (200 ms / time to the first idle moment)^4 | 57.5; 95.3 | 81.5; 97.1 | 65.2; 99.3 |
+| (200 ms / backlog)^4 | 60.0; 98.7 | 81.6; 98.0 | 71.0; 100 |
+| That, and the backlog as a further margin in the budget: chosen | 58.6; 99.2 | 82.2; 98.3 | 72.2; 100 |
+
+- **The window leaked.** A flow left the reader's windows after 30 ms of silence, which suits the worker's own link. Behind a queue of 30 ms every flow looked stalled, and added a window
+  of its own. Gateways then took workers for failed. The two changes to the window took seed 5 from 121 migrations to 82 and to 30.
+- **No advance grants** on shared paths were no better: 44.7% good against 59.0% in one run.
+- **A plain limit** refuses follow-ups that need one block as often as uploads that need a hundred, and left the uplink just as busy. So shedding reuses admission's ranking. It needs no capacity, since
+  it admits a share of the offered link time.
+- **The cost** is 2 to 5 points of good requests where few were late before. In exchange, an admitted request is on time.
 
 ## Fault seeds that do not recover
 
@@ -92,10 +116,19 @@ prefill. The other one returns, so the zone has two prefill workers, and all of 
 a stable fleet, and none did in this run. With a rule that keeps a zone's last worker of a role while another zone has a spare elastic one, the seed passes. That rule
 was not run on other seeds, except 758, which still fails, so it was not kept.
 
-**Seed 758** completes none of 69. Both zones have both roles, but partitions at load 2 leave a backlog of resumed requests, some with over 80 attempts. From 26 s
-to the last arrival, every plan is for such a request, and goes from a prefill worker of zone-1 to a decode worker of zone-0. Zone-1's link has a mean utilization of 78% over the run.
-Three sampled new requests had predicted first tokens of 17 to 30 s with no prefill pressure, and were refused. The likely cause is that `StalledBudget` charges resumed requests
-for prefill time only, so nothing limits their share of a shared link. No remedy for that was tried.
+**Seed 758** completed none of 69. I blamed `StalledBudget`, which charged resumed requests for prefill time only. A log of the plans showed credited requests instead: nothing checks their plans,
+and while their gateway excluded one zone's prefill worker, they booked up to 19 s of the other zone's link. The seed itself then passed through an unrelated change, so its
+scenario was run with workload seeds 0..30:
+
+| Changes, cumulative | Runs that do not recover |
+| --- | --- |
+| None | 14 |
+| The reader's window, and fewer remote candidates | 9 |
+| Shedding of new requests | 9 |
+| A credited request waits while the backlog exceeds the first-token target | 0 |
+| A `StalledBudget` for each link | 0 |
+
+The last one matters in a planner test: beside resumed requests at four times an uplink's rate, none of 50 new ones was admitted without it.
 
 ## Reachability
 

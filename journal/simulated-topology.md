@@ -55,6 +55,11 @@ Both capacities lie between 1.10 and 1.15, but the real runs above 1.1 lacked CP
 The run with 91.1% is not explained: its hit ratio fell from 68.7% to
 63.6%, so a short lack of CPU time may have started recomputations across zones that then sustained the overload.
 
+## Separate machines
+
+The question: do schedulers learn a zone link's rate through a real bottleneck that blocks, prompts and control messages share, and does each side serve while one zone is cut off?
+One machine cannot show it, because there control traffic bypasses the shaped link. Three machines are the fewest that can.
+
 ## Cost on a flat network
 
 `bench --prefill 8 --decode 12 --load 1.0 --duration 45s --seed 90417` ran alternately on release builds of 3af3484 and 81837c6, on 32 idle cores.

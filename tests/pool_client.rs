@@ -289,3 +289,73 @@ fn bench_pool_ends_with_its_json_report() {
     );
     assert_eq!(report["compared_value_count"], 256);
 }
+
+/// Returns the sum of a metric over the workers of each of two zones.
+fn sum_metric_by_zone(cluster: &TestCluster, metric: &str) -> [u64; 2] {
+    let read_metric = |name: String| -> u64 {
+        let url = cluster.get_process(&name)["admin_url"].as_str().unwrap();
+        let mut response = ureq::get(format!("{url}/metrics")).call().unwrap();
+        let text = response.body_mut().read_to_string().unwrap();
+        let value = text.lines().find_map(|line| line.strip_prefix(metric));
+        value.unwrap().trim().parse().unwrap()
+    };
+    [0, 1]
+        .map(|zone| read_metric(format!("prefill-{zone}")) + read_metric(format!("decode-{zone}")))
+}
+
+#[test]
+fn a_client_with_a_location_writes_to_and_reads_from_its_own_zone() {
+    const VALUE_BYTES: u64 = 100_000;
+    const READ_COUNT: u64 = 20;
+    let flags = [
+        &["--prefill=2", "--decode=2", "--zones=2"],
+        &SMALL_CLUSTER[4..],
+    ]
+    .concat();
+    let cluster = TestCluster::start(&flags);
+    let connect_client = |zone: usize| {
+        let mut options = build_options(&cluster);
+        options.location.zone = format!("zone-{zone}").parse().unwrap();
+        PoolClient::connect(options).unwrap()
+    };
+    let (keys, value) = (["key"], build_value(1, VALUE_BYTES as usize));
+    let put_value = |zone, keys: &[&str]| {
+        let client = connect_client(zone);
+        wait_until("a put succeeds", || client.put(keys, 0, &[&value]).ok());
+    };
+    // A new client has no locations cached from its own puts.
+    let wait_for_lookup = |keys: &[&str], expected_count| {
+        wait_until("the index is up to date", || {
+            (connect_client(1).lookup(keys).unwrap() == expected_count).then_some(())
+        });
+    };
+    let list_holding_zones = || {
+        sum_metric_by_zone(&cluster, "kvfleet_dram_used_bytes").map(|bytes| bytes >= VALUE_BYTES)
+    };
+    let signal_first_zone =
+        |signal| ["prefill-0", "decode-0"].map(|name| cluster.send_signal(name, signal));
+
+    put_value(0, &keys);
+    wait_for_lookup(&keys, 1);
+    assert_eq!(list_holding_zones(), [true, false]);
+    // A put goes to an existing home, so only one during its outage makes a second copy.
+    signal_first_zone(Signal::SIGSTOP);
+    wait_for_lookup(&keys, 0);
+    put_value(1, &keys);
+    signal_first_zone(Signal::SIGCONT);
+    assert_eq!(list_holding_zones(), [true, true]);
+
+    let count_served_reads = |zone| {
+        let metric = "kvfleet_transfer_sent_bytes_total";
+        let (client, before) = (connect_client(zone), sum_metric_by_zone(&cluster, metric));
+        for _ in 0..READ_COUNT {
+            let values = get_values(&client, &keys, 0, value.len());
+            assert!(values[0].as_ref().is_none_or(|bytes| *bytes == value));
+        }
+        let after = sum_metric_by_zone(&cluster, metric);
+        [0, 1].map(|index| (after[index] - before[index]) / VALUE_BYTES)
+    };
+    wait_until("each zone serves all reads of its client", || {
+        ([0, 1].map(count_served_reads) == [[READ_COUNT, 0], [0, READ_COUNT]]).then_some(())
+    });
+}

@@ -94,9 +94,15 @@ fn the_fleet_recovers_from_the_loss_and_the_isolation_of_a_domain_and_a_zone() {
     );
     scenario.config.policy.name = PolicyName::Kvfleet;
     scenario.network.zone_link_share = 0.5;
-    let report = run_scenario(&scenario);
-    check_fault_run(&scenario, &report).unwrap();
-    assert!(report.figures["worker_failures"] > 0.0);
+    // Answers are short, so the faults of one run may interrupt none.
+    let mut failure_count = 0.0;
+    for _ in 0..3 {
+        let report = run_scenario(&scenario);
+        check_fault_run(&scenario, &report).unwrap();
+        failure_count += report.figures["worker_failures"];
+        scenario.workload.seed += 1;
+    }
+    assert!(failure_count > 0.0);
 }
 
 #[test]
@@ -132,9 +138,7 @@ fn the_default_policy_keeps_its_blocks_off_narrow_links_and_survives_a_slow_upli
     );
 }
 
-/// Known issue: shedding does not count shared links. See `journal/shared-links.md`.
 #[test]
-#[should_panic(expected = "admitted requests are late")]
 fn a_fleet_with_saturated_zone_links_refuses_the_requests_that_would_be_late() {
     let workload = WorkloadOptions {
         workload: clap::ValueEnum::from_str("random", false).unwrap(),

@@ -8,11 +8,17 @@ fn check_seed(seed: u64) {
     check_fault_run(&scenario, &report).unwrap();
 }
 
-/// Known issue: the handoffs of resumed requests saturate a zone's link.
+/// The handoffs of credited requests must not saturate a zone's link.
 #[test]
-#[should_panic(expected = "requests completed and 0 failed")]
 fn six_elastic_workers_in_two_zones_recover_from_faults() {
     check_seed(758);
+    // Whether they would depends on the arrivals.
+    let mut scenario = generate_scenario(758);
+    for seed in 0..6 {
+        scenario.workload.seed = seed;
+        let report = run_simulation(&scenario, &|| {}).unwrap();
+        check_fault_run(&scenario, &report).unwrap();
+    }
 }
 
 /// Known issue: a role switch takes a zone's only decode worker.

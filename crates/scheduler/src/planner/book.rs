@@ -177,6 +177,7 @@ impl Planner {
             booking.participants.push(Participant {
                 worker,
                 generation: self.fleet[worker].generation,
+                location: self.fleet[worker].state.location,
                 block_count: assignment.block_count,
                 ready_time,
             });

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use kvfleet_protocol::{AttemptId, BlockKey, Chain, PlanRequest};
+use kvfleet_protocol::{AttemptId, BlockKey, Chain, Distance, PlanRequest};
 use rustc_hash::FxHashMap;
 use slotmap::{DefaultKey, SlotMap};
 use smallvec::SmallVec;
@@ -11,6 +11,7 @@ use super::accuracy::Prediction;
 use super::links::LinkIndex;
 use crate::chain::count_common_blocks;
 use crate::prefetch::prefetch_value;
+use crate::topology::LocationIndex;
 use crate::{DeploymentIndex, WorkerIndex};
 
 /// The time between checks of a booking. One that is not admitted at its first check expires.
@@ -24,6 +25,7 @@ const BUCKET_COUNT: usize = 16_384;
 pub struct Participant {
     pub worker: WorkerIndex,
     pub generation: u32,
+    pub location: LocationIndex,
     pub block_count: u32,
     /// When it is expected to hold `0..block_count`.
     pub ready_time: f64,
@@ -52,6 +54,11 @@ impl Booking {
         (self.participants.iter().rev().take(2)).map(|participant| participant.worker)
     }
 
+    /// Returns the locations of `iter_holders`.
+    fn iter_locations(&self) -> impl Iterator<Item = LocationIndex> {
+        (self.participants.iter().rev().take(2)).map(|participant| participant.location)
+    }
+
     fn iter_chains(&self) -> impl Iterator<Item = &Chain> {
         std::iter::once(&self.chain).chain(&self.estimate_chain)
     }
@@ -71,6 +78,9 @@ pub struct Bookings {
     /// A lossy table of the keys of `iter_checkpoints`. Entries are overwritten, never removed:
     /// a lost one costs a computation that could have been shared.
     buckets: Vec<Bucket>,
+    /// By fingerprint: the bookings that newer readers of a key have displaced from its bucket, and that
+    /// were the first to bring it to a domain. Without them, the key would be sent there again.
+    first_readers: FxHashMap<u32, Vec<DefaultKey>>,
     checks: VecDeque<(f64, DefaultKey)>,
 }
 
@@ -81,6 +91,7 @@ impl Default for Bookings {
             keys: FxHashMap::default(),
             counts: Vec::new(),
             buckets: vec![Bucket::default(); BUCKET_COUNT],
+            first_readers: FxHashMap::default(),
             checks: VecDeque::new(),
         }
     }
@@ -96,6 +107,22 @@ fn iter_checkpoints(chain: &[BlockKey]) -> impl DoubleEndedIterator<Item = (usiz
             key.to_head_fingerprint() as usize % BUCKET_COUNT,
             key.to_fingerprint(),
         )
+    })
+}
+
+/// Returns whether `booking` brings its chain to an area that none of `others` does. Every decision on
+/// the chain prices all of them, so beyond a few buckets' worth only a new zone counts.
+fn is_first_reader<'a>(
+    booking: &Booking,
+    others: impl Iterator<Item = &'a Booking> + Clone,
+) -> bool {
+    let max_distance = match others.clone().count() < BOOKINGS_PER_BUCKET.pow(2) {
+        true => Distance::SameDomain,
+        false => Distance::SameZone,
+    };
+    booking.iter_locations().any(|location| {
+        (others.clone().flat_map(Booking::iter_locations))
+            .all(|other| other.get_distance(location) > max_distance)
     })
 }
 
@@ -138,6 +165,20 @@ impl Bookings {
         for (bucket, fingerprint) in chains.flat_map(|chain| iter_checkpoints(chain)) {
             let victim = self.select_victim(&self.buckets[bucket], fingerprint, &self.entries[key]);
             let entries = &mut self.buckets[bucket].0;
+            if entries[victim].0 == fingerprint
+                && let Some(displaced) = self.entries.get(entries[victim].1)
+                && displaced
+                    .iter_locations()
+                    .any(|location| location != LocationIndex::UNNAMED)
+            {
+                let readers = self.first_readers.entry(fingerprint).or_default();
+                if is_first_reader(
+                    displaced,
+                    readers.iter().filter_map(|&key| self.entries.get(key)),
+                ) {
+                    readers.push(entries[victim].1);
+                }
+            }
             entries.copy_within(..victim, 1);
             entries[0] = (fingerprint, key);
         }
@@ -174,7 +215,9 @@ impl Bookings {
                 .iter()
                 .filter(|entry| entry.0 == fingerprint);
             let mut is_found = false;
-            for booking in entries.filter_map(|entry| self.entries.get(entry.1)) {
+            let first_readers = self.first_readers.get(&fingerprint).into_iter().flatten();
+            let keys = entries.map(|entry| &entry.1).chain(first_readers);
+            for booking in keys.filter_map(|&key| self.entries.get(key)) {
                 is_found = true;
                 let counts = (booking.iter_chains()).map(|other| count_common_blocks(chain, other));
                 visit(booking, counts.fold(0, usize::max) as u32);
@@ -187,6 +230,10 @@ impl Bookings {
 
     /// Leaves the workers' booked jobs and sequences, which `reconcile_report` removes.
     pub fn remove_expired(&mut self, now: f64) {
+        self.first_readers.retain(|_, keys| {
+            keys.retain(|&key| self.entries.contains_key(key));
+            !keys.is_empty()
+        });
         while let Some((_, key)) = self.checks.pop_front_if(|(time, _)| *time <= now) {
             match self.entries.get(key) {
                 Some(booking) if !booking.is_admitted || booking.expiry_time <= now => {

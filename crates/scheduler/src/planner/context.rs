@@ -169,6 +169,15 @@ impl<'a> ChainSources<'a> {
         (workers.find(|&worker| fleet[worker].state.id == id)).or_else(|| fleet.find_index(id))
     }
 
+    /// Visits the holders of block `block_index`, unless `sources` has all holders.
+    pub fn visit_all_holders(&self, block_index: u32, mut visit: impl FnMut(WorkerIndex)) {
+        if let Some(index) = &self.index {
+            index.visit_block_holders(&self.located.lookup, block_index, |worker, _, _| {
+                visit(worker)
+            });
+        }
+    }
+
     pub fn get_in_flight_sources(&self) -> &[Source] {
         &self.sources[self.first_in_flight..]
     }
@@ -313,6 +322,25 @@ impl PlanContext<'_> {
         (self.fleet.get_ranking(role).iter_area(area))
             .take_while(|_| !self.links.is_flat())
             .filter(move |&worker| self.is_candidate(worker, role))
+    }
+
+    /// Returns the areas of `location`, each with the number of its workers of `role` to compare. The
+    /// zone gets half of `count`, and at least one if the domain has no candidate.
+    pub fn list_near_areas(
+        &self,
+        role: Role,
+        location: LocationIndex,
+        count: usize,
+    ) -> [(AreaIndex, usize); 2] {
+        let zone_count = match count / 2 {
+            0 => usize::from(
+                self.iter_least_loaded_in(role, location.domain)
+                    .next()
+                    .is_none(),
+            ),
+            zone_count => zone_count,
+        };
+        [(location.domain, count), (location.zone, zone_count)]
     }
 
     /// Skips those of `workers` whose domain has had one. Otherwise the idle workers behind one slow

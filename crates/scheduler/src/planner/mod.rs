@@ -10,6 +10,7 @@ mod context;
 pub mod control;
 mod links;
 mod load;
+mod near_sources;
 mod policies;
 mod task;
 #[cfg(test)]
@@ -19,8 +20,8 @@ use std::time::Duration;
 
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
-    AttemptId, AttemptUpdate, Deployment, LatencyTargets, Plan, RefusalReason, RemoteSource, Role,
-    TenantId, Timestamp, WorkerProfile, WorkerReport,
+    AttemptId, AttemptUpdate, Deployment, LatencyTargets, Plan, RefusalReason, Role, TenantId,
+    Timestamp, WorkerProfile, WorkerReport,
 };
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
@@ -40,7 +41,7 @@ use bookings::{Booking, Bookings};
 use context::{ChainSources, Delays, PlanContext, SAMPLED_WORKERS_PER_ROLE};
 use control::DemandTotals;
 pub use control::Headroom;
-use links::{LinkIndex, SharedLinks, iter_path};
+use links::{LinkIndex, SharedLinks};
 pub(crate) use load::{DecayingRate, RecentSamples};
 use load::{DeploymentLoad, Fleet, FleetView, Targets};
 use policies::{CacheAwarePolicy, KvfleetPolicy, LeastLoadedPolicy};
@@ -297,7 +298,7 @@ impl Planner {
         };
         let mut plan = policy.plan(&context, &mut self.rng, explanation)?;
         if !self.links.is_flat() {
-            self.add_remote_sources(&mut plan, &sources);
+            self.localize_plan(now.as_secs_f64(), &mut plan, &sources);
         }
         let now = now.as_secs_f64();
         let budget_seconds = f64::from(explanation.first_token_budget_seconds);
@@ -309,35 +310,6 @@ impl Planner {
         });
         self.bookings.insert(now, booking);
         Ok(plan)
-    }
-
-    /// Tells the workers of `plan` which of their sources are behind shared links.
-    fn add_remote_sources(&self, plan: &mut Plan, sources: &ChainSources) {
-        let find_location = |id| {
-            Some(
-                self.fleet[sources.find_worker(&self.fleet, id)?]
-                    .state
-                    .location,
-            )
-        };
-        for assignment in plan.prefill.iter_mut().chain([&mut plan.decode]) {
-            let reader = find_location(assignment.worker);
-            let create_source = |worker| {
-                let (source, reader) = (find_location(worker)?, reader?);
-                let rates =
-                    iter_path(source, reader).map(|link| self.links[link].get_rate() as u64);
-                Some(RemoteSource {
-                    worker,
-                    distance: source.get_distance(reader),
-                    bytes_per_second: rates.min()?,
-                })
-            };
-            for &worker in assignment.fetches.iter().flat_map(|step| &step.sources) {
-                if (assignment.remote_sources.iter()).all(|other| other.worker != worker) {
-                    assignment.remote_sources.extend(create_source(worker));
-                }
-            }
-        }
     }
 
     /// Books an admitted plan of another scheduler, in place of any own one for its attempt.

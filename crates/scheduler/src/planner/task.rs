@@ -183,6 +183,9 @@ impl Planner {
             }
             (PlannerTask::Decide(_, decision), PrefetchStage::Third) => {
                 self.bookings.prefetch_request(&decision.located.request);
+                if let Some(holding) = decision.located.lookup.get_holdings().first() {
+                    self.fleet.prefetch_neighbors(holding.worker);
+                }
             }
             _ => {}
         }

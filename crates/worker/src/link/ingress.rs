@@ -275,9 +275,14 @@ impl<S: Copy> Ingress<S> {
             }
         }
         (self.flows).record_bytes(issued_bytes, window.get_byte_count());
-        self.schedule_at = match self.blocked_priority.is_some() || is_path_full {
-            true => window.find_next_release(now),
-            false => Timestamp::MAX,
+        self.schedule_at = match self.blocked_priority {
+            Some(_) => window.find_next_release(now),
+            None => Timestamp::MAX,
         };
+        if is_path_full {
+            self.schedule_at = self
+                .schedule_at
+                .min(self.paths.find_next_release(now, window));
+        }
     }
 }

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::latency::LatencyEstimator;
 use super::rate::Delivery;
-use super::window::{MEASURING_QUANTA, Window};
+use super::window::{MEASURING_QUANTA, STALL_WINDOW_COUNT, Window};
 
 /// A source that no plan has named and that has sent nothing for this long is forgotten.
 const SOURCE_LIFETIME: Duration = Duration::from_secs(30);
@@ -36,6 +36,9 @@ struct PathState {
     /// A flow waits only for this window.
     is_limiting: bool,
     last_delivered_at: Timestamp,
+    /// How much longer than in the worker's own window a silent flow stays in this one. A queue on a
+    /// shared link would otherwise look like a stall, and each flow would add a window to that queue.
+    stall_delay: Duration,
     /// The share of the scheduler's estimate for which the window is sized.
     rate_share: f64,
 }
@@ -46,6 +49,7 @@ impl Default for PathState {
             latency: LatencyEstimator::default(),
             is_limiting: false,
             last_delivered_at: Timestamp::ZERO,
+            stall_delay: Duration::ZERO,
             rate_share: MIN_RATE_SHARE,
         }
     }
@@ -92,10 +96,12 @@ impl RemotePaths {
             (window.get_unit_bytes(), window.get_quantum().as_secs_f64());
         let (slice_quanta, window_quanta) = MEASURING_QUANTA;
         let unit_seconds = unit_bytes as f64 / rate;
-        let slice_seconds = (slice_quanta * quantum_seconds).max(unit_seconds);
+        // A slice is at least one unit at the full rate. A smaller share can reduce the whole window to one unit.
+        let path = &self.paths[get_path_index(distance)];
+        let slice_seconds = (slice_quanta * quantum_seconds).max(unit_seconds * path.rate_share);
         let window_seconds = slice_seconds * window_quanta / slice_quanta
-            + (self.paths[get_path_index(distance)].latency).get_covered_seconds(quantum_seconds);
-        let to_bytes = |seconds: f64| (seconds / unit_seconds).round() as u64 * unit_bytes;
+            + path.latency.get_covered_seconds(quantum_seconds);
+        let to_bytes = |seconds: f64| (seconds / unit_seconds).round().max(1.0) as u64 * unit_bytes;
         Some(PathLimit {
             distance,
             window_seconds,
@@ -109,6 +115,25 @@ impl RemotePaths {
         (self.paths.iter_mut()).for_each(|path| path.is_limiting = false);
     }
 
+    /// Returns the distance, the link time and the stall time of each part of the paths' windows.
+    fn iter_used_times(
+        &self,
+        now: Timestamp,
+        window: &Window,
+    ) -> impl Iterator<Item = (Distance, f64, Timestamp)> {
+        (window.iter_bytes_in_flight()).filter_map(move |(holder, byte_count, stalls_at)| {
+            let (distance, rate) = self.find_path(holder, window)?;
+            let stalls_at = stalls_at + self.paths[get_path_index(distance)].stall_delay;
+            (now < stalls_at).then(|| (distance, byte_count as f64 / rate, stalls_at))
+        })
+    }
+
+    /// Returns when a window may next have room without a delivery.
+    pub(super) fn find_next_release(&self, now: Timestamp, window: &Window) -> Timestamp {
+        let stall_times = self.iter_used_times(now, window).map(|entry| entry.2);
+        stall_times.min().unwrap_or(Timestamp::MAX)
+    }
+
     /// Returns whether a flow with `flow_bytes` in flight may issue a slice for which both workers' links have room.
     pub(super) fn try_issue(
         &mut self,
@@ -117,14 +142,10 @@ impl RemotePaths {
         flow_bytes: u64,
         window: &Window,
     ) -> bool {
-        let used_times = window
-            .iter_bytes_in_flight(now)
-            .filter_map(|(holder, byte_count)| {
-                let (distance, rate) = self.find_path(holder, window)?;
-                (distance == limit.distance).then(|| byte_count as f64 / rate)
-            });
-        let is_full =
-            flow_bytes >= limit.window_bytes || used_times.sum::<f64>() >= limit.window_seconds;
+        let used_seconds: f64 = (self.iter_used_times(now, window))
+            .filter_map(|(distance, seconds, _)| (distance == limit.distance).then_some(seconds))
+            .sum();
+        let is_full = flow_bytes >= limit.window_bytes || used_seconds >= limit.window_seconds;
         self.paths[get_path_index(limit.distance)].is_limiting |= is_full;
         !is_full
     }
@@ -147,6 +168,7 @@ impl RemotePaths {
         let used_at = std::mem::replace(&mut entry.1, now);
         let path = &mut self.paths[get_path_index(distance)];
         let latency = now - issued_at;
+        path.stall_delay = STALL_WINDOW_COUNT * latency;
         // Each delivery is a part of the window, and applies that part of the correction.
         let correction = (MAX_LATENCY_WINDOWS * limit.window_seconds / latency.as_secs_f64())
             .min(MAX_LATENCY_WINDOWS);

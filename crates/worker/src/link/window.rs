@@ -30,7 +30,7 @@ pub(super) const MEASURING_QUANTA: (f64, f64) = (0.5, 1.2);
 /// a round trip.
 const ADVANCE_QUANTA: f64 = 0.5;
 /// A flow that delivers nothing for this many window times has stalled, and leaves the window.
-const STALL_WINDOW_COUNT: u32 = 2;
+pub(super) const STALL_WINDOW_COUNT: u32 = 2;
 /// A timer that is at most this many quanta late costs no throughput.
 const MAX_LATE_QUANTA: f64 = 0.4;
 /// A quantum is `worker.transfer_quantum`, or this multiple of the timers' mean lateness if that is
@@ -157,11 +157,10 @@ impl Window {
         self.quantum
     }
 
-    /// Returns the bytes in flight of the flows that have not stalled, each with its peer.
-    pub fn iter_bytes_in_flight(&self, now: Timestamp) -> impl Iterator<Item = (NodeId, u64)> {
+    /// Returns the bytes in flight, each with their peer and the time at which their flow stalls.
+    pub fn iter_bytes_in_flight(&self) -> impl Iterator<Item = (NodeId, u64, Timestamp)> {
         (self.segments.iter())
-            .filter(move |segment| now < segment.stalls_at)
-            .map(|segment| (segment.peer, segment.end - segment.start))
+            .map(|segment| (segment.peer, segment.end - segment.start, segment.stalls_at))
     }
 
     pub fn get_byte_count(&self) -> u64 {

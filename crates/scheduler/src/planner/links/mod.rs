@@ -21,7 +21,7 @@ const PLANNED_RATE_SHARE: f64 = 0.85;
 const CUT_SECONDS_PER_BYTE: f64 = 0.5;
 
 /// One direction of an area's link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct LinkIndex(u32);
 
 impl LinkIndex {

@@ -227,6 +227,18 @@ impl Fleet {
         }
     }
 
+    /// Starts loading the least loaded worker of each role in the domain of `holder`.
+    pub fn prefetch_neighbors(&self, holder: WorkerIndex) {
+        if let Some(WorkerView { state, .. }) = self.workers.get(holder as usize) {
+            let load = &self.deployments[state.deployment as usize];
+            for ranking in [&load.prefill_ranking, &load.decode_ranking] {
+                if let Some(worker) = ranking.iter_area(state.location.domain).next() {
+                    self.prefetch_worker(worker);
+                }
+            }
+        }
+    }
+
     /// Starts loading the arrays that the view of `worker` points to.
     pub fn prefetch_arrays(&self, worker: WorkerIndex) {
         if let Some(view) = self.workers.get(worker as usize) {

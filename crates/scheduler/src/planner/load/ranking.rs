@@ -1,6 +1,6 @@
 //! An ordered set of workers, from which a policy takes its candidates.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use kvfleet_model::mix;
 use rand::Rng;
@@ -43,8 +43,9 @@ pub struct Ranking {
     nodes: Vec<Node>,
     /// Keyed by [`WorkerIndex`]. A worker in no named area has none, so a flat fleet is ranked once.
     locations: WorkerMap<LocationIndex>,
-    /// The same order within each area, keyed by [`AreaIndex`].
-    areas: Vec<BTreeSet<AreaEntry>>,
+    /// Keyed by [`AreaIndex`], and sorted. A domain has all of its workers. A zone has the first of each
+    /// of its domains, which few changes of key affect.
+    areas: Vec<Vec<AreaEntry>>,
 }
 
 impl Ranking {
@@ -54,6 +55,13 @@ impl Ranking {
 
     pub fn prefetch_worker(&self, worker: WorkerIndex) {
         prefetch_element(&self.nodes, worker as usize);
+        if let Some(location) = self.locations.get(worker) {
+            let entries = &self.areas[location.domain as usize];
+            // A binary search starts in the middle.
+            for index in [0, entries.len() / 2, entries.len().saturating_sub(1)] {
+                prefetch_element(entries, index);
+            }
+        }
     }
 
     pub fn get_key(&self, worker: WorkerIndex) -> Option<i64> {
@@ -67,7 +75,7 @@ impl Ranking {
         if location != LocationIndex::UNNAMED {
             self.locations.insert(worker, location);
             let area_count = self.areas.len().max(location.domain as usize + 1);
-            self.areas.resize_with(area_count, BTreeSet::new);
+            self.areas.resize_with(area_count, Vec::new);
         }
     }
 
@@ -75,7 +83,8 @@ impl Ranking {
     pub fn set_key(&mut self, worker: WorkerIndex, key: i64, rate: f64, rng: &mut impl Rng) {
         // Workers that join an idle fleet have equal keys, so each takes a random position.
         // Later changes of key go to a random end of the list, which needs no load.
-        let sample = match self.get_key(worker) {
+        let old_key = self.get_key(worker);
+        let sample = match old_key {
             Some(old_key) if old_key == key => return,
             Some(_) => {
                 self.unlink_worker(worker);
@@ -86,9 +95,7 @@ impl Ranking {
                 self.sample_worker(rng)
             }
         };
-        for area in self.iter_areas(worker) {
-            self.areas[area as usize].insert(create_area_entry(worker, key));
-        }
+        self.update_areas(worker, [old_key, Some(key)]);
         let (ends, rate_sum) = self.lists.entry(key).or_insert(([NO_WORKER; 2], 0.0));
         *rate_sum += rate;
         let neighbors = match sample {
@@ -114,6 +121,7 @@ impl Ranking {
             return;
         };
         self.unlink_worker(worker);
+        self.update_areas(worker, [Some(self.nodes[worker as usize].key), None]);
         self.members.swap_remove(position as usize);
         if let Some(&moved) = self.members.get(position as usize) {
             self.nodes[moved as usize].position = Some(position);
@@ -130,19 +138,27 @@ impl Ranking {
         (self.lists.range(..=key).rev()).flat_map(|(_, (ends, _))| self.iter_list(ends[0]))
     }
 
-    /// As [`Self::iter`], within a named `area`.
+    /// As [`Self::iter`], within a named `area`. A zone has the first worker of each domain before the others.
     pub fn iter_area(&self, area: AreaIndex) -> impl Iterator<Item = WorkerIndex> {
-        (self.areas.get(area as usize).into_iter().flatten()).map(|entry| entry.2)
+        let entries = self.areas.get(area as usize).map_or(&[][..], Vec::as_slice);
+        let domains = (entries.iter().map(|entry| self.locations[entry.2].domain))
+            .take_while(move |&domain| domain != area);
+        let others = domains.flat_map(|domain| &self.areas[domain as usize][1..]);
+        entries.iter().chain(others).map(|entry| entry.2)
     }
 
-    /// As [`Self::iter_down_from`], within a named `area`.
+    /// As [`Self::iter_down_from`], within a named `domain`.
     pub fn iter_area_down_from(
         &self,
-        area: AreaIndex,
+        domain: AreaIndex,
         key: i64,
     ) -> impl Iterator<Item = WorkerIndex> {
-        (self.areas.get(area as usize).into_iter())
-            .flat_map(move |entries| entries.range(..=(key, u32::MAX, NO_WORKER)).rev())
+        (self.areas.get(domain as usize).into_iter())
+            .flat_map(move |entries| {
+                entries[..entries.partition_point(|entry| entry.0 <= key)]
+                    .iter()
+                    .rev()
+            })
             .map(|entry| entry.2)
     }
 
@@ -155,8 +171,25 @@ impl Ranking {
         (!self.members.is_empty()).then(|| self.members[rng.random_range(0..self.members.len())])
     }
 
-    fn iter_areas(&self, worker: WorkerIndex) -> impl Iterator<Item = AreaIndex> + use<> {
-        (self.locations.get(worker).copied().into_iter()).flat_map(LocationIndex::get_areas)
+    /// `keys` are the worker's old and new key.
+    fn update_areas(&mut self, worker: WorkerIndex, keys: [Option<i64>; 2]) {
+        let mut change = keys.map(|key| key.map(|key| create_area_entry(worker, key)));
+        for area in
+            (self.locations.get(worker).copied().into_iter()).flat_map(LocationIndex::get_areas)
+        {
+            let entries = &mut self.areas[area as usize];
+            let old_first = entries.first().copied();
+            if let Some(old) = change[0] {
+                entries.remove(entries.partition_point(|entry| *entry < old));
+            }
+            if let Some(new) = change[1] {
+                entries.insert(entries.partition_point(|entry| *entry < new), new);
+            }
+            change = [old_first, entries.first().copied()];
+            if change[0] == change[1] {
+                return;
+            }
+        }
     }
 
     fn iter_list(&self, first: WorkerIndex) -> impl Iterator<Item = WorkerIndex> {
@@ -180,9 +213,7 @@ impl Ranking {
 
     fn unlink_worker(&mut self, worker: WorkerIndex) {
         let Node { key, neighbors, .. } = self.nodes[worker as usize];
-        for area in self.iter_areas(worker) {
-            self.areas[area as usize].remove(&create_area_entry(worker, key));
-        }
+
         if neighbors == [NO_WORKER; 2] {
             self.lists.remove(&key);
             return;
@@ -235,7 +266,16 @@ mod tests {
             assert!(workers.iter().eq(expected.keys()));
             let lower_count = expected.values().filter(|&&other| other <= key).count();
             assert_eq!(ranking.iter_down_from(key).count(), lower_count);
-            assert_eq!(ranking.iter_area_down_from(2, key).count(), lower_count);
+            let lower_workers =
+                [3, 4].map(|domain| ranking.iter_area_down_from(domain, key).count());
+            assert_eq!(lower_workers.iter().sum::<usize>(), lower_count);
+            let mut zone_workers = Vec::from_iter(ranking.iter_area(2));
+            assert_eq!(
+                zone_workers.first().map(|worker| &expected[worker]),
+                expected.values().min()
+            );
+            zone_workers.sort_unstable();
+            assert_eq!(zone_workers, workers);
             let members = ranking.iter().filter(|&worker| get_domain(worker) == 3);
             let keys = ranking.iter_area(3).map(|worker| expected[&worker]);
             assert!(keys.eq(members.map(|worker| expected[&worker])));

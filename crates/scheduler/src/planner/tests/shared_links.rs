@@ -1,6 +1,6 @@
 //! Tests of plans in two zones of two domains.
 
-use kvfleet_protocol::{Distance, PathDelivery, PoolOrder};
+use kvfleet_protocol::{Distance, PathDelivery, PoolOrder, TenantId};
 
 use super::*;
 
@@ -160,4 +160,96 @@ fn a_pool_client_puts_in_the_nearest_area_that_has_workers() {
         let domains = keys.map(|key| harness.pool.select_home(key, &areas).unwrap() / DOMAIN_SIZE);
         assert_eq!(BTreeSet::from_iter(domains), expected.collect());
     }
+}
+
+#[test]
+fn a_reader_gets_a_near_holder_that_the_sample_of_a_hot_prefix_lacks() {
+    for attempt_count in 1..10 {
+        let mut harness = create_harness();
+        // The request's id selects the sample.
+        let requests = (0..attempt_count).map(|_| harness.create_request(1, 96 * 512 + 100));
+        let request = Vec::from_iter(requests).pop().unwrap();
+        for worker in 0..=3 * DOMAIN_SIZE {
+            harness.store_blocks(worker, &request, 0..96, Tier::Dram);
+        }
+        (0..3).for_each(|domain| harness.fill_decode_workers(domain));
+        let plan = harness.plan(&request).unwrap();
+        assert_eq!(get_domain(plan.decode.worker), 3);
+        let domains = (plan.decode.fetches.iter()).map(|step| get_domain(step.sources[0]));
+        assert_eq!(BTreeSet::from_iter(domains), [3].into());
+    }
+}
+
+/// Returns a fleet whose handoffs all cross one uplink, which carries 25 prompts of 5,120 tokens a second.
+fn create_single_role_harness() -> Harness {
+    let config = create_config(PolicyName::Kvfleet);
+    let mut harness = Harness::with_config(&config, 0, 0);
+    for (domain, prefill_count, decode_count) in [("prefill", 8, 0), ("decode", 0, 12)] {
+        harness.location.domain = domain.parse().unwrap();
+        harness.add_workers(&config, prefill_count, decode_count);
+    }
+    harness.report_path_rate([0, 8], 0.115);
+    harness
+}
+
+/// Offers four times the uplink's rate for 20 s, of which `modify_request` makes all but every 20th
+/// request different. Returns the admitted counts of the unchanged and of the changed ones in the last 10 s.
+fn count_admissions(modify_request: impl Fn(&mut PlanRequest)) -> [u32; 2] {
+    let (mut harness, mut counts) = (create_single_role_harness(), [0; 2]);
+    for document in 0..2000 {
+        let (mut request, is_changed) = (harness.create_request(document, 5120), document % 20 > 0);
+        if is_changed {
+            modify_request(&mut request);
+        }
+        let is_admitted = harness.plan(&request).is_ok();
+        counts[usize::from(is_changed)] += u32::from(is_admitted && document >= 1000);
+        harness.advance_time(Duration::from_millis(10));
+    }
+    counts
+}
+
+#[test]
+fn a_saturated_uplink_sheds_the_larger_tenant_and_the_worse_priority() {
+    for counts in [
+        count_admissions(|request| request.tenant = TenantId(7)),
+        count_admissions(|request| request.priority = 1),
+    ] {
+        assert!(
+            counts[0] >= 48 && (150..250).contains(&counts[1]),
+            "{counts:?}"
+        );
+    }
+}
+
+#[test]
+fn a_backlog_of_resumed_requests_leaves_new_ones_room_on_an_uplink() {
+    let counts = count_admissions(|request| {
+        (request.is_admitted, request.deadline_after) = (true, Duration::from_secs(600));
+    });
+    assert!(counts[0] >= 25 && counts[1] >= 150, "{counts:?}");
+}
+
+#[test]
+fn credited_requests_book_an_uplink_for_at_most_the_first_token_target() {
+    let counts =
+        count_admissions(|request| (request.is_admitted, request.is_credited) = (true, true));
+    assert!((200..300).contains(&counts[1]), "{counts:?}");
+}
+
+#[test]
+fn simultaneous_readers_of_a_new_prefix_bring_it_to_the_other_zone_once() {
+    let (mut harness, mut readers, mut crossing_count) = (create_harness(), BTreeSet::new(), 0);
+    for _ in 0..1000 {
+        let plan = harness.plan_document(1, 156 * 512 + 100).unwrap();
+        for assignment in plan.prefill.iter().chain([&plan.decode]) {
+            let is_remote = |id| get_domain(id) / 2 != get_domain(assignment.worker) / 2;
+            let first_step = assignment.fetches.first();
+            if readers.insert(assignment.worker)
+                && first_step.is_some_and(|step| is_remote(step.sources[0]))
+            {
+                crossing_count += 1;
+            }
+        }
+    }
+    assert_eq!(crossing_count, 1);
 }

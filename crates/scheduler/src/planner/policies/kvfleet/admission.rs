@@ -5,6 +5,7 @@
 //! so the loop has no delay and does not oscillate. See journal/cost-model.md.
 
 mod precedence;
+mod shared_links;
 
 use kvfleet_protocol::{MAX_RETRY_AFTER, PlanRequest, Precedence, RefusalReason, Role, TenantId};
 use rand::Rng;
@@ -17,6 +18,7 @@ use super::stalled::StalledBudget;
 use crate::planner::context::PlanContext;
 use crate::planner::load::{DecayingRate, FleetView, RecentSamples};
 use crate::planner::{DemandTotals, Explanation, PlannerRng, ShedCause};
+pub use shared_links::{Bottleneck, LinkAdmission};
 
 /// Beyond the first-token target, an excess of this many typical requests still counts as a burst.
 const BURST_REQUESTS: f64 = 8.0;

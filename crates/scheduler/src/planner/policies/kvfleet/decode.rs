@@ -153,9 +153,10 @@ impl DecodePlacer {
         let (fleet, prompt_tokens) = (context.fleet, f64::from(context.request.prompt_tokens));
         let iter_least_loaded = |area| context.iter_least_loaded_in(Role::Decode, area);
         let count = search.get_ranked_count();
-        let mut workers =
-            SmallVec::<[_; 16]>::from_iter(iter_least_loaded(home.domain).take(count));
-        workers.extend(iter_least_loaded(home.zone).take(count.div_ceil(2)));
+        let mut workers = SmallVec::<[_; 16]>::new();
+        for (area, count) in context.list_near_areas(Role::Decode, home, count) {
+            workers.extend(iter_least_loaded(area).take(count));
+        }
         if self.is_packing {
             let fits = fleet.iter_decode_fits_in(home.domain, prompt_tokens);
             workers.extend(

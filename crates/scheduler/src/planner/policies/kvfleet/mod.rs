@@ -19,25 +19,26 @@ mod split;
 mod stalled;
 
 use kvfleet_config::{Config, SplitMode};
-use kvfleet_protocol::{Plan, RefusalReason, Role, TenantId};
+use kvfleet_protocol::{BlockRange, Plan, RefusalReason, Role, TenantId, Tier};
 use smallvec::SmallVec;
 
 use crate::planner::context::PlanContext;
+use crate::planner::links::LinkIndex;
 use crate::planner::load::{FleetView, get_certain_tokens};
 use crate::planner::{DemandTotals, Explanation, PlannerRng, Policy, convert_to_duration};
 use crate::prices::PriceForecast;
 use crate::topology::LocationIndex;
-use admission::{Admission, RequestDemand};
+use admission::{Admission, Bottleneck, LinkAdmission, RequestDemand};
 use assignments::{create_assignment, create_prefill_assignments};
 use budget::{Budget, compute_due_time};
 use candidate::{CandidateList, Search};
-use cost::{Device, PlanHistory, Prices};
+use cost::{Device, PlanHistory, Prices, price_shared_link};
 use decode::{DecodeChoice, DecodePlacer, DecodeWork};
 use demand::Resource;
 use link_probe::LinkProbe;
-use paths::{Destination, DomainHoldings};
+use paths::{Destination, DomainHoldings, PathUsage};
 use prefill::{Candidates, Pipeline, PrefillPlacer, Segment};
-use routes::{Router, Routes, count_routed_blocks, iter_deliveries};
+use routes::{Route, Router, Routes, count_routed_blocks, iter_deliveries};
 
 /// A prompt that computes for longer than this share of the first-token target cannot also wait in the
 /// queues of an overloaded pool, unless it is split.
@@ -46,6 +47,7 @@ const MAX_UNSPLIT_TARGET_SHARE: f64 = 0.75;
 pub struct KvfleetPolicy {
     can_split: bool,
     admission: Admission,
+    link_admission: LinkAdmission,
     history: PlanHistory,
     router: Router,
     decode_placer: DecodePlacer,
@@ -76,7 +78,98 @@ struct Draft {
     decode_routes: Routes,
 }
 
+impl Draft {
+    /// Returns the blocks that the plan puts on each shared link.
+    fn sum_path_usage(&self, context: &PlanContext) -> PathUsage {
+        let (mut usage, mut previous) = (PathUsage::default(), None::<&Segment>);
+        if context.links.is_flat() {
+            return usage;
+        }
+        let mut add_blocks = |source, reader, blocks: BlockRange| {
+            let ends = [source, context.get_location(reader)];
+            if ends[0] != ends[1] {
+                let local_blocks =
+                    (context.get_local_blocks(reader)).count_blocks(&blocks, Some(Tier::Dram));
+                usage.add_transfer(ends, blocks.len() as u32 - local_blocks);
+            }
+        };
+        for segment in &self.pipeline.segments {
+            let first_block = previous.map_or(0, |previous| previous.block_count);
+            if let Some(previous) = previous.replace(segment) {
+                add_blocks(
+                    context.get_location(previous.worker),
+                    segment.worker,
+                    0..first_block,
+                );
+            }
+            for Route {
+                location, blocks, ..
+            } in &self.routes
+            {
+                let part = blocks.start.max(first_block)..blocks.end.min(segment.block_count);
+                add_blocks(*location, segment.worker, part);
+            }
+        }
+        for route in &self.decode_routes {
+            add_blocks(route.location, self.decode.worker, route.blocks.clone());
+        }
+        usage
+    }
+}
+
 impl Options {
+    /// Removes the candidates in other domains whose lower load cannot pay for leaving `home`.
+    fn remove_remote_candidates(&mut self, context: &PlanContext) {
+        let (home, near) = (self.home, self.prefill.earliest_near);
+        let is_home = |worker| context.get_location(worker) == home;
+        let home_costs = (self.decode.iter().zip(&self.decode_costs))
+            .filter_map(|(candidate, &cost)| is_home(candidate.worker).then_some(cost));
+        let Some(home_cost) = home_costs.reduce(f64::min).filter(|_| is_home(near)) else {
+            return;
+        };
+        let cached_blocks = count_routed_blocks(&self.routes);
+        let compute_seconds = context.predict_compute_seconds(near, cached_blocks);
+        let recomputation_cost =
+            (context.predict_compute_seconds(near, 0) - compute_seconds) * self.prices.compute;
+        let price_move = |location| {
+            (self
+                .holdings
+                .price_import(context, location, cached_blocks, cached_blocks))
+            .min(recomputation_cost)
+        };
+        let wait_seconds = context.fleet[near].prefill.get_free_time(context.now) - context.now;
+        let queue_cost = self.prices.price_delay(compute_seconds, wait_seconds);
+        let mut kept_locations = SmallVec::<[_; 8]>::from_elem(home, 1);
+        // The first candidate holds the most, and stays.
+        for index in (1..self.decode.len()).rev() {
+            let location = context.get_location(self.decode[index].worker);
+            let max_gain = home_cost + queue_cost - self.decode_costs[index];
+            let price_handoff = || {
+                let mut prefill = self.prefill.list.iter();
+                let is_remote = prefill.all(|other| context.get_location(other.worker) != location);
+                let block_count =
+                    u32::from(is_remote) * (context.get_block_count() - cached_blocks);
+                price_shared_link(
+                    context,
+                    LinkIndex::entering(location.domain),
+                    0..block_count,
+                )
+            };
+            if location == home
+                || max_gain > 0.0 && price_move(location) + price_handoff() < max_gain
+            {
+                kept_locations.push(location);
+            } else {
+                self.decode.remove(index);
+                self.decode_costs.remove(index);
+            }
+        }
+        self.prefill.list.retain(|candidate| {
+            let location = context.get_location(candidate.worker);
+            kept_locations.contains(&location) || price_move(location) <= queue_cost
+        });
+    }
+
     fn create_placer<'a>(
         &'a self,
         context: &'a PlanContext,
@@ -162,6 +255,7 @@ impl KvfleetPolicy {
         Self {
             can_split: config.policy.split_mode == SplitMode::Adaptive,
             admission: Admission::new(config.requests.first_token_target.as_secs_f64()),
+            link_admission: LinkAdmission::default(),
             history: PlanHistory::default(),
             router: Router::default(),
             decode_placer: DecodePlacer::default(),
@@ -485,14 +579,17 @@ impl KvfleetPolicy {
         context: &PlanContext,
         options: &mut Options,
         unsplit: Pipeline,
+        rng: &mut PlannerRng,
         explanation: &mut Explanation,
     ) -> Result<Plan, RefusalReason> {
+        let draft = self.search_plans(context, options, unsplit)?;
+        let bottleneck = Bottleneck::find(context, &draft.sum_path_usage(context));
         let Draft {
             pipeline,
             routes,
             decode,
             decode_routes,
-        } = self.search_plans(context, options, unsplit)?;
+        } = draft;
         let workers = [pipeline.get_last_segment().worker, decode.worker];
         let [source, reader] = workers.map(|worker| context.get_location(worker));
         if context.links.is_path_cut(source, reader) && decode.received_blocks > 0 {
@@ -506,12 +603,27 @@ impl KvfleetPolicy {
         let first_token_time = decode.start_time + decode.first_step_seconds;
         let predicted_seconds = first_token_time - context.now;
         explanation.predicted_first_token_seconds = predicted_seconds as f32;
+        let request = context.request;
+        if let Some(bottleneck) = bottleneck.filter(|_| !context.is_stalled()) {
+            if request.is_credited {
+                LinkAdmission::check_credited_request(context, bottleneck)?;
+            } else if request.busy_workers.is_empty() {
+                (self.link_admission).check_new_request(context, bottleneck, rng, explanation)?;
+            }
+        }
         if let Err(reason) = self.check_plan(context, options, &decode) {
             (self.link_probe)
                 .predict_recovered_choice(context, pipeline.get_last_segment(), decode)
                 .filter(|decode| self.check_plan(context, options, decode).is_ok())
                 .ok_or(reason)?;
             self.link_probe.record_probe(context);
+        }
+        if let Some(bottleneck) = bottleneck.filter(|_| context.is_stalled()) {
+            (self.link_admission).check_stalled_request(
+                context,
+                bottleneck,
+                options.work.step_count,
+            )?;
         }
 
         let wait_seconds = options.prefill.get_wait_seconds(context);
@@ -562,18 +674,21 @@ impl Policy for KvfleetPolicy {
         let (request, mut options) = (context.request, self.find_options(context, search)?);
         explanation.cached_blocks = count_routed_blocks(&options.routes);
         explanation.first_token_budget_seconds = options.budget.target_seconds as f32;
+        if !search.is_wide() {
+            options.remove_remote_candidates(context);
+        }
         let unsplit = options.place_unsplit(context, &self.router);
         let demand = options.measure_demand(context, unsplit.get_last_segment());
         if context.is_stalled() {
             self.admission.check_stalled_request(context, &demand)?;
-            let plan = self.place_request(context, &mut options, unsplit, explanation)?;
+            let plan = self.place_request(context, &mut options, unsplit, rng, explanation)?;
             (self.admission).record_stalled_request(context, &demand);
             return Ok(plan);
         }
         // A request that a worker rejected has been counted, and has passed before.
         if !request.busy_workers.is_empty() || request.is_credited && request.attempt.number > 1 {
             self.admission.replace_estimated_cost(request, &demand);
-            return self.place_request(context, &mut options, unsplit, explanation);
+            return self.place_request(context, &mut options, unsplit, rng, explanation);
         }
         let precedence = self.admission.select_precedence(context);
         let result = match (self.admission).check_new_request(
@@ -588,7 +703,7 @@ impl Policy for KvfleetPolicy {
                     self.admission.book_retry(context, &demand) as f32;
                 Err(reason)
             }
-            _ => self.place_request(context, &mut options, unsplit, explanation),
+            _ => self.place_request(context, &mut options, unsplit, rng, explanation),
         };
         (self.admission).record_outcome(context, &demand, precedence, result.is_ok());
         result

@@ -43,6 +43,10 @@ impl PathUsage {
         })
     }
 
+    pub fn iter_links(&self) -> impl Iterator<Item = (LinkIndex, u32)> {
+        self.0.iter().copied().filter(|entry| entry.1 > 0)
+    }
+
     pub fn add_transfer(&mut self, [source, reader]: [LocationIndex; 2], block_count: u32) {
         for link in iter_path(source, reader) {
             match self.0.iter_mut().find(|entry| entry.0 == link) {
@@ -99,7 +103,7 @@ impl DomainHoldings {
 
     /// Returns the cost of bringing to the domain of `reader` those of `cached_blocks` that it lacks,
     /// but at most `max_blocks`.
-    fn price_import(
+    pub fn price_import(
         &self,
         context: &PlanContext,
         reader: LocationIndex,

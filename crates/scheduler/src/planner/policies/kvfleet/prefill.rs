@@ -61,10 +61,9 @@ fn iter_near_workers(
     count: usize,
     slow_link_seconds: f64,
 ) -> impl Iterator<Item = WorkerIndex> {
-    (location
-        .get_areas()
-        .into_iter()
-        .zip([count, count.div_ceil(2)]))
+    (context
+        .list_near_areas(Role::Prefill, location, count)
+        .into_iter())
     .flat_map(move |(area, count)| {
         let ranked = context.iter_least_loaded_in(Role::Prefill, area);
         skip_stragglers(context, ranked, slow_link_seconds).take(count)
@@ -277,7 +276,15 @@ impl PrefillPlacer<'_> {
         let ranked = context.iter_least_loaded(Role::Prefill);
         let earliest =
             skip_stragglers(context, ranked, slow_link_seconds).take(MAX_PREFILL_SEGMENTS);
-        extend_candidates(&mut list, context, near.chain(earliest));
+        // A planner that is behind its requests compares only the nearest of these.
+        let max_count = match context.is_backlogged && !self.is_urgent {
+            true => MAX_PREFILL_SEGMENTS,
+            false => usize::MAX,
+        };
+        extend_candidates(&mut list, context, near.chain(earliest).take(max_count));
+        for candidate in &list[candidates.list.len()..] {
+            context.fleet.prefetch_arrays(candidate.worker);
+        }
         let share = 1.0 / list.len().min(MAX_PREFILL_SEGMENTS) as f64;
         let ranked = list.iter().map(|candidate| {
             let view = &context.fleet[candidate.worker];
