@@ -111,6 +111,9 @@ pub enum Message {
         /// The worker's deployment takes no requests, and another version of its model does.
         is_superseded: bool,
     },
+    /// The prompt bytes that the scheduler was offered since its last ping, for each active worker.
+    /// Sent only with a wear budget, which follows them.
+    FleetDemand(u64),
     /// The shortest time between the stream's reports, once its snapshot is complete.
     ReportInterval(Duration),
     /// Asks for a new stream of reports.

@@ -132,6 +132,27 @@ fn a_fleet_that_fails_on_the_second_seed_is_not_the_answer() {
 }
 
 #[test]
+fn the_answer_has_the_drives_that_stay_within_their_rating() {
+    let run = &|scenario: &Scenario| {
+        let mut report = create_report(scenario, true)?;
+        let wear = &mut report.usage.as_mut().unwrap().drive_writes_per_day;
+        wear.as_mut().unwrap().max = 10.0;
+        Ok(report)
+    };
+    let mut scenario = create_scenario(1, Some(2.0));
+    scenario.config.hardware.ssd_count = 2;
+    for (budget, expected) in [
+        (None, "of 3 needs hardware.ssd_count=7"),
+        (Some(10.0), "of 10 needs hardware.ssd_count=2"),
+    ] {
+        scenario.config.hardware.ssd_drive_writes_per_day = budget;
+        let report = Search { run, ..SEARCH }.find_fleet(&scenario).unwrap();
+        let answer = report.search.unwrap().answer.unwrap();
+        assert!(answer.ends_with(expected), "{answer}");
+    }
+}
+
+#[test]
 fn runs_warm_up_by_default_and_scripted_times_follow_the_warm_up() {
     let mut scenario = create_scenario(1, Some(2.0));
     scenario.workload.warm_up = None;

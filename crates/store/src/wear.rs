@@ -1,8 +1,8 @@
 //! Measures an SSD's writes over the last day, and plans when to spend a budget of them.
 //!
 //! A hit is worth most when prefill is scarce, which is when demand is highest. So the budget goes to
-//! the intervals whose demand exceeds a threshold, chosen so that the last day's demand would have
-//! used it up. See journal/wear-budget.md.
+//! the intervals whose forecast demand exceeds a threshold: the lowest at which a repeat of the last
+//! day would stay within the budget. See journal/wear-budget.md.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,8 +16,12 @@ use crate::bisection::find_least_value;
 const INTERVALS_PER_DAY: usize = 96;
 /// The intervals that any 24 hours can overlap. Their writes together are within the budget.
 const WINDOW_INTERVALS: usize = INTERVALS_PER_DAY + 1;
-/// The bytes written for each byte of demand above the threshold.
-const WRITES_PER_EXCESS_BYTE: f64 = 0.5;
+/// The bytes written for each of the first bytes of demand above the threshold.
+const WRITES_PER_EXCESS_BYTE: f64 = 0.3;
+/// A write yields its hits over the next hours, so writes follow the demand of this many intervals later.
+const LEAD_INTERVALS: f64 = 4.0;
+/// The trend of the demand is measured over this many intervals.
+const TREND_INTERVALS: usize = 8;
 /// An interval's writes are spread evenly, and may be ahead of that by this share of it.
 const PACING_LEAD: f64 = 0.05;
 /// Blocks with a lifetime get at least this share of the mean rate, and so cannot spend the peak's writes at night.
@@ -39,7 +43,8 @@ struct Interval {
     written_bytes: f64,
     /// New home copies. Writing more than these gains nothing.
     new_bytes: f64,
-    /// Those, and hits.
+    /// This drive's share of the prompts offered to the fleet or, without any, `new_bytes` and hits.
+    /// Those alone would feed back: a worker that writes more gets more homes and hits.
     demand_bytes: f64,
 }
 
@@ -63,6 +68,8 @@ pub(crate) struct WearBudget {
     planned_bytes: f64,
     /// Bytes that the saved history counts as written, and that are not yet.
     presaved_bytes: u64,
+    /// What schedulers have sent in the current interval. See [`Interval::demand_bytes`].
+    fleet_demand_bytes: u64,
 }
 
 impl WearBudget {
@@ -74,6 +81,7 @@ impl WearBudget {
             available_bytes: 0.0,
             planned_bytes: 0.0,
             presaved_bytes: 0,
+            fleet_demand_bytes: 0,
         };
         budget.plan_interval();
         budget
@@ -85,6 +93,9 @@ impl WearBudget {
         let mut started_at =
             (history.start_nanoseconds.map_or(now, Timestamp)).clamp(now - window, now);
         let is_interval_finished = now - started_at >= self.interval_duration;
+        if is_interval_finished && self.fleet_demand_bytes > 0 {
+            history.current.demand_bytes = std::mem::take(&mut self.fleet_demand_bytes) as f64;
+        }
         while now - started_at >= self.interval_duration {
             started_at += self.interval_duration;
             (history.finished).push_back(std::mem::take(&mut history.current));
@@ -99,6 +110,10 @@ impl WearBudget {
     pub fn record_demand(&mut self, new_bytes: u64, hit_bytes: u64) {
         self.history.current.new_bytes += new_bytes as f64;
         self.history.current.demand_bytes += (new_bytes + hit_bytes) as f64;
+    }
+
+    pub fn record_fleet_demand(&mut self, byte_count: u64) {
+        self.fleet_demand_bytes = self.fleet_demand_bytes.saturating_add(byte_count);
     }
 
     pub fn record_write(&mut self, byte_count: u64) {
@@ -170,8 +185,24 @@ impl WearBudget {
         // Each interval before the history counts as having used the mean, so losing it gains nothing.
         self.available_bytes =
             mean_bytes * (finished.len() + 1) as f64 - self.sum_finished_writes();
-        let threshold = find_threshold(finished, mean_bytes * finished.len() as f64);
-        self.planned_bytes = (finished.back().zip(threshold))
+        let forecasts = forecast_demand(finished);
+        let threshold = match finished.len() {
+            INTERVALS_PER_DAY => find_threshold(&forecasts, |writes| {
+                // Each interval of the last day returns its writes to the budget as it leaves the window.
+                let mut available_bytes = self.available_bytes;
+                (writes.iter().cycle().skip(writes.len() - 1).zip(finished)).all(
+                    |(bytes, leaving)| {
+                        let is_within_budget = *bytes <= available_bytes.max(0.0);
+                        available_bytes += leaving.written_bytes - bytes;
+                        is_within_budget
+                    },
+                )
+            }),
+            count => find_threshold(&forecasts, |writes| {
+                writes.iter().sum::<f64>() <= mean_bytes * count as f64
+            }),
+        };
+        self.planned_bytes = (forecasts.last().zip(threshold))
             .map_or(f64::INFINITY, |(last, threshold)| {
                 last.plan_writes(threshold)
             })
@@ -180,17 +211,39 @@ impl WearBudget {
 }
 
 impl Interval {
+    /// Admission writes the most valuable blocks first, so each further hit takes more writes.
     fn plan_writes(&self, threshold: f64) -> f64 {
-        WRITES_PER_EXCESS_BYTE * (self.demand_bytes - threshold).max(0.0)
+        let excess_bytes = (self.demand_bytes - threshold).max(0.0);
+        let excess_share = (excess_bytes / self.demand_bytes.max(1.0)).min(1.0);
+        excess_bytes * (WRITES_PER_EXCESS_BYTE + excess_share)
     }
 }
 
-/// Returns the threshold at which `intervals` write `total_bytes`, or `None` if they need less.
-fn find_threshold(intervals: &VecDeque<Interval>, total_bytes: f64) -> Option<f64> {
+/// Returns `intervals`, each with the demand that its trend predicted for [`LEAD_INTERVALS`] later.
+fn forecast_demand(intervals: &VecDeque<Interval>) -> Vec<Interval> {
+    let smooth_demand = |index: usize| {
+        (intervals[index].demand_bytes).midpoint(intervals[index.saturating_sub(1)].demand_bytes)
+    };
+    let forecast_interval = |(index, interval): (usize, &Interval)| {
+        let change = smooth_demand(index) - smooth_demand(index.saturating_sub(TREND_INTERVALS));
+        Interval {
+            demand_bytes: smooth_demand(index) + change * LEAD_INTERVALS / TREND_INTERVALS as f64,
+            ..*interval
+        }
+    };
+    intervals
+        .iter()
+        .enumerate()
+        .map(forecast_interval)
+        .collect()
+}
+
+/// Returns the least threshold at which the writes of `intervals` are `is_feasible`, or `None` if all are.
+fn find_threshold(intervals: &[Interval], is_feasible: impl Fn(&[f64]) -> bool) -> Option<f64> {
     let is_within_budget = |threshold| {
         let writes = (intervals.iter())
             .map(|interval| interval.plan_writes(threshold).min(interval.new_bytes));
-        writes.sum::<f64>() <= total_bytes
+        is_feasible(&Vec::from_iter(writes))
     };
     let high = (intervals.iter().map(|interval| interval.demand_bytes)).fold(0.0, f64::max);
     let low = -high / WRITES_PER_EXCESS_BYTE;

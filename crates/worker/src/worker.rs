@@ -520,6 +520,9 @@ impl<E: Engine> Worker<E> {
         }
         match message {
             _ if !self.reporter.has_stream(scheduler) => {}
+            Message::FleetDemand(byte_count) => {
+                self.blocks.get_store_mut().record_fleet_demand(byte_count)
+            }
             Message::Handover(message) => match *message {
                 HandoverMessage::Decommission => {
                     self.lifecycle.start_decommission(now);

@@ -243,6 +243,14 @@ impl Scheduler {
 
     fn complete_decision(&mut self, now: Timestamp, gateway: NodeId, mut decision: Box<Decision>) {
         let (request, lookup) = (&decision.located.request, &decision.located.lookup);
+        if let Some(prices) = &decision.prices
+            && self.config.hardware.ssd_drive_writes_per_day.is_some()
+            && request.attempt.number == 1
+        {
+            let settings = &mut self.stream_settings;
+            let byte_count = request.chain.len() as u64 * prices.block_bytes as u64;
+            settings.demand_bytes += byte_count / u64::from(settings.active_worker_count.max(1));
+        }
         if let (Ok(plan), Some(prices)) = (&mut decision.result, &decision.prices) {
             (self.pool).prepare_plan(now, request, lookup, prices, self.fleet.get_workers(), plan);
         }
@@ -658,6 +666,7 @@ impl Scheduler {
             ),
             active_worker_count: readiness.heartbeat.active_worker_count,
             gateway_count: self.gateways.get_count(),
+            demand_bytes: self.stream_settings.demand_bytes,
             ..StreamSettings::default()
         };
         // A saturated scheduler could not place the requests that its credit admits.

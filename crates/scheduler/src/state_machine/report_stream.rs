@@ -28,6 +28,8 @@ pub(super) struct StreamSettings {
     pub gateway_count: usize,
     pub authority: RoleAuthority,
     pub is_superseded: bool,
+    /// The total of [`Message::FleetDemand`] since the start.
+    pub demand_bytes: u64,
 }
 
 /// Returns the shortest useful time between one worker's reports. A standby needs them only often
@@ -57,6 +59,7 @@ pub(super) struct ReportStream {
     /// The last `ReportInterval` that was sent on this stream.
     requested_interval: Duration,
     sent_authority: RoleAuthority,
+    sent_demand_bytes: Option<u64>,
     report_age: Duration,
     is_snapshot_received: bool,
     is_indexed: bool,
@@ -125,7 +128,15 @@ impl ReportStream {
                 gateway_count,
                 authority,
                 is_superseded,
+                demand_bytes,
             } = settings;
+            let sent_bytes = self
+                .sent_demand_bytes
+                .replace(demand_bytes)
+                .unwrap_or(demand_bytes);
+            if demand_bytes > sent_bytes {
+                send(Message::FleetDemand(demand_bytes - sent_bytes));
+            }
             if std::mem::replace(&mut self.requested_interval, report_interval) != report_interval {
                 send(Message::ReportInterval(report_interval));
             }

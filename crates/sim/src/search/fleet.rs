@@ -5,6 +5,7 @@ use std::iter::successors;
 use anyhow::ensure;
 use itertools::Itertools;
 use kvfleet_bench::{FleetSize, Report};
+use kvfleet_model::RATED_DRIVE_WRITES_PER_DAY;
 
 use super::grid::Axis;
 use super::steady_state::add_warm_up;
@@ -72,6 +73,28 @@ pub fn estimate_busy_workers(scenario: &Scenario) -> anyhow::Result<[f64; 2]> {
     Ok(count_busy_workers(&resize_fleet(scenario, &counts))?.1)
 }
 
+/// Names the drives that can take the writes of the most written worker of `report` within their
+/// rating. That is an upper bound, because a larger cache misses less and so writes less.
+fn describe_flash(scenario: &Scenario, report: &Report) -> Option<String> {
+    let hardware = &scenario.config.hardware;
+    let wear = report.usage.as_ref()?.drive_writes_per_day?.max;
+    let (rating, drive_count) = match hardware.ssd_drive_writes_per_day {
+        // The workers were sized for the budget.
+        Some(budget) => (budget, hardware.ssd_count),
+        None => {
+            let drive_count =
+                (hardware.ssd_count as f64 * wear / RATED_DRIVE_WRITES_PER_DAY).ceil();
+            (
+                RATED_DRIVE_WRITES_PER_DAY,
+                hardware.ssd_count.max(drive_count as usize),
+            )
+        }
+    };
+    Some(format!(
+        ", at {wear:.1} drive writes a day; a rating of {rating} needs hardware.ssd_count={drive_count}"
+    ))
+}
+
 impl Search<'_> {
     /// Searches for the fewest workers that meet the objective.
     pub fn find_fleet(&self, scenario: &Scenario) -> anyhow::Result<Report> {
@@ -88,11 +111,12 @@ impl Search<'_> {
         };
         let describe_answer = |trial: &Trial| {
             format!(
-                "{} for {:.1} requests/s, which keep {:.1}+{:.1} fully busy",
+                "{} for {:.1} requests/s, which keep {:.1}+{:.1} fully busy{}",
                 describe_fleet(&trial.report),
                 trial.report.offered_requests_per_second,
                 min_counts[0],
-                min_counts[1]
+                min_counts[1],
+                describe_flash(scenario, &trial.report).unwrap_or_default()
             )
         };
         self.create_report("the fewest workers", trials, answer, &describe_answer)

@@ -9,6 +9,8 @@ use crate::bisection::find_least_value;
 
 /// The later uses of a block that count toward the value of writing it.
 const HORIZON_USES: usize = 16;
+/// A use that DRAM alone would serve counts this much, because the write frees that DRAM for others.
+const DRAM_HIT_WEIGHT: f64 = 0.5;
 /// Steps whose hit densities are within this factor of the threshold keep some of their blocks. So noise
 /// does not make one of two similar classes evict the other.
 const DENSITY_MARGIN: f64 = 2.0;
@@ -100,7 +102,7 @@ fn list_steps(class: usize, probabilities: &ByAge) -> Vec<Step> {
     steps
 }
 
-/// Returns the later uses of a block that DRAM alone would miss.
+/// Returns the hits that writing a block gains.
 fn predict_write_gains(probabilities: &ByClass<ByAge>, dram_age: Duration) -> ByClass<f64> {
     let first_bin = (1..BIN_COUNT)
         .take_while(|&bin| get_bin_start(bin) <= dram_age)
@@ -109,7 +111,10 @@ fn predict_write_gains(probabilities: &ByClass<ByAge>, dram_age: Duration) -> By
         from_fn(|class| {
             let sum_from = |bin: usize| probabilities[class][bin..].iter().sum::<f64>();
             let next_class = ((class | 1) + 2).min(CLASS_COUNT - 1);
-            sum_from(first_bin) + sum_from(0) * later_gains[next_class]
+            let (late_share, total_share) = (sum_from(first_bin), sum_from(0));
+            late_share
+                + DRAM_HIT_WEIGHT * (total_share - late_share)
+                + total_share * later_gains[next_class]
         })
     })
 }

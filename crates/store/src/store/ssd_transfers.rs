@@ -36,6 +36,8 @@ const QUARANTINE_DURATION: Duration = Duration::from_secs(30);
 
 /// Admission selects what is written while more than this share of the home copies is lost unwritten.
 const MAX_UNSELECTED_LOSS_SHARE: f64 = 0.1;
+/// A selected block leaves DRAM early, so the SSD must also keep blocks this many times as long as DRAM.
+const MIN_SELECTIVE_RETENTION_RATIO: f64 = 4.0;
 
 /// The home copies that leave DRAM before they are written.
 #[derive(Default)]
@@ -46,6 +48,12 @@ pub(super) struct WriteOverflow {
 }
 
 impl WriteOverflow {
+    fn needs_selection(&self, options: &StoreOptions) -> bool {
+        let bytes_per_dram_turnover = options.dram_bytes as f64 * (1.0 - self.loss_share);
+        self.loss_share > MAX_UNSELECTED_LOSS_SHARE
+            && options.ssd_bytes as f64 >= MIN_SELECTIVE_RETENTION_RATIO * bytes_per_dram_turnover
+    }
+
     pub fn record_bytes(&mut self, byte_count: u64, is_lost: bool, options: &StoreOptions) {
         let weight = (byte_count as f64 / options.dram_bytes as f64).min(1.0);
         self.loss_share += weight * (f64::from(is_lost) - self.loss_share);
@@ -230,7 +238,7 @@ impl<P: Payload> Store<P> {
             return None;
         }
         let is_selective = self.options.ssd_admission == BlockOrder::Learned
-            && self.overflow.loss_share > MAX_UNSELECTED_LOSS_SHARE
+            && self.overflow.needs_selection(&self.options)
             && is_urgent;
         let queue = match is_selective {
             true => Queue::Admission,
@@ -355,6 +363,14 @@ impl<P: Payload> Store<P> {
         if !is_written {
             self.drives.all[job.drive].write_retry_at = now + WRITE_RETRY_DELAY;
             self.quarantine_free_slots(now, job.drive);
+        }
+    }
+
+    /// `byte_count` is this worker's share of the prompts that a scheduler was newly offered.
+    pub fn record_fleet_demand(&mut self, byte_count: u64) {
+        let drive_count = u64::from(self.count_working_drives()).max(1);
+        for drive in &mut self.drives.all {
+            drive.wear.record_fleet_demand(byte_count / drive_count);
         }
     }
 

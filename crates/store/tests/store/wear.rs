@@ -21,6 +21,15 @@ fn create_budget_options() -> StoreOptions {
 /// Inserts `count_blocks(second)` new blocks in each second of three days, and returns the blocks
 /// that were written in each. The store crashes after every `crash_interval` seconds.
 fn count_writes(crash_interval: u64, count_blocks: impl Fn(u64) -> usize) -> Vec<u64> {
+    count_fleet_writes(crash_interval, count_blocks, |_| 0)
+}
+
+/// The same, with schedulers that report a demand of `count_fleet_blocks(second)`.
+fn count_fleet_writes(
+    crash_interval: u64,
+    count_blocks: impl Fn(u64) -> usize,
+    count_fleet_blocks: impl Fn(u64) -> u64,
+) -> Vec<u64> {
     let mut disk = MemoryDisk::default();
     let mut store = Store::new(create_budget_options(), disk.recover());
     let run_second = |second| {
@@ -30,6 +39,7 @@ fn count_writes(crash_interval: u64, count_blocks: impl Fn(u64) -> usize) -> Vec
         }
         let chain = extend_chain(&[], second, count_blocks(second));
         insert_chain(&mut store, now, &chain, Retention::Home);
+        store.record_fleet_demand(count_fleet_blocks(second) * BLOCK_BYTES);
         let is_draining = (second + 1) % crash_interval == 0;
         while let Some(job) = store.begin_demotion(now, 8, is_draining) {
             disk.write(&job).unwrap();
@@ -74,6 +84,22 @@ fn the_budget_goes_to_the_busiest_hours_and_does_not_limit_light_traffic() {
     assert!(peak_count > BUDGET_BLOCKS * 8 / 10, "{peak_count}");
     let light_count: u64 = count_writes(u64::MAX, |_| 2).iter().sum();
     assert!(light_count >= 2 * 3 * DAY_SECONDS - 200, "{light_count}");
+}
+
+#[test]
+fn writes_precede_the_peak_of_the_fleet_demand_whatever_the_local_one() {
+    let count_fleet_blocks = |second: u64| 80 - (second % DAY_SECONDS).abs_diff(480) / 8;
+    let writes = count_fleet_writes(u64::MAX, |_| 30, count_fleet_blocks);
+    let [rising_count, falling_count] = [280..480, 480..680].map(|seconds| {
+        writes[2 * DAY_SECONDS as usize..][seconds]
+            .iter()
+            .sum::<u64>()
+    });
+    assert!(
+        rising_count + falling_count > BUDGET_BLOCKS * 8 / 10
+            && rising_count > falling_count * 5 / 4,
+        "{rising_count}, {falling_count}"
+    );
 }
 
 #[test]

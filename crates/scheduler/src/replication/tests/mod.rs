@@ -524,3 +524,13 @@ fn a_worker_gets_one_order_for_all_of_its_stripes_of_a_chain() {
     // Two workers are not participants and get homes. One gets the decode worker's backups.
     assert_eq!(std::iter::from_fn(|| fixture.pool.poll_order()).count(), 3);
 }
+
+#[test]
+fn a_plan_has_the_earlier_turns_of_its_session() {
+    let mut fixture = Fixture::with_placement(8, HomePlacement::Whole);
+    fixture.pool.has_learned_order = true;
+    for turn in 0..3 {
+        fixture.admit_request(&extend_chain(&[], 1, 40 + u64::from(turn)));
+        assert_eq!(fixture.last_plan.as_ref().unwrap().history.use_count, turn);
+    }
+}
