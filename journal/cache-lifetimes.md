@@ -23,3 +23,7 @@ Orders with a lifetime are never dropped for a backlog. They are still lost if t
 
 The simulator's check that a granted prefix hits first failed for 4 requests in 200 s on 2+3 workers. With ten times the SSD read rate none fails, which fits
 the planner's rule of computing blocks again if their read is too slow. So a lifetime promises that the blocks stay, and not that a plan reads them.
+
+`benchmarks/lifetimes.py` ran once on 8+12 real workers at load 1.0, with a tenth of the caches, on six busy cores (79% good) and a volume that filled near the end.
+Documents without a lifetime were gone after 240 s. At about that age the workers reported exactly the bytes of all 27 granted documents. But of the 18 that were read after 240 to 540 s, only 8 hit
+at least 99%. Young documents of both kinds missed too, so plans probably computed again what the starved workers read slowly. That is unconfirmed, and the run must be repeated on idle cores.

@@ -31,7 +31,7 @@ counts it as a reuse of that age. The statistics therefore cover ages beyond evi
 - A class gets a lifetime, and queues order by last use plus lifetime. That keeps one queue for each tenant instead of one for each class.
   A sweep renews the lifetimes, or those of a quiet night would outrank all blocks of the next peak.
 - Filling the capacity strictly by hit density failed on loops: in each pass that changed the class, hits fell from 48% to 6%, because the new class evicted the old. Classes near the
-  threshold now each keep a share, chosen by hash. A store's test gets over 40% after four passes, against none for LRU. No cluster was run on a loop.
+  threshold now each keep a share, chosen by hash. A store's test gets over 40% after four passes, against none for LRU.
 
 ## Results in the simulator
 
@@ -50,7 +50,27 @@ Under a cap of 139 MB/s, admission alone gained 3.0 points on average over the f
 
 So both stay off by default, except for admission under a wear budget.
 
+## The gap to the model
+
+On `returning` at load 0.5 under a flat cap of 3, a second document model saved 8.5% of the computed tokens, and 15% as an oracle that knows each session's probability
+of continuing. Turn counts therefore cannot give 12%. Printing the learned probabilities showed why the simulator saved only 5%: all had reached 1.
+
+| Seed 4411; LRU hits 44.0% | Hits |
+| --- | --- |
+| As above | 46.7% |
+| Plans carry the history too, which only copy orders did. With more reuses counted, the prior on unobserved ages saturated every class and reversed the order. | 45.3% |
+| The prior is a hazard, and an answer's blocks are no reuse of its prompt, which had added 0.2 to each probability on decode workers. | 47.5% |
+| A use within DRAM's retention counts half, because the write frees DRAM. | 47.9% |
+| For comparison, a fixed order by turns, which cannot adapt | 48.3% |
+
+On the unused seed 4421, hits rose from 43.7% to 47.7%, which is 7.2% fewer computed tokens. `rated` at load 1.12 was 99.37% good against 99.40% for LRU.
+Whole, divided and striped homes were within 0.2 points of each other (with the reversed order), which gives no reason to decide chains together.
+
+Admission now selects only if the SSD keeps blocks four times as long as DRAM. Of `random` seeds 1 to 100, that halved the four that lost over a point. On seeds 5501 to 5600, both
+levers gain 1.8 points on average, and one seed loses over a point (1.4). That is within the noise: LRU with 2% more network latency loses over a point to itself on four, up to 2.4.
+
 ## Next
 
-The SSDs of the losing seeds turn over in about a minute, so an early write probably shortens a block's life there. Admission could select only while the SSD keeps blocks several
-times longer than DRAM. That is untested. Size and tenant are not features yet, pool values get no turn counts from a scheduler, and the table's cost with 1,000 workers was not measured.
+Seed 14, whose documents take a fifth of an SSD, loses 5 points to learned eviction. A loop over 1.5 times the pool of 8+12 workers hits 33% in passes 5 to 8, against 1% for LRU and an
+aim of 40%. It writes 57% more than LRU, which suggests that blocks displace each other. Learned eviction is still off: the traces were not run again, pool values get no turn counts,
+and the table's cost with 1,000 workers was not measured. Size and tenant are not features yet.

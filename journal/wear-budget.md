@@ -45,9 +45,38 @@ The last run wrote 1.96 times its tier in the day up to its peak. At 3, the budg
 The aim was 1.3 times the capacity under a flat cap. That is met at 10 (1.32) and missed at 3 (1.21). At 10, 94% of the unlimited capacity remains, against an
 aim of 95%; single runs cannot resolve that difference. Prefill is the bottleneck in every row with 4 TB, and [a better order](learned-value.md) has little left to give.
 
+## The fleet's demand, an hour ahead
+
+In a throwaway model of whole documents at load 0.7, the hours before the peak needed 10% more prefill than the peak, because a write yields its hits over the next hours.
+Following the trend an hour ahead lowered the worst hour by 10%. A slope of 0.3 plus the excess share of the demand suited both budgets; the best constant is 0.5 at 3 and 0.8 at 10.
+In the simulator that lead lost 4 points. A worker that writes gets more homes and hits, so its own demand rose by 40%, and it spent its budget two hours early.
+The first design's claim that no message is needed was wrong: schedulers now send their offered bytes. The threshold also respects when the last day's writes leave the window.
+
+| Budget 3, load 0.7, seed 4411, `--warm-up 75m`; each row adds to the last | Good in the peak hour | Hits |
+| --- | --- | --- |
+| First design | 98.70% | 50.7% |
+| A lead of an hour | 96.52% | 47.0% |
+| The rising slope, and history in plans | 96.62% | 47.2% |
+| The threshold from the window | 95.79% | 45.9% |
+| The fleet's demand, and the [corrected ranks](learned-value.md) | 98.78% | 51.4% |
+| That without the lead | 98.51% | 50.7% |
+| Half the lead and a slope from 0.6, rejected because the whole day falls from 98.57% to 98.37% | 99.04% | 52.0% |
+
+| Seed 4421, not used for tuning; one build, one run each | Load | Good in the peak hour | In the day up to it | Hits | Wear |
+| --- | --- | --- | --- | --- | --- |
+| Budget 3 | 0.69 | 99.22% | 98.84% | 51.7% | 2.43 |
+| Budget 3, 20 elastic workers | 0.78 | 99.60% | 99.63% | 48.1% | 2.19 |
+| Flat 3, LRU | 0.54 | 98.79% | 99.71% | 37.9% | 3.00 |
+| Flat 3, `mooncake` | 0.55 | 99.47% | 99.91% | 37.7% | 3.00 |
+| Budget 10 | 0.84 | 99.07% | 98.22% | 58.6% | 7.52 |
+| No limit, LRU | 0.87 | 98.86% | 99.76% | 60.8% | 29.72 |
+
+At 10, 97% of the unlimited capacity now remains. At 3 the ratio is about 1.3 on this seed and 1.24 against the baseline of seed 4401. The model gives about 1.25, and
+1.3 only to an oracle that knows each session's probability of continuing, so twice `mooncake` is out of reach. Prefill at a fixed load of 1.0 differs by more (1.35 in the model), because a higher load also shortens retention.
+
 ## Open
 
-- The first day is spent almost evenly, so its peak is 91 to 93% good at the loads above.
-- A short run keeps the times of surplus copies and pins while it divides DRAM by 10, which probably costs `kvfleet` hits. A full-size run takes hours, and was not made.
+- The first day is spent almost evenly, and the second day's morning has too few writes, so other hours are worse than the scored peak. No run covers a third day.
+- A short run has less DRAM left beside its pins; in the model, a fifth less costs 3 points of hits. A full-size run was not made.
 - The scheduler does not price wear when it gives a block two homes. It sees only the copies that are lost unwritten.
-- `simulate --find fleet` does not size flash.
+- `simulate --find fleet` derives the drives from the measured writes, and does not simulate them.

@@ -54,8 +54,8 @@ pub struct PoolConfig {
     /// lost up to a point of hits on a public trace. Use it for such traffic. See journal/learned-value.md.
     pub eviction: BlockOrder,
     /// Which blocks are written if the SSD cannot take all: `lru`, the next to leave DRAM, or `learned`,
-    /// those with the most expected hits, which saves about 5% of prefill. The default is `learned` with a
-    /// wear budget, and otherwise `lru`, because `learned` can lose 6 points of hits on a small, fast SSD.
+    /// those with the most expected hits, which saves about 7% of prefill. The default is `learned` with a
+    /// wear budget, and otherwise `lru`, because `learned` gains nothing on an SSD that keeps up.
     /// Use it for slow SSDs too. See the same entry.
     pub ssd_admission: Option<BlockOrder>,
 }
