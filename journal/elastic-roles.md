@@ -103,3 +103,37 @@ The fault schedules of `chaos --workers 20 --duration 150s` for seeds 1 to 14, r
   the ideal one, by the geometric mean. Seeds 7005 and 7023 reached only 0.86 and 0.93, and five more just under 0.95.
 - On 1,000 workers, `shifting-mix` with a 10-minute period gave 98.64% good at 92% of the fleet ceiling. The
   run with the full period did not finish.
+
+## A simpler controller
+
+Half of the scheduling bugs were in this controller. Each fix had added a rule with its own state, and the rules read each other's.
+
+| Before | Now |
+| --- | --- |
+| Two controllers, and a timeout that chose between their estimates | One forecast, whose samples are predicted or measured |
+| Noise from the median of second differences of blocks; three thresholds of significance; a drift flag that changed the trigger | Noise from successive differences, one threshold, and a pool grows when it lacks its need |
+| Two rules that shorten a decode worker's wait: a ramp over the demand, and a count of refusals | The count, from the start of the imbalance |
+| Waits of 20, 30 and 50 s, whatever the switch time | The hold time, and one multiple of it |
+| A timer for shortages and one for zones; a record of the refilled pool and of its worker | Functions without state return the most important imbalance, and one timer confirms it. After a change of membership it is no burst |
+| A refill ignored the deadlines of answers that fit elsewhere | One order of donors: a pause, a wait for memory, a missed deadline |
+
+The causes of the fault seeds that failed:
+
+| Seed | Cause | Completed after healing, before | After |
+| --- | --- | --- | --- |
+| 110, 7200150 | A switch took a zone's only decode worker, so all of its handoffs crossed the zone's link. A zone now keeps or regains one worker of each role. | 21 of 29; 51 of 72 | 29; 72 |
+| 6107516 | The last spare waited 30 s for a switch of 2 s. With only that fixed, 36 completed: the scheduler had restarted and took the returning worker for growth, and the donor waited 10 s for refusals to count again. | 36 of 47 | 44 |
+| 9320012 | Resumed answers with near deadlines made the only decode worker refuse requests at 65% of its memory. `feedback` scaled both pools by all refusals, so it saw no reason to move. Refusals now count for the pool that made them. | 38 of 68 | 47. Both pools are then short until the backlog ends |
+
+Tried and dropped, on the tuning seeds:
+
+| Change | Result |
+| --- | --- |
+| Three deviations instead of two for a change of the mix | It saved one switch at load 3 (+0.5 points), but `shifting-mix` at load 1.5 fell from 85.4% to 81.9% good |
+| A tolerance that shrinks with the refused share | No effect on 9320012, whose estimate was wrong and not uncertain |
+| No trend in windows under 30 s; refusals added to predicted demand too | No effect on three `shifting-mix` runs |
+
+**Why a refill can still fail an answer.** A worker has one role, and a moved answer needs a prefill worker for the tokens after its last block.
+With no prefill worker, either one decode worker's answers pause for the switch, or no prompt is computed until they end, admitted ones included.
+So if every decode worker has an answer that can neither pause nor end within `roles.migrate_after`, some deadline is missed by either choice.
+Copying a sequence between decode workers would remove the pause where memory is free. It needs an engine call that exports a partial block, and was not built.

@@ -1,7 +1,7 @@
-# Three elastic workers kept their spare one in the idle pool (fault seed 6107516, open)
+# Three elastic workers kept their spare one in the idle pool (fault seed 6107516, fixed)
 
 **Status.** The fix below and its unit test were removed, because [it caused refusals without any fault](refill-spare-moves-after-burst.md).
-The seed's test is an expected failure again.
+[A simpler controller](../elastic-roles.md#a-simpler-controller) then fixed the seed.
 
 **Found by** the simulator (`seeds-that-still-fail.md`). 0.3.0 has it too.
 

@@ -23,7 +23,7 @@ pub struct RolesConfig {
     /// refusals). Policies other than `kvfleet` always use `feedback`.
     pub controller: RoleControllerName,
     /// How long a decode worker that changes its role lets its sequences finish before it migrates
-    /// the rest. The wait shrinks to zero as the prefill pool's demand grows to twice its size. `0s`
+    /// the rest. The wait ends once the prefill pool has refused more requests than it would move. `0s`
     /// always migrates, which shortens a switch, but can delay a stream for seconds.
     #[serde(with = "kvfleet_model::duration")]
     pub migrate_after: Duration,

@@ -8,13 +8,21 @@ use frozen_scenarios::load_scenario;
 use kvfleet_sim::check_fault_run;
 
 fn check_seed(seed: u64) {
-    let scenario = load_scenario(seed);
-    let result = check_fault_run(&scenario, &run_scenario(&scenario));
-    assert!(result.is_ok(), "seed {seed}: {result:?}");
+    check_histories(seed, 1);
 }
 
 /// Runs the scenario with `variant_count` latencies, 1 us apart. Any change of the nodes' timing
 /// gives a scenario another history, so one run cannot show that a rare failure is gone.
+fn check_histories(seed: u64, variant_count: u64) {
+    for variant in 0..variant_count {
+        let mut scenario = load_scenario(seed);
+        scenario.network.latency += std::time::Duration::from_micros(variant);
+        let result = check_fault_run(&scenario, &run_scenario(&scenario));
+        assert!(result.is_ok(), "seed {seed}, variant {variant}: {result:?}");
+    }
+}
+
+/// Like [`check_histories`], for a scenario that still fails.
 ///
 /// Panics with "known refusals" only after all variants have run. A variant that fails in another way,
 /// or completes fewer than `min_completed_count` requests after healing, panics with another message.
@@ -74,11 +82,9 @@ fn a_baseline_recovers_from_a_backlog_with_short_deadlines() {
     }
 }
 
-/// Known issue: a refill leaves the slowest worker alone in the prefill pool, which waits 30 s for the spare one.
 #[test]
-#[should_panic(expected = "known refusals")]
 fn a_fleet_of_three_elastic_workers_recovers_from_overlapping_faults() {
-    check_known_refusals(6_107_516, 1, 34);
+    check_histories(6_107_516, 1);
 }
 
 #[test]
@@ -172,11 +178,9 @@ fn a_small_fleet_recovers_from_a_refill_with_tight_deadlines() {
     check_known_refusals(9_320_012, 1, 35);
 }
 
-/// Known issue: after overload, faults and deletions, an elastic fleet can keep refusing requests.
 #[test]
-#[should_panic(expected = "known refusals")]
 fn an_elastic_fleet_recovers_from_deletions_in_overload() {
-    check_known_refusals(8_118_821, 12, 58);
+    check_histories(8_118_821, 12);
 }
 
 /// Known issue: after faults in overload, a baseline on one prefill worker can keep refusing requests.
@@ -243,9 +247,7 @@ fn new_arrivals_are_good_10_s_after_an_outage_at_rated_load_with_retries() {
     assert!(share >= 0.97, "{share} of the new arrivals are good");
 }
 
-/// Known issue: see `journal/simulated-topology.md`.
 #[test]
-#[should_panic(expected = "known refusals")]
 fn a_small_elastic_fleet_in_two_zones_recovers_from_its_faults() {
-    check_known_refusals(7_200_150, 3, 45);
+    check_histories(7_200_150, 3);
 }

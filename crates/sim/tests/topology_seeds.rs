@@ -21,9 +21,8 @@ fn six_elastic_workers_in_two_zones_recover_from_faults() {
     }
 }
 
-/// Known issue: a role switch takes a zone's only decode worker.
+/// A role switch must not take a zone's only decode worker.
 #[test]
-#[should_panic(expected = "requests completed and 0 failed, against")]
 fn five_workers_in_two_zones_recover_from_a_role_switch() {
     check_seed(110);
 }

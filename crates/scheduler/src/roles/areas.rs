@@ -5,8 +5,7 @@ use std::cmp::Reverse;
 
 use rustc_hash::FxHashMap;
 
-use super::PoolMember;
-use super::controller::PerPool;
+use super::estimate::PerPool;
 use crate::topology::{AreaIndex, LocationIndex};
 
 /// The workers of each pool in each area.
@@ -45,24 +44,40 @@ impl AreaCounts {
         .into()
     }
 
+    pub fn get_zone(&self, location: LocationIndex) -> PerPool<usize> {
+        self.areas[&location.zone]
+    }
+
+    /// Subtracts a worker of `pool` from the zone of `location`, and returns whether another is left.
+    pub fn take_zone_spare(&mut self, location: LocationIndex, pool: usize) -> bool {
+        let count = &mut self.areas.entry(location.zone).or_default()[pool];
+        *count -= 1;
+        *count > 0
+    }
+
     /// Returns whether the zone of `location` has a whole worker of `pool` beyond the fleet's share.
     pub fn has_zone_surplus(&self, location: LocationIndex, pool: usize) -> bool {
-        compute_surplus(self.areas[&location.zone], pool, self.fleet)
+        compute_surplus(self.get_zone(location), pool, self.fleet)
             >= (self.fleet[0] + self.fleet[1]) as i64
     }
 
     /// Reorders workers of `pool`, so that each comes from the zone, and there from the domain, with the
     /// largest surplus once the earlier ones have switched. Their order within a domain stays.
-    pub fn sort_donors(mut self, donors: &mut [&PoolMember], pool: usize) {
+    pub fn sort_donors(
+        mut self,
+        donors: &mut [usize],
+        pool: usize,
+        get_location: impl Fn(usize) -> LocationIndex,
+    ) {
         for level in 0..2 {
-            let mut ranked = Vec::from_iter(donors.iter().map(|&member| {
+            let mut ranked = Vec::from_iter(donors.iter().map(|&index| {
                 let counts = self
                     .areas
-                    .entry(member.location.get_areas()[level])
+                    .entry(get_location(index).get_areas()[level])
                     .or_default();
                 let surplus = compute_surplus(*counts, pool, self.fleet);
                 (counts[pool], counts[1 - pool]) = (counts[pool] - 1, counts[1 - pool] + 1);
-                (surplus, member)
+                (surplus, index)
             }));
             ranked.sort_by_key(|entry| Reverse(entry.0));
             (donors.iter_mut().zip(ranked)).for_each(|(donor, entry)| *donor = entry.1);

@@ -1,16 +1,12 @@
 //! Turns the planner's running totals into each pool's demand during the last interval.
 
-use super::controller::PerPool;
+use super::estimate::{PerPool, RECENT_WEIGHT};
 use crate::planner::control::DemandTotals;
 
-/// The weight of one interval in the averages that detect overload.
-const RECENT_WEIGHT: f64 = 0.25;
-/// The weight of one interval in the averages that choose each pool's scarcer resource.
-const LONG_TERM_WEIGHT: f64 = 0.02;
+/// The weight of one interval in [`DecodeCalibration`], and in the choice of each pool's scarcer resource.
+const LONG_TERM_WEIGHT: f64 = 0.05;
 /// A fleet is overloaded only while it admits less than this share of the offered work.
 const MAX_OVERLOAD_ADMITTED_SHARE: f64 = 0.9;
-/// The weight of one interval in the averages of [`DecodeCalibration`].
-const CALIBRATION_WEIGHT: f64 = 0.05;
 /// The decode demand is at most this multiple of the work that admitted requests turn out to need.
 /// Below it, the difference can be noise.
 const MAX_DECODE_OVERESTIMATE: f64 = 1.5;
@@ -43,7 +39,7 @@ impl DecodeCalibration {
             (&mut self.busy_average, usage.busy_workers),
             (&mut self.growth_average, growth),
         ] {
-            *average += (sample - *average) * CALIBRATION_WEIGHT;
+            *average += (sample - *average) * LONG_TERM_WEIGHT;
         }
         let limit = MAX_DECODE_OVERESTIMATE * (self.busy_average + self.growth_average.max(0.0));
         match self.admitted_average > limit {

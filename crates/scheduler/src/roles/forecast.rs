@@ -8,39 +8,20 @@ use std::collections::VecDeque;
 use std::iter::successors;
 use std::time::Duration;
 
-use super::controller::{DemandEstimate, Observation, PerPool, RoleController};
+use super::estimate::{DemandEstimate, PerPool};
 
 /// The longest window, in seconds.
-const HISTORY_LENGTH: usize = 600;
-/// The shortest window is the square root of the switch time and of this, in seconds.
-const REFERENCE_WINDOW_SECONDS: f64 = 10.0;
-/// A shorter window shows no trend that could be told from a step, in seconds.
-const MIN_TREND_WINDOW: usize = 60;
-/// Only a trend over this many seconds causes a switch ahead of a shortage.
-const MIN_DRIFT_WINDOW: f64 = 100.0;
+const HISTORY_LENGTH: usize = 180;
 /// The time that a worker typically takes to empty, in seconds.
 const EMPTYING_SECONDS: f64 = 10.0;
-/// Noise is measured between blocks of this many seconds. Bursts correlate shorter blocks.
-const NOISE_BLOCK_LENGTH: usize = 20;
 /// Noise is at least that of Poisson arrivals that each take a worker for this many seconds.
 const MIN_NOISE_REQUEST_SECONDS: f64 = 0.5;
-/// A shorter window disagrees with a fit beyond this many standard deviations.
-const CHANGE_DEVIATIONS: f64 = 3.0;
-/// A slope within this many standard deviations counts as 0.
-const TREND_DEVIATIONS: f64 = 2.5;
-/// A trend is at most this multiple of the slope in each half of its window. A step shows in only one.
-const MAX_HALF_SLOPE_RATIO: f64 = 2.0;
-/// The median of the absolute value of a standard normal variable.
-const NORMAL_MEDIAN_DEVIATION: f64 = 0.6745;
-/// The tolerance of a forecast, in standard deviations.
-const TOLERANCE_DEVIATIONS: f64 = 2.0;
-/// The total demand is the highest of its means over these windows, each less its noise, in seconds.
-const TOTAL_WINDOWS: [usize; 3] = [12, 36, 120];
-/// Below this many busy workers the fleet is idle.
-const MIN_BUSY_WORKERS: f64 = 0.01;
+/// A change, a slope or an imbalance within this many standard deviations counts as noise.
+const SIGNIFICANT_DEVIATIONS: f64 = 2.0;
 
-pub struct ForecastController {
-    min_window: usize,
+pub struct Forecast {
+    /// The shortest window, in seconds. It grows with the cost of a wrong switch.
+    pub min_window: usize,
     lead_seconds: f64,
     /// The offered demand of each second, the newest first.
     history: VecDeque<PerPool>,
@@ -74,22 +55,14 @@ fn compute_residual([prefill, decode]: &PerPool, share: f64) -> f64 {
     prefill - share * (prefill + decode)
 }
 
-/// Returns the standard deviation of white noise with the same second differences between blocks as
-/// `samples`. A drift does not affect it, and a step affects only a few of its terms.
+/// Returns the standard deviation of white noise with the same successive differences as `samples`.
+/// A drift does not affect it, and a step affects only one of its terms.
 fn measure_noise(samples: &[PerPool]) -> f64 {
     let share = compute_share(samples);
-    let means: Vec<f64> = (samples.chunks_exact(NOISE_BLOCK_LENGTH))
-        .map(|block| compute_mean(block, |sample| compute_residual(sample, share)))
-        .collect();
-    // The newest block is left out, so that a change does not hide itself.
-    let differences = means
-        .windows(3)
-        .skip(1)
-        .map(|means| (means[0] - 2.0 * means[1] + means[2]).abs());
-    let mut differences: Vec<f64> = differences.collect();
-    differences.sort_by(f64::total_cmp);
-    let median = differences.get(differences.len() / 2).unwrap_or(&0.0);
-    median / NORMAL_MEDIAN_DEVIATION * (NOISE_BLOCK_LENGTH as f64 / 6.0).sqrt()
+    let squares = (samples.windows(2)).map(|pair| {
+        (compute_residual(&pair[0], share) - compute_residual(&pair[1], share)).powi(2)
+    });
+    (squares.sum::<f64>() / (2 * samples.len()) as f64).sqrt()
 }
 
 /// Returns the least-squares slope of the residuals, in workers per second.
@@ -100,16 +73,16 @@ fn compute_slope(samples: &[PerPool]) -> f64 {
     products.sum::<f64>() * 12.0 / length.powi(3)
 }
 
-/// Returns the slope if it is significant and no step, else 0.
+/// Returns a significant slope as far as both halves of `samples` show it. A step shows in only one.
 fn find_trend(samples: &[PerPool], noise: f64) -> f64 {
     let slope = compute_slope(samples);
     let deviation = noise * (12.0 / (samples.len() as f64).powi(3)).sqrt();
-    if samples.len() < MIN_TREND_WINDOW || slope.abs() <= TREND_DEVIATIONS * deviation {
+    if slope.abs() <= SIGNIFICANT_DEVIATIONS * deviation {
         return 0.0;
     }
     let halves = samples.split_at(samples.len() / 2);
     let ratio = (compute_slope(halves.0) / slope).min(compute_slope(halves.1) / slope);
-    slope * (ratio * MAX_HALF_SLOPE_RATIO).clamp(0.0, 1.0)
+    slope * ratio.clamp(0.0, 1.0)
 }
 
 impl MixFit {
@@ -134,7 +107,7 @@ impl MixFit {
             compute_residual(sample, self.share)
         });
         let error = residual - self.slope * (self.length - length) / 2.0;
-        error.abs() <= CHANGE_DEVIATIONS * self.noise / length.sqrt()
+        error.abs() <= SIGNIFICANT_DEVIATIONS * self.noise / length.sqrt()
     }
 
     fn predict_share(&self, lead_seconds: f64) -> f64 {
@@ -143,35 +116,28 @@ impl MixFit {
     }
 }
 
-impl ForecastController {
+impl Forecast {
     pub fn new(switch_time: Duration) -> Self {
         let switch_seconds = switch_time.as_secs_f64();
-        let min_window = (switch_seconds.max(1.0) * REFERENCE_WINDOW_SECONDS).sqrt() as usize;
+        let min_window = (switch_seconds.max(1.0) * EMPTYING_SECONDS).sqrt() as usize;
         Self {
             min_window: min_window.min(HISTORY_LENGTH),
             lead_seconds: switch_seconds + EMPTYING_SECONDS,
             history: VecDeque::new(),
         }
     }
-}
 
-impl RoleController for ForecastController {
-    fn estimate_demand(&mut self, observation: &Observation) -> Option<DemandEstimate> {
+    /// Takes the demand of one second. Returns `None` while the history is too short or has no demand.
+    pub fn add_sample(&mut self, sample: PerPool) -> Option<DemandEstimate> {
         self.history.truncate(HISTORY_LENGTH - 1);
-        self.history.push_front(observation.offered_workers);
+        self.history.push_front(sample);
+        // The idle time before the first request is no evidence of its mix.
+        while self
+            .history
+            .pop_back_if(|oldest| *oldest == [0.0; 2])
+            .is_some()
+        {}
         let samples = &*self.history.make_contiguous();
-        let totals = TOTAL_WINDOWS.map(|length| {
-            let length = length.min(samples.len());
-            let mean = compute_mean_total(&samples[..length]);
-            mean - (mean * MIN_NOISE_REQUEST_SECONDS / length as f64)
-                .sqrt()
-                .min(mean / 2.0)
-        });
-        let total = totals.into_iter().fold(0.0, f64::max);
-        if total < MIN_BUSY_WORKERS {
-            self.history.clear();
-            return None;
-        }
         let lengths: Vec<usize> = successors(Some(self.min_window), |length| {
             Some(length + length.div_ceil(2))
         })
@@ -181,14 +147,21 @@ impl RoleController for ForecastController {
         let fit = (lengths.iter().enumerate().rev()).find_map(|(index, &length)| {
             let fit = MixFit::new(&samples[..length], noise);
             let is_consistent = |&length: &usize| fit.is_consistent(&samples[..length]);
-            (fit.mean_total >= MIN_BUSY_WORKERS && lengths[..index].iter().all(is_consistent))
-                .then_some(fit)
+            (fit.mean_total > 0.0 && lengths[..index].iter().all(is_consistent)).then_some(fit)
         })?;
+        // The highest mean of any window, less its noise, rises with a burst and outlasts a lull.
+        let totals = lengths.iter().map(|&length| {
+            let mean = compute_mean_total(&samples[..length]);
+            let deviation = (mean * MIN_NOISE_REQUEST_SECONDS / length as f64).sqrt();
+            mean - deviation.min(mean / 2.0)
+        });
+        let total = totals.fold(0.0, f64::max);
         let share = fit.predict_share(self.lead_seconds);
         Some(DemandEstimate {
             busy_workers: [share * total, (1.0 - share) * total],
-            is_drifting: fit.slope != 0.0 && fit.length >= MIN_DRIFT_WINDOW,
-            share_tolerance: TOLERANCE_DEVIATIONS * fit.noise / fit.length.sqrt() / fit.mean_total,
+            share_tolerance: SIGNIFICANT_DEVIATIONS * fit.noise
+                / fit.length.sqrt()
+                / fit.mean_total,
         })
     }
 }

@@ -7,7 +7,10 @@ use kvfleet_protocol::RoleSwitch;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use super::decode_memory::count_removable_workers;
 use super::*;
+use crate::planner::control::DecodeOccupancy;
+use crate::topology::LocationIndex;
 
 const SWITCH_SECONDS: u64 = 10;
 
@@ -292,18 +295,6 @@ fn a_lost_pool_has_a_worker_after_one_switch_time() {
 }
 
 #[test]
-fn sequences_migrate_at_once_only_for_a_critical_shortage() {
-    for (lost_count, expected_seconds) in [(24, 40..50), (36, 0..1)] {
-        let mut fleet = TestFleet::create_elastic(RoleControllerName::Forecast);
-        fleet.run_seconds(60, |_| [20.0, 30.0]);
-        fleet.workers.drain(..lost_count);
-        fleet.run_seconds(6, |_| [20.0, 30.0]);
-        let seconds = fleet.last_proposal.unwrap().migrate_after.as_secs();
-        assert!(expected_seconds.contains(&seconds), "{seconds}");
-    }
-}
-
-#[test]
 fn sequences_migrate_early_once_refusals_outnumber_them() {
     // The leaving worker has 10 sequences, and 3 requests are refused in each of the first 6 seconds.
     for (slack_seconds, decode_demand, expected_seconds) in [
@@ -328,14 +319,15 @@ fn sequences_migrate_early_once_refusals_outnumber_them() {
         manager.estimate = Some(DemandEstimate {
             busy_workers: [2.0, decode_demand],
             share_tolerance: 0.0,
-            is_drifting: false,
         });
         let seconds = (1..10).filter(|&second| {
             if second <= 6 {
                 (0..3).for_each(|_| manager.early_migration.record_refusal());
             }
             let now = Timestamp::ZERO + CONTROL_INTERVAL * second;
-            !manager.propose_early_migrations(now, &members).is_empty()
+            let view = &mut manager.proposals.start_round(now, &members);
+            manager.review_decode_switches(view, None);
+            !manager.proposals.finish_round(None).is_empty()
         });
         assert_eq!(Vec::from_iter(seconds), expected_seconds);
     }
@@ -443,7 +435,7 @@ fn an_empty_prefill_pool_gets_one_worker_although_its_sequences_do_not_fit_elsew
 fn propose_refill(manager: &mut RoleManager, members: &[PoolMember]) -> Vec<(NodeId, Role)> {
     manager.propose_roles(Timestamp::ZERO, Observation::default(), true, members);
     // The test applies none of the first observation's proposals.
-    manager.proposals.clear();
+    manager.proposals = Proposals::new(Duration::ZERO);
     let now = Timestamp::ZERO + CONTROL_INTERVAL;
     let proposals = manager.propose_roles(now, Observation::default(), true, members);
     Vec::from_iter(proposals.iter().map(|(id, proposal)| (*id, proposal.role)))
@@ -490,8 +482,10 @@ fn a_decode_worker_stays_while_its_largest_sequence_fits_on_no_other() {
 #[test]
 fn a_refill_is_deferred_only_for_deadlines_and_for_a_bounded_time() {
     for (sequence_count, run_seconds, slack_seconds, expected_second) in [
-        // The sequences fit on the other worker.
-        (20, 40.0, 5.0, 1),
+        // The sequences fit on the other worker, and can pause for the switch.
+        (20, 40.0, 15.0, 1),
+        // They fit but cannot pause, and the lost workers may return within a switch time.
+        (20, 300.0, 5.0, 10),
         // They can wait for memory.
         (30, 150.0, 200.0, 1),
         // They can after 30 s.
@@ -503,11 +497,16 @@ fn a_refill_is_deferred_only_for_deadlines_and_for_a_bounded_time() {
     ] {
         let mut fleet = TestFleet::new(RoleControllerName::Forecast, &[(2, Role::Decode, true)]);
         let refill_second = (0..100).find(|&second| {
+            let get_slack_seconds =
+                |delay: Duration| match f64::from(second) + delay.as_secs_f64() < run_seconds {
+                    true => slack_seconds,
+                    false => f64::INFINITY,
+                };
             let occupancy = DecodeOccupancy {
                 remaining_work_seconds: (run_seconds - f64::from(second)) * sequence_count as f64
                     / 40.0,
-                deadline_slack_seconds: slack_seconds,
-                deferred_slack_seconds: slack_seconds,
+                deadline_slack_seconds: get_slack_seconds(Duration::ZERO),
+                deferred_slack_seconds: get_slack_seconds(fleet.manager.get_max_deferral()),
                 ..create_occupancy(sequence_count)
             };
             let members = create_members(&fleet.workers, occupancy);
@@ -552,11 +551,11 @@ fn a_refill_is_deferred_until_the_answers_with_near_deadlines_have_ended() {
             let occupancy = DecodeOccupancy {
                 remaining_work_seconds: 225.0,
                 deadline_slack_seconds: get_slack_seconds(Duration::ZERO),
-                deferred_slack_seconds: get_slack_seconds(manager.get_max_deferral(now)),
+                deferred_slack_seconds: get_slack_seconds(manager.get_max_deferral()),
                 ..create_occupancy(30)
             };
             let members = create_members(&fleet.workers, occupancy);
-            manager.refill_empty_pool(now, &members, false).is_some()
+            !(manager.propose_roles(now, Observation::default(), true, &members)).is_empty()
         });
         assert_eq!(refill_second, Some(expected_second));
     }
@@ -608,6 +607,26 @@ fn a_fleet_of_three_keeps_its_spare_through_a_short_burst() {
         fleet.run_seconds(10, |_| [0.9, 0.3]);
         assert_eq!(fleet.switch_count, 0, "burst_seconds {burst_seconds}");
     }
+}
+
+#[test]
+fn a_refill_prefers_a_donor_whose_deadlines_allow_the_pause() {
+    let mut fleet = TestFleet::new(RoleControllerName::Forecast, &[(3, Role::Decode, true)]);
+    let mut members = create_members(&fleet.workers, create_occupancy(5));
+    members[0].occupancy.deadline_slack_seconds = 5.0;
+    assert_eq!(
+        propose_refill(&mut fleet.manager, &members),
+        [(members[1].id, Role::Prefill)]
+    );
+}
+
+#[test]
+fn each_zone_keeps_a_worker_of_each_role() {
+    let zone = [(1, Role::Prefill, true), (3, Role::Decode, true)];
+    let mut fleet = TestFleet::new(RoleControllerName::Forecast, &zone.repeat(3));
+    fleet.zone_size = 4;
+    fleet.run_seconds(100, |_| [50.0, 0.1]);
+    assert_eq!(fleet.count_prefill_by_area(4), [3, 3, 3]);
 }
 
 impl TestFleet {

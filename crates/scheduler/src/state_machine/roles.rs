@@ -83,7 +83,7 @@ impl RoleObserver {
             ..Observation::default()
         };
         let mut members = Vec::with_capacity(fleet.get_workers().get_count());
-        let max_deferral = self.manager.get_max_deferral(now);
+        let max_deferral = self.manager.get_max_deferral();
         let planner = planner.lock();
         for (worker, state) in fleet.get_workers().iter() {
             let session = fleet.get_session(worker);

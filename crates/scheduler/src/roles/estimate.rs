@@ -1,4 +1,4 @@
-//! What a role controller observes and estimates.
+//! What the role controller observes and estimates.
 
 use kvfleet_protocol::Role;
 
@@ -7,11 +7,13 @@ pub type PerPool<T = f64> = [T; 2];
 
 pub const POOLS: PerPool<Role> = [Role::Prefill, Role::Decode];
 
-/// Each pool's spare workers, as a share of its busy ones.
-const PROPORTIONAL_MARGINS: PerPool = [0.03, 0.03];
-/// Each pool's further spare workers, as a multiple of the square root of its busy ones. Random
+/// The weight of one observation in an average over the last few seconds.
+pub const RECENT_WEIGHT: f64 = 0.25;
+/// A pool's spare workers, as a share of its busy ones.
+const PROPORTIONAL_MARGIN: f64 = 0.03;
+/// A pool's further spare workers, as a multiple of the square root of its busy ones. Random
 /// arrivals make the demand vary in proportion to that root.
-const SQUARE_ROOT_MARGINS: PerPool = [0.4, 0.4];
+const SQUARE_ROOT_MARGIN: f64 = 0.4;
 
 /// The fleet during one second.
 #[derive(Clone, Copy, Debug, Default)]
@@ -22,9 +24,6 @@ pub struct Observation {
     pub busy_workers: PerPool,
     /// Prefill workers that would compute the queued tokens within the first-token target.
     pub queued_workers: f64,
-    pub request_count: f64,
-    /// The requests that the fleet had no room for.
-    pub refusal_count: f64,
     /// No request showed which workers the gateways reach.
     pub is_idle: bool,
 }
@@ -35,17 +34,13 @@ pub struct DemandEstimate {
     pub busy_workers: PerPool,
     /// The possible error of the prefill pool's share of them.
     pub share_tolerance: f64,
-    /// The mix has a persistent trend.
-    pub is_drifting: bool,
 }
 
 impl DemandEstimate {
     /// Returns the workers that serve the demand within the latency targets.
     pub fn compute_needed_workers(&self) -> PerPool {
-        [0, 1].map(|pool| {
-            let busy = self.busy_workers[pool];
-            busy * (1.0 + PROPORTIONAL_MARGINS[pool]) + SQUARE_ROOT_MARGINS[pool] * busy.sqrt()
-        })
+        (self.busy_workers)
+            .map(|busy| busy * (1.0 + PROPORTIONAL_MARGIN) + SQUARE_ROOT_MARGIN * busy.sqrt())
     }
 
     /// Returns the share of the fleet that should do prefill.
@@ -53,9 +48,4 @@ impl DemandEstimate {
         let [prefill, decode] = self.compute_needed_workers();
         prefill / (prefill + decode)
     }
-}
-
-pub trait RoleController: Send {
-    /// Takes one observation each second. Returns `None` while it has seen too little demand.
-    fn estimate_demand(&mut self, observation: &Observation) -> Option<DemandEstimate>;
 }
