@@ -44,3 +44,12 @@ a time, and at least 64, so that one dead decode worker never waits. Its gain al
 
 The second column includes the workers' own change: each extends its timeouts by its own pause. The good share under
 repeated pauses is still 13%, since a 400 ms gap is itself not good; see [the playout buffer](playout-buffer.md).
+
+## Arrivals during a common pause
+
+Streams survived a pause of all workers, but new requests did not. Each late reservation excluded its workers and tried others, so after about
+100 ms the gateway had excluded a whole pool, and the scheduler answered `unavailable`. A late reply is now no evidence while most workers owe
+messages and none has sent one since the reservation. The request is admitted on its plan and keeps its workers. The limit of 500 ms above still bounds
+what a gateway admits in a real partition.
+
+Simulated on 12+18 workers at load 1.0, a pause of 450 ms refused 34 requests before, and none after on seeds 1 to 3.

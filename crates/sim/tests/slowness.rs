@@ -42,6 +42,16 @@ fn a_pause_of_all_workers_costs_little_more_than_its_length() {
 }
 
 #[test]
+fn a_pause_of_all_workers_at_rated_load_refuses_few_of_its_arrivals() {
+    let report = run_faults(&["15s:pause:workers:450ms"], |scenario| {
+        scenario.workload.load = 1.0
+    });
+    let counts = report.total.counts;
+    // About 27 requests arrive during the pause.
+    assert!(counts.completed + 3 >= counts.offered, "{counts:?}");
+}
+
+#[test]
 fn credit_does_not_admit_an_overload() {
     let report = run_faults(&["0s:stalls:schedulers:20s"], |scenario| {
         scenario.workload.load = 0.5;

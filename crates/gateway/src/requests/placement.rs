@@ -281,6 +281,11 @@ impl<C> RequestManager<C> {
 
     pub(super) fn handle_reservation_timeout(&mut self, now: Timestamp, slot: usize) {
         let request = &self.requests[slot];
+        if self.workers.is_fleet_silent(request.attempt.asked_at) {
+            // Other workers would reply no sooner, and excluding them all would refuse every request.
+            let timeout_at = now + self.round_trip.get_admitted_reply_timeout();
+            return (self.requests).enter_phase(now, slot, Phase::Reserving, timeout_at);
+        }
         let is_speculative = !request.is_admitted();
         let has_other_workers =
             self.workers.get_responsive_count() > request.attempt.participants.len();

@@ -72,6 +72,10 @@ pub(super) struct WorkerLinks {
     /// The time of the first reservation since any worker last answered one.
     unanswered_since: Option<Timestamp>,
     is_partitioned: bool,
+    /// The time of the last message from any worker.
+    last_received_at: Timestamp,
+    /// The workers that had attempts or an unanswered reservation at the last check.
+    watched_count: usize,
 }
 
 impl WorkerLinks {
@@ -107,6 +111,12 @@ impl WorkerLinks {
 
     pub fn is_usable(&self, worker: NodeId) -> bool {
         (self.links.get(&worker)).is_some_and(|link| link.state == LinkState::Responsive)
+    }
+
+    /// Returns whether most workers owe this gateway messages, and none has sent one after `since`.
+    /// A late reply then says nothing about its worker.
+    pub fn is_fleet_silent(&self, since: Timestamp) -> bool {
+        self.last_received_at <= since && 2 * self.watched_count > self.connected_count
     }
 
     /// Returns whether some worker is excluded only for a reply that may be about to arrive.
@@ -211,7 +221,8 @@ impl WorkerLinks {
     #[inline]
     pub fn record_message(&mut self, now: Timestamp, peer: NodeId) -> bool {
         let link = self.links.get_mut(&peer).filter(|link| link.is_connected());
-        link.map(|link| link.last_received_at = now).is_some()
+        link.map(|link| (link.last_received_at, self.last_received_at) = (now, now))
+            .is_some()
     }
 
     /// Registers the request in `slot` on a usable worker that is about to get its reservation.
@@ -298,6 +309,7 @@ impl WorkerLinks {
         // A heartbeat that would be due before the next check goes out with this one.
         let heartbeat_due_before = now + CHECK_INTERVAL - GATEWAY_HEARTBEAT_INTERVAL;
         let mut is_any_reply_pending = false;
+        self.watched_count = 0;
         for (&worker, link) in &mut self.links {
             let has_attempts = !link.slots.is_empty();
             let is_reply_pending = link.unanswered_reservation_count > 0;
@@ -305,6 +317,7 @@ impl WorkerLinks {
                 continue;
             }
             is_any_reply_pending |= is_reply_pending;
+            self.watched_count += 1;
             self.next_check_at = Some(now + CHECK_INTERVAL);
             if has_attempts && is_expired(link.last_received_at.max(link.watched_since))
                 || is_reply_pending && is_expired(link.reply_pending_since)
