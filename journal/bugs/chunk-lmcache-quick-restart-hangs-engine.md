@@ -16,10 +16,9 @@ with failures, as LMCache does for GPUs. Failing every ping would prevent the re
 A new script killed the server of a real CPU engine for under 3 s. No request then took over 0.9 s, and hits returned after 19 s, with and without shared memory.
 LMCache 0.5.6 behaved the same. GPUs were not run.
 
-**Open: a transfer in progress.** By reading, a call that the server received before its exit never gets a reply, and a CPU rank waits `lmcache.mp.mq_timeout` for it.
-The new server does not know that call. A fix would have to cancel futures inside LMCache's transport in the engine, and was not tried.
+**A transfer in progress.** By reading, a call that the server received before its exit never gets a reply, and a CPU rank waits `lmcache.mp.mq_timeout` for it.
+The new server does not know that call. [The disconnection now ends it](plugin-restart-loses-lookup.md).
 
 **Tests.** `tests/engines/test_lmcache_restarts.py` has the second trigger with a real engine and server, the ping and the replies.
-`test_a_failed_heartbeat_ends_a_transfer` is an expected failure.
 
 **Cost.** After an outage that a rank has noticed by itself, it can register one heartbeat interval later than before.

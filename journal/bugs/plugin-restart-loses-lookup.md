@@ -1,4 +1,4 @@
-# Open: a request waits for a lookup that its restarted LMCache server has lost
+# A request waits for a lookup that its restarted LMCache server has lost
 
 **Found by** an independent tester (a model) of the LMCache corrections. Script: the tester's `plugin-restart-loses-lookup.py`.
 
@@ -13,4 +13,8 @@
 
 A lower `lmcache.mp.mq_timeout` shortens the wait.
 
-**Test.** `test_a_heartbeat_of_a_restarted_server_ends_a_lost_lookup` in `tests/engines/test_lmcache_restarts.py` is an expected failure.
+**Fix.** Heartbeats were the wrong evidence. LMCache's client already watches its socket for a disconnection, but ends only its streams there. The connector now
+also gives each pending call its timeout at that moment, and each later transfer until a reply shows a server again (`python/kvfleet/lmcache/disconnections.py`).
+This also fixes [a transfer in progress](chunk-lmcache-quick-restart-hangs-engine.md). A server that is paused or loses power closes no connection, and LMCache's timeout applies.
+
+**Test.** `test_the_exit_of_a_server_ends_its_calls_and_later_transfers` uses a real socket. It replaces two expected failures whose mocked clients had none.

@@ -84,6 +84,11 @@ class Patch(enum.Enum):
         "The V1 model runner starts a continued answer without its tokens and its generator's offset.",
         "vllm.v1.worker.gpu_input_batch.CachedRequestState.__post_init__",
     )
+    VLLM_STEP_FAILURES = (
+        _VLLM,
+        "A dead engine gives every request the same error, and only its rank knows the step that raised.",
+        "vllm.v1.worker.worker_base.WorkerWrapperBase.execute_model",
+    )
     VLLM_SEEDED_DRAFTS = (
         _VLLM,
         "Another engine cannot repeat the random draws that verify drafts, so seeded requests get none.",
@@ -116,6 +121,21 @@ class Patch(enum.Enum):
         "A tracker's salt must cover the LoRA adapter, resets and deletions. A subclass overrides these.",
         "lmcache.integration.vllm.lmcache_mp_connector.LMCacheMPConnector._get_or_create_request_tracker",
         "lmcache.integration.vllm.lmcache_mp_connector.LMCacheMPConnector._cleanup_request_tracker",
+    )
+    LMCACHE_DISCONNECTIONS = (
+        _LMCACHE,
+        "A closed connection ends a client's streams, but its calls wait for their timeout.",
+        "lmcache.v1.multiprocess.transport.zmq_impl.mq.MessageQueueClient.cancel_streams",
+    )
+    LMCACHE_CALLS = (
+        _LMCACHE,
+        "A transfer without a connection blocks its engine until the server returns.",
+        "lmcache.v1.multiprocess.transport.zmq_impl.mq.MessageQueueClient.submit_request",
+    )
+    LMCACHE_REPLIES = (
+        _LMCACHE,
+        "Only a reply shows that a client is connected again.",
+        "lmcache.v1.multiprocess.transport.zmq_impl.mq.MessageQueueClient.process_inbound",
     )
     LMCACHE_RANK_MEMORY = (
         _LMCACHE,

@@ -3,7 +3,7 @@
 import json
 import os
 import threading
-from concurrent.futures import ThreadPoolExecutor, wait
+from collections.abc import Iterator
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
@@ -11,25 +11,26 @@ from unittest.mock import Mock
 
 import pytest
 import torch
+import zmq
 from answers import complete
-from harness import Cluster, find_free_port, start_engines, wait_until
+from harness import Cluster, find_free_port, start_engines
 from kvfleet.lmcache import KvfleetL2Adapter
+from kvfleet.lmcache.disconnections import observe_disconnections
 from kvfleet.vllm.lmcache import KvfleetLMCacheConnector
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from lmcache.integration.vllm.lmcache_mp_metadata import LMCacheMPConnectorMetadata
-from lmcache.integration.vllm.mp_lookup_state import LookupState
 from lmcache.integration.vllm.vllm_multi_process_adapter import (
     HeartbeatThread,
-    LMCacheMPSchedulerAdapter,
     LMCacheMPWorkerAdapter,
 )
-from lmcache.v1.multiprocess.futures import MessagingFuture
+from lmcache.v1.multiprocess.custom_types import IPCCacheServerKey
 from lmcache.v1.multiprocess.modules.engine_driven_transfer import (
     EngineDrivenTransferModule,
 )
 from lmcache.v1.multiprocess.modules.management import ManagementModule
 from lmcache.v1.multiprocess.transfer_context import worker_transfer
 from lmcache.v1.multiprocess.transfer_context.inline import EngineDrivenContextInline
+from lmcache.v1.multiprocess.transport.zmq_impl.mq import MessageQueueClient
 from test_vllm_configuration import base_config, config  # noqa: F401
 from test_vllm_variants import (
     CORE_SETS,
@@ -105,55 +106,33 @@ def test_a_step_without_transfers_starts_the_heartbeat() -> None:
     rank.worker_adapter._ensure_heartbeat_started.assert_called()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: a request waits for a lookup that its restarted LMCache server has lost",
-)
-def test_a_heartbeat_of_a_restarted_server_ends_a_lost_lookup(pool: Cluster) -> None:
-    KvfleetL2Adapter("restart", schedulers=pool.get_schedulers())
-    server = object.__new__(ManagementModule)
-    client = Mock(
-        lookup=lambda *_: MessagingFuture(),
-        ping=lambda rank_id: Mock(result=lambda **_: server.ping(rank_id)),
-    )
-    lookup = LookupState(
-        Mock(),
-        {"server": client},
-        tp_size=1,
-        tokens_per_chunk=256,
-        timeout=300,
-        blocking_lookup=False,
-    )
-    lookup.submit()
-    (health_event := threading.Event()).set()
-    scheduler = object.__new__(LMCacheMPSchedulerAdapter)
-    scheduler._health_events = {"server": health_event}
-    scheduler._lookups = {"request": lookup}
-    HeartbeatThread(client, health_event)._execute()
-    assert scheduler.check_lookup_result("request") == 0
+@pytest.fixture
+def silent_server() -> Iterator[tuple[zmq.Socket, MessageQueueClient]]:
+    """Return a server's socket, which sends no reply, and an engine's client of it."""
+    observe_disconnections()
+    context = zmq.Context()
+    server = context.socket(zmq.ROUTER)
+    port = server.bind_to_random_port("tcp://127.0.0.1")
+    client = MessageQueueClient(f"tcp://127.0.0.1:{port}", context)
+    yield server, client
+    client.close()
+    context.destroy(linger=0)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: an engine blocks if its LMCache server exits during a transfer",
-)
-def test_a_failed_heartbeat_ends_a_transfer() -> None:
-    def prepare_store(*_) -> MessagingFuture:
-        is_sent.set()
-        return lost_reply
-
-    lost_reply, is_sent = MessagingFuture(), threading.Event()
-    client = Mock(prepare_store=prepare_store, ping=Mock(side_effect=TimeoutError))
-    context = EngineDrivenContextInline(Mock(), client, mq_timeout=300)
-    with ThreadPoolExecutor(1) as executor:
-        store = executor.submit(context.prepare_store, Mock(), 1)
-        wait_until("the store is sent", is_sent.is_set)
-        HeartbeatThread(client, threading.Event(), instance_id=1)._execute()
-        finished_stores = wait([store], timeout=1).done
-        lost_reply.set_result(None)
-    assert finished_stores
+@pytest.mark.parametrize("operation", ["lookup", "prepare_store"])
+def test_the_exit_of_a_server_ends_its_calls_and_later_transfers(
+    silent_server: tuple[zmq.Socket, MessageQueueClient], operation: str
+) -> None:
+    server, client = silent_server
+    key = IPCCacheServerKey.from_token_ids("model", 1, 0, [1, 2])
+    lost_call = client.submit_request(operation, [key, 1])
+    assert server.poll(30_000)
+    server.close(linger=0)
+    assert lost_call.wait(30)
+    later_transfer = client.submit_request("prepare_retrieve", [key, 1])
+    for call in (lost_call, later_transfer):
+        with pytest.raises(TimeoutError, match="has disconnected"):
+            call.result(0)
 
 
 @pytest.mark.parametrize(

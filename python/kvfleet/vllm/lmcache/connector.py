@@ -23,6 +23,7 @@ from vllm.v1.request import Request
 
 from kvfleet import hash_salt
 from kvfleet._patches import Patch
+from kvfleet.lmcache.disconnections import observe_disconnections
 from kvfleet.lmcache.keys import MODEL_NAME_PREFIX, KeySalt, hash_adapter_path
 from kvfleet.lmcache.scopes import SCOPE_TIMEOUT_SECONDS, request_scope
 from kvfleet.lmcache.shared_memory import guard_rank
@@ -96,6 +97,7 @@ class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
             self._adapter_guard = AdapterGuard()
             guard_rank()
             require_synchronous_transfers()
+        observe_disconnections()
 
     def create_lmcache_mp_worker_adapter(self, model_name: str, **options: Any) -> Any:
         return super().create_lmcache_mp_worker_adapter(

@@ -1,0 +1,55 @@
+"""Ends an engine's calls to an LMCache server that has exited.
+
+LMCache notices the closed connection, but lets each call wait for `lmcache.mp.mq_timeout`. Its callers
+treat a timeout as a miss, so these calls get theirs at once.
+"""
+
+import weakref
+from typing import Any
+
+from lmcache.v1.multiprocess.futures import MessagingFuture
+
+from kvfleet._patches import Patch
+
+# An engine's step waits for these.
+_TRANSFERS = {"prepare_store", "commit_store", "prepare_retrieve", "commit_retrieve"}
+# The clients that have had no reply since their connection closed. A heartbeat brings one.
+_DISCONNECTED_CLIENTS: weakref.WeakSet[Any] = weakref.WeakSet()
+
+
+def observe_disconnections() -> None:
+    Patch.LMCACHE_DISCONNECTIONS.install(_handle_disconnection)
+    Patch.LMCACHE_REPLIES.install(_handle_reply)
+    Patch.LMCACHE_CALLS.install(_submit_call)
+
+
+def _fail_call(future: Any) -> None:
+    future.set_exception(TimeoutError("the LMCache server has disconnected"))
+
+
+def _handle_disconnection(original: Any, client: Any) -> None:
+    """This runs on the only thread that uses `pending_futures`."""
+    original(client)
+    _DISCONNECTED_CLIENTS.add(client)
+    # A transfer may have been submitted but not sent yet.
+    client.process_outbound_task()
+    calls, client.pending_futures = client.pending_futures, {}
+    for future, _ in calls.values():
+        _fail_call(future)
+
+
+def _handle_reply(original: Any, client: Any) -> None:
+    call_count = len(client.pending_futures)
+    original(client)
+    # A reply to a call that has already failed can be from the server that has exited.
+    if len(client.pending_futures) < call_count:
+        _DISCONNECTED_CLIENTS.discard(client)
+
+
+def _submit_call(
+    original: Any, client: Any, operation: str, *args: Any, **kwargs: Any
+) -> Any:
+    if operation in _TRANSFERS and client in _DISCONNECTED_CLIENTS:
+        _fail_call(future := MessagingFuture())
+        return future
+    return original(client, operation, *args, **kwargs)
