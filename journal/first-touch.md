@@ -114,4 +114,5 @@ What remains:
 
 - A running worker returns no memory to a later one, which gets a thirtieth of the limit, up to 1 GiB.
 - Memory in sibling cgroups under a parent's limit is not counted, nor is shared memory.
-- Workers with scaled-down blocks take their memory gradually, and compare only their own capacity with the limit.
+- Workers with scaled-down blocks take their memory gradually, and make the same check each second while they grow. A tier that grows
+  by over a tenth of the limit in that second can pass it.

@@ -122,10 +122,55 @@ fn measure_heap_bytes(memory: &BlockMemory) -> procfs::ProcResult<u64> {
     Ok(anonymous_bytes.saturating_sub(memory.get_mapped_bytes() as u64))
 }
 
-pub(super) async fn maintain_memory(node: Arc<Node<impl ProcessEngine>>) {
+/// Ends the growth of a DRAM tier that is not prefaulted, once the machine or the cgroup is short of memory.
+struct GrowthLimit {
+    capacity_bytes: u64,
+    /// The growth between two checks. A small tier so never reads the budgets.
+    step_bytes: u64,
+    checked_bytes: u64,
+    /// The part of `capacity_bytes` that the tier may not use.
+    withheld_bytes: u64,
+}
+
+impl GrowthLimit {
+    fn record_usage(
+        &mut self,
+        used_bytes: u64,
+        read_budgets: impl FnOnce() -> Option<MemoryBudgets>,
+    ) {
+        if self.withheld_bytes > 0 || used_bytes < self.checked_bytes + self.step_bytes {
+            return;
+        }
+        self.checked_bytes = used_bytes;
+        if read_budgets().is_some_and(|budgets| !has_available_memory(used_bytes, budgets)) {
+            self.withheld_bytes = self.capacity_bytes.saturating_sub(used_bytes);
+            tracing::warn!(
+                "the machine or the cgroup is short of memory, so the DRAM tier stays at {}",
+                ByteSize(used_bytes)
+            );
+        }
+    }
+}
+
+pub(super) async fn maintain_memory(
+    node: Arc<Node<impl ProcessEngine>>,
+    config: Config,
+    memory_limit: ByteSize,
+) {
     let mut peak_bookkeeping_bytes: u64 = 0;
+    let mut growth_limit = GrowthLimit {
+        capacity_bytes: config.hardware.scale_to(&config.model).dram_bytes,
+        step_bytes: memory_limit.as_u64() / UNCHECKED_MEMORY_DIVISOR,
+        checked_bytes: 0,
+        withheld_bytes: 0,
+    };
     loop {
-        if peak_bookkeeping_bytes > 0 || node.memory.get_mapped_bytes() > 0 {
+        if !is_prefaulted(&config) {
+            let load = node.inspect_worker(|worker, now| worker.get_load(now));
+            growth_limit.record_usage(load.dram_used_bytes, || read_memory_budgets().ok());
+        }
+        let withheld_bytes = growth_limit.withheld_bytes;
+        if peak_bookkeeping_bytes + withheld_bytes > 0 || node.memory.get_mapped_bytes() > 0 {
             let node = node.clone();
             let job = tokio::task::spawn_blocking(move || {
                 node.memory.repeat_trimming();
@@ -135,7 +180,7 @@ pub(super) async fn maintain_memory(node: Arc<Node<impl ProcessEngine>>) {
                 let fragmented_bytes =
                     (heap_bytes.min(peak_bookkeeping_bytes)).saturating_sub(bookkeeping_bytes);
                 node.fragmented_heap_bytes
-                    .store(fragmented_bytes, Ordering::Relaxed);
+                    .store(fragmented_bytes + withheld_bytes, Ordering::Relaxed);
                 bookkeeping_bytes
             });
             peak_bookkeeping_bytes = peak_bookkeeping_bytes.max(job.await.unwrap_or(0));
@@ -187,6 +232,41 @@ mod tests {
 
     use super::super::memory_limit::MemoryBudget;
     use super::*;
+
+    #[test]
+    fn two_growing_tiers_stay_within_a_shared_limit() {
+        let total_bytes = 2 << 30;
+        let mut tiers = [0, 0].map(|used_bytes: u64| {
+            let limit = GrowthLimit {
+                capacity_bytes: total_bytes * 4 / 5,
+                step_bytes: total_bytes / UNCHECKED_MEMORY_DIVISOR,
+                checked_bytes: 0,
+                withheld_bytes: 0,
+            };
+            (used_bytes, limit)
+        });
+        for index in (0..2).cycle().take(200) {
+            let available_bytes = total_bytes.saturating_sub(tiers[0].0 + tiers[1].0);
+            let cgroup = MemoryBudget {
+                total_bytes,
+                available_bytes,
+            };
+            let (used_bytes, limit) = &mut tiers[index];
+            limit.record_usage(*used_bytes, || {
+                Some(MemoryBudgets {
+                    machine: cgroup,
+                    cgroup,
+                })
+            });
+            *used_bytes =
+                (*used_bytes + (50 << 20)).min(limit.capacity_bytes - limit.withheld_bytes);
+        }
+        let used_bytes = tiers[0].0 + tiers[1].0;
+        assert!(
+            (total_bytes * 4 / 5..total_bytes).contains(&used_bytes),
+            "{used_bytes}"
+        );
+    }
 
     #[test]
     fn prefaulting_stops_when_memory_is_short() {

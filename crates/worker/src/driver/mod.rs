@@ -140,7 +140,11 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
     let drive_tasks = JoinSet::from_iter(
         (0..node.drives.len()).map(|index| drives::monitor_drive(node.clone(), index)),
     );
-    let _memory_task = AbortOnDropHandle::new(tokio::spawn(memory::maintain_memory(node.clone())));
+    let _memory_task = AbortOnDropHandle::new(tokio::spawn(memory::maintain_memory(
+        node.clone(),
+        config.clone(),
+        memory_limit,
+    )));
     metrics::register_metrics(&config, &node_options.reloader, &node, &mut registry)?;
     let (health_node, state_node) = (node.clone(), node.clone());
     let get_state = async move || Json(state_node.inspect_worker(|worker, _| worker.get_state()));
