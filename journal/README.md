@@ -46,6 +46,7 @@ the code of their time, and [the docs](../docs/architecture.md) describe the pre
 - [resume-latency](resume-latency.md): A moved stream stalls for detection and for its prompt's blocks, not for decode memory.
 - [playout-buffer](playout-buffer.md): Replanning cannot hide a short stall of a worker. A reserve of tokens at the gateway can.
 - [relative-suspicion](relative-suspicion.md): When all workers are silent at once, moving their streams makes things worse.
+- [recovery-probes](recovery-probes.md): A slow engine or link gets no work, so only a probe can show that it has recovered.
 - [peer-health](peer-health.md): A worker can report on time over a bad link, and a fetch's rate alone does not show it.
 - [worker-eligibility](worker-eligibility.md): Five copies of a worker's suspension disagreed, so there is one state.
 - [scheduler-membership](scheduler-membership.md): Silence must be measured in the observer's own running time.

@@ -106,7 +106,7 @@ The fault schedules of `chaos --workers 20 --duration 150s` for seeds 1 to 14, r
 
 ## A simpler controller
 
-Half of the scheduling bugs were in this controller. Each fix had added a rule with its own state, and the rules read each other's.
+Half of the scheduling bugs were in this controller. Each fix had added a rule with its own state, and the rules read each other's. The rewrite has 23 constants instead of 47, and as many lines.
 
 | Before | Now |
 | --- | --- |
@@ -137,3 +137,24 @@ Tried and dropped, on the tuning seeds:
 With no prefill worker, either one decode worker's answers pause for the switch, or no prompt is computed until they end, admitted ones included.
 So if every decode worker has an answer that can neither pause nor end within `roles.migrate_after`, some deadline is missed by either choice.
 Copying a sequence between decode workers would remove the pause where memory is free. It needs an engine call that exports a partial block, and was not built.
+
+### On unseen seeds
+
+Good share and switches, one simulation each on seeds 3001 to 3025. `shifting-mix` has a period of 10 minutes. The new build also has other changes of
+admission, which cost 0.3 points in a run without a switch.
+
+| Workload, workers, load | Before | After |
+| --- | --- | --- |
+| `shifting-mix`, 40, 1.05 | 99.12%, 44 | 99.46%, 53 |
+| `shifting-mix`, 20, at 1, 1.15 and 1.5 | 99.37, 95.87, 83.31%; 79 | 99.55, 96.58, 85.23%; 66 |
+| `shifting-mix`, 8, 1; and 3, 0.8 | 98.19, 96.69% | 98.05, 97.27% |
+| `shifting-mix`, 24 in three zones, 0.8 | 99.87%, 20 | 99.99%, 19 |
+| `shifting-mix` under `mooncake`, 10, 0.9 | 98.60%, 5 | 99.19%, 9 |
+| `rated`, 20, 1; and 10, 1.5 | 100, 86.88%; 0 | 100, 86.58%; 0 |
+| `rated`, 10, 3 | 45.65%, 2 | 43.38%, 7 |
+| `bursty`, 20 and 3 | 99.72, 94.20%; 0 | 99.70, 94.20%; 0 |
+| Outputs triple, 20 | 98.63%, 11 | 99.95%, 4 |
+| 4 of 8 prefill workers lost, 20, 0.7 | 99.87%, 3 | 99.87%, 3 |
+| Mean of 10 `random` workloads, 8, 0.9 | 93.98%, 16 | 94.06%, 15; from 3.5 points less to 5.1 more |
+
+Open: at load 3 the new controller switches too often. Probably it follows the admitted mix, which varies more than its noise estimate assumes.

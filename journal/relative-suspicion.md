@@ -52,4 +52,4 @@ Streams survived a pause of all workers, but new requests did not. Each late res
 messages and none has sent one since the reservation. The request is admitted on its plan and keeps its workers. The limit of 500 ms above still bounds
 what a gateway admits in a real partition.
 
-Simulated on 12+18 workers at load 1.0, a pause of 450 ms refused 34 requests before, and none after on seeds 1 to 3.
+Simulated on 12+18 workers at load 1.0, a pause of 450 ms refused 34 requests before, and none after on seeds 1 to 3. On 400+600, all 53,878 requests of one run complete.

@@ -17,7 +17,7 @@ Both cover decode engines too.
 **Tests.** `old_estimate_of_a_slow_engine_refuses_no_request`, which was an expected failure, and the worker's
 `the_estimate_of_a_slow_engine_expires_only_without_work`.
 
-## An engine that stays slow (partly fixed)
+## An engine that stays slow (fixed)
 
 A tester (a model) suspected that this cost repeats, and it did in the planner: after each 10 s without work, a deadline that only the
 nominal speed meets was admitted again. The probe of a slow link had the same mistake. Neither was run on real processes.
@@ -32,6 +32,4 @@ shows a recovery, so a first slowdown is treated as before.
 **Tests.** `an_engine_that_stays_slow_admits_no_impossible_deadline`, which was an expected failure,
 `a_recovery_restores_the_short_lifetime_of_a_slow_estimate` and `probes_of_a_link_that_stays_slow_back_off`. All fail without the fix.
 
-**Open.** After the wait, the impossible deadline is still admitted. An idle engine sends the same reports whether or not it has
-recovered, so a full fix needs synthetic work, for which the engine interface has no call. An unbounded wait would refuse valid requests
-for hours. `a_slow_engine_admits_no_impossible_deadline_after_a_long_idle_period` is expected to fail.
+After the wait, the impossible deadline was still admitted. [Probes](../recovery-probes.md) have replaced all of these waits.

@@ -26,4 +26,7 @@ an exhausted or faulty device, or state that an earlier request corrupted, raise
 
 **Cost.** None.
 
-**Open.** `test_a_request_crashes_at_most_one_engine` is expected to fail.
+**Later: the cause is reported where it can be told.** A rank now names a request to its worker if that is the only new one in a step that raises an input error
+(`python/kvfleet/vllm/crashes.py`). PyTorch's device and memory errors are `RuntimeError`s, which blame nobody. The report uses the block exchange's socket, so it arrives before the engine
+dies. A wrong verdict costs one request an explicit error; a missing one costs a second engine. The limit above remains for a `RuntimeError`, a signal, a later step, sampling, and several new requests.
+`test_a_request_that_raises_an_input_error_crashes_one_engine` covers both roles.

@@ -122,6 +122,10 @@ impl<'a> Injector<'a> {
             "--fault {script} is for `simulate`, because a local cluster has no uplinks"
         );
         ensure!(
+            script.kind != FaultKind::SlowEngine,
+            "--fault {script} is for `simulate`, because a running worker's engine has a fixed speed"
+        );
+        ensure!(
             self.proxies.is_some() || !needs_proxies(script.kind),
             "--fault {script} does not work with --packet-filter"
         );

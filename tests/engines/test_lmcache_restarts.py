@@ -119,7 +119,7 @@ def silent_server() -> Iterator[tuple[zmq.Socket, MessageQueueClient]]:
     context.destroy(linger=0)
 
 
-@pytest.mark.parametrize("operation", ["lookup", "prepare_store"])
+@pytest.mark.parametrize("operation", ["lookup", "prepare_retrieve"])
 def test_the_exit_of_a_server_ends_its_calls_and_later_transfers(
     silent_server: tuple[zmq.Socket, MessageQueueClient], operation: str
 ) -> None:

@@ -8,6 +8,7 @@ import shutil
 import sys
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -22,7 +23,7 @@ from answers import (
     reset_caches,
     wait_for_saves,
 )
-from crashing_worker import FATAL_TOKEN
+from crashing_worker import DEVICE_FAULT_TOKEN, FATAL_TOKEN
 from harness import (
     BLOCK_TOKENS,
     MODEL,
@@ -169,44 +170,54 @@ def test_a_cluster_with_two_ranks_answers_like_one_rank(
 
 
 @pytest.fixture(scope="module", params=["prefill", "decode"])
-def crash_outcome(
+def crash_outcomes(
     request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
-) -> tuple[str, int, int]:
-    """Return a fatal request's error code, its crash count and the next answer's token count."""
+) -> dict[int, tuple[str, int, int]]:
+    """Return each fatal token's error code, its crash count and the next answer's token count."""
     role, directory = request.param, tmp_path_factory.mktemp("crash")
-    # Only the decode engine gets the tokens after the last full block.
-    prompt = [FATAL_TOKEN, *PROMPT] if role == "prefill" else [*PROMPT, FATAL_TOKEN]
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("PYTHONPATH", str(Path(__file__).parent), prepend=os.pathsep)
         with start_vllm_cluster(
             directory,
-            *(f"--{role}", 3, *CLUSTER_FLAGS),
+            *(f"--{role}", 4, *CLUSTER_FLAGS),
             cache_blocks=4,
             engine_flags=["--worker-cls", "crashing_worker.CrashingWorker"],
             model=create_model(directory),
         ) as cluster:
-            # The client keeps its default retries, which would crash the third engine.
+            # The client keeps its default retries, which would crash further engines.
             client = openai.OpenAI(base_url=f"{cluster.get_url()}/v1", api_key="unused")
-            with pytest.raises(openai.APIStatusError) as failure:
-                client.completions.create(model=MODEL, prompt=prompt)
-            engines = cluster.read_manifest()["engines"]
-            crash_count = sum(not is_healthy(engine["url"]) for engine in engines)
-            answer = client.completions.create(model=MODEL, prompt=PROMPT, max_tokens=1)
-            return failure.value.code, crash_count, answer.usage.completion_tokens
+            engines, outcomes = cluster.read_manifest()["engines"], {}
+            for token in (FATAL_TOKEN, DEVICE_FAULT_TOKEN):
+                engines = [engine for engine in engines if is_healthy(engine["url"])]
+                # Only the decode engine gets the tokens after the last full block.
+                prompt = [token, *PROMPT] if role == "prefill" else [*PROMPT, token]
+                with pytest.raises(openai.APIStatusError) as failure:
+                    client.completions.create(model=MODEL, prompt=prompt)
+                answer = client.completions.create(
+                    model=MODEL, prompt=PROMPT, max_tokens=1
+                )
+                # The error can precede the end of the engine.
+                wait_until("an engine has crashed", partial(count_crashes, engines))
+                outcomes[token] = (
+                    failure.value.code,
+                    count_crashes(engines),
+                    answer.usage.completion_tokens,
+                )
+            return outcomes
 
 
-def test_a_request_stops_after_it_has_crashed_two_engines(crash_outcome) -> None:
-    assert crash_outcome == ("engine_failed", 2, 1)
+def count_crashes(engines: list[dict[str, Any]]) -> int:
+    return sum(not is_healthy(engine["url"]) for engine in engines)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: a request that has crashed an engine is retried on a second one",
-)
-def test_a_request_crashes_at_most_one_engine(crash_outcome) -> None:
-    _, crash_count, _ = crash_outcome
-    assert crash_count <= 1
+def test_a_request_stops_after_it_has_crashed_two_engines(crash_outcomes) -> None:
+    assert crash_outcomes[DEVICE_FAULT_TOKEN] == ("engine_failed", 2, 1)
+
+
+def test_a_request_that_raises_an_input_error_crashes_one_engine(
+    crash_outcomes,
+) -> None:
+    assert crash_outcomes[FATAL_TOKEN] == ("engine_failed", 1, 1)
 
 
 def start_lora_engines(

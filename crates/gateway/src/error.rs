@@ -149,7 +149,7 @@ impl From<Failure> for ApiError {
             ),
             Failure::EngineFailed => (
                 StatusCode::BAD_GATEWAY,
-                "engines failed repeatedly while they ran it, so it was not moved again",
+                "it crashed an engine, or engines failed repeatedly while they ran it, so it was not moved again",
             ),
             Failure::StreamLost => (
                 StatusCode::BAD_GATEWAY,

@@ -134,6 +134,12 @@ pub enum Message {
         /// the workers' own links would fill a shared one.
         is_remote: bool,
     },
+    /// Asks for a short fetch of padding from `source` that fills both links, so that they are measured.
+    ProbeLink {
+        source: NodeId,
+    },
+    /// Asks a worker without requests to measure the speed of its engine.
+    ProbeEngine,
 
     // Between a scheduler and a gateway or a worker.
     Deletion(Box<DeletionMessage>),
@@ -149,7 +155,10 @@ impl Message {
             Self::PoolOrder(order) => {
                 !matches!(&**order, PoolOrder::Copy { history, .. } if history.lifetime.is_some())
             }
-            Self::Preconnect { .. } | Self::Probe { .. } => true,
+            Self::Preconnect { .. }
+            | Self::Probe { .. }
+            | Self::ProbeLink { .. }
+            | Self::ProbeEngine => true,
             _ => false,
         }
     }

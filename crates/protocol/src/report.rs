@@ -130,6 +130,11 @@ pub struct WorkerLoad {
     pub ingress_backlog_bytes: u64,
     pub ssd_read_backlog_bytes: u64,
     pub rates: Option<RateEstimates>,
+    /// The engine's measured time over its nominal time, for the work of the worker's role.
+    pub engine_slowdown: f32,
+    /// A probe has lowered `engine_slowdown`, and no work has followed it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_engine_probed: bool,
     /// Home bytes in DRAM that have no SSD copy.
     pub dram_dirty_bytes: u64,
     pub dram_used_bytes: u64,

@@ -51,6 +51,8 @@ pub enum AbortReason {
     TooLate,
     /// The engine died, or returned an error, while it had the attempt.
     EngineFailed,
+    /// The engine has named the attempt as the cause of its crash.
+    CrashedEngine,
     /// A deletion covers the attempt, and the log no longer has its record.
     ObsoleteEpoch,
     /// The reservation was not started, the gateway went silent, or the deadline passed.

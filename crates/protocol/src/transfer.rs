@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Block, BlockOwner, BlockRange, Chain, NodeId, Payload, Tier};
 
-/// The largest probe.
+/// The largest probe of a worker's health. A larger one measures a link, at background priority.
 pub const MAX_PROBE_BYTES: u32 = 256 << 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -164,6 +164,11 @@ pub enum ReplyFrame {
     Missing(BlockRange),
     Pending {
         hop_count: u32,
+    },
+    /// Followed by `byte_count` bytes without a meaning.
+    Padding {
+        byte_count: u32,
+        elapsed: Duration,
     },
 }
 

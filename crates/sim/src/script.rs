@@ -61,6 +61,8 @@ pub enum FaultKind {
     Decommission,
     /// The uplinks of the named domains, or the links of the named zones, have a share of their rate.
     SlowUplink,
+    /// Each worker's engine computes at a share of its speed.
+    SlowEngine,
 }
 
 /// The parameter of a fault, written after `=`.
@@ -96,7 +98,7 @@ impl FaultKind {
     pub fn get_default_level(self) -> FaultLevel {
         match self {
             Self::SlowLink => FaultLevel::Share(0.02),
-            Self::SlowUplink => FaultLevel::Share(0.25),
+            Self::SlowUplink | Self::SlowEngine => FaultLevel::Share(0.25),
             Self::PacketLoss | Self::SlowDisk => FaultLevel::Share(0.05),
             Self::Stalls => FaultLevel::Stalls {
                 length: Duration::from_millis(70),
@@ -142,6 +144,7 @@ impl FaultKind {
                 | PartitionWorkers
                 | Unreachable
                 | SlowDisk
+                | SlowEngine
                 | Decommission
         )
     }

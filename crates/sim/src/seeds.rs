@@ -31,6 +31,8 @@ const LOCATED_SHARE: f64 = 0.25;
 const MULTI_DRIVE_SHARE: f64 = 0.15;
 /// The faults of nodes for each fault of a domain, and for each fault of a zone.
 const FAULTS_PER_AREA_FAULT: usize = 10;
+/// The share of the seeds in which some engines are slow for a time.
+const SLOW_ENGINE_SHARE: f64 = 0.15;
 /// The longest fault of a seeded scenario.
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(4);
 /// The report allows 10 s for recovery, and scores the arrivals after that.
@@ -93,6 +95,10 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         &mut Xoshiro256PlusPlus::seed_from_u64(mix(seed.rotate_left(32))),
         &mut scenario.workload,
     );
+    add_slow_engines(
+        &mut Xoshiro256PlusPlus::seed_from_u64(mix(mix(!seed) ^ seed)),
+        &mut scenario,
+    );
     if seed >= FIRST_DEPLOYMENT_SEED {
         deployments::add_deployments(
             &mut Xoshiro256PlusPlus::seed_from_u64(mix(mix(seed) ^ 3)),
@@ -110,6 +116,22 @@ fn add_retries(random: &mut impl Rng, workload: &mut WorkloadOptions) {
         2 => (workload.retries, workload.retry_interval) = (40, Some(Duration::from_millis(100))),
         _ => {}
     }
+}
+
+fn add_slow_engines(random: &mut impl Rng, scenario: &mut Scenario) {
+    if !random.random_bool(SLOW_ENGINE_SHARE) {
+        return;
+    }
+    let topology = scenario.topology;
+    let count = pick(random, &[1, 3, topology.get_workers().len()]);
+    let nodes = topology.get_workers().choose_multiple(random, count);
+    let target = FaultTarget::Nodes {
+        names: Vec::from_iter(nodes.into_iter().map(|node| topology.get_name(node))),
+        peers: Vec::new(),
+    };
+    let time = Duration::ZERO..FAULT_PHASE;
+    (scenario.faults).push(generate_timing(random, time, FaultKind::SlowEngine, target));
+    scenario.faults.sort_by_key(|fault| fault.trigger);
 }
 
 /// Divides the SSD space of a share of the clusters among several drives, and makes some fail.
@@ -328,7 +350,12 @@ fn generate_faults(
     fault_count: usize,
 ) -> Vec<ScriptedFault> {
     let mut node_kinds = FaultKind::value_variants().to_vec();
-    node_kinds.retain(|&kind| kind != FaultKind::SlowUplink && kind != FaultKind::LoseDrive);
+    node_kinds.retain(|&kind| {
+        !matches!(
+            kind,
+            FaultKind::SlowUplink | FaultKind::LoseDrive | FaultKind::SlowEngine
+        )
+    });
     let mut generate_fault = || {
         let kind = pick(random, &node_kinds);
         let role = if kind == FaultKind::Delete {

@@ -10,6 +10,7 @@ use kvfleet_worker::{BlockCommand, FetchId, OutboundId, Output, Worker, WorkerOp
 use rand::Rng;
 use slotmap::SecondaryMap;
 
+use crate::FaultKind;
 use crate::PlantedBug;
 use crate::devices::SsdAccess;
 use crate::event::{Event, Input, Packet, StreamId};
@@ -278,6 +279,10 @@ impl<E: PayloadMode> Shard<E> {
         input: Input<E::Payload>,
     ) {
         let (now, worker) = (self.now, &mut process.worker);
+        let fault = self.faults.find_degradation(node, FaultKind::SlowEngine);
+        let speed_factor =
+            self.get_node(node).speed_factor * fault.map_or(1.0, |fault| fault.share);
+        worker.get_engine_mut().set_speed_factor(speed_factor);
         match input {
             Input::Timeout => worker.handle_timeout(now),
             Input::Network(event) => {

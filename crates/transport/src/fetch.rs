@@ -67,6 +67,9 @@ impl<'a> FetchStream<'a> {
             }
             ReplyFrame::Missing(blocks) => self.mark_answered(blocks.start, blocks.len())?,
             ReplyFrame::Pending { .. } => {}
+            &ReplyFrame::Padding { byte_count, .. } => {
+                self.connection.discard(byte_count as usize).await?
+            }
         }
         Ok(frame)
     }

@@ -86,8 +86,16 @@ impl Connection {
                 tier,
                 elapsed,
             } => (*first_index, blocks, *tier, *elapsed),
-            // Probes use the shared connection.
-            FetchReply::Padding { .. } => return Err(io::ErrorKind::Unsupported.into()),
+            &FetchReply::Padding {
+                byte_count,
+                elapsed,
+            } => {
+                self.queue_frame(&ReplyFrame::Padding {
+                    byte_count,
+                    elapsed,
+                })?;
+                return self.write_padding(byte_count as usize).await;
+            }
             FetchReply::Missing(blocks) => {
                 return self.queue_frame(&ReplyFrame::Missing(blocks.clone()));
             }
@@ -114,6 +122,14 @@ impl Connection {
             false => self.write_plaintext_blocks(&plaintext).await?,
         }
         self.write_encrypted_blocks(&encrypted).await
+    }
+
+    async fn write_padding(&mut self, byte_count: usize) -> io::Result<()> {
+        // The kernel may send from this memory after the call.
+        static ZEROS: [u8; 1 << 16] = [0; _];
+        let slices = ((0..byte_count).step_by(ZEROS.len()))
+            .map(|offset| &ZEROS[..ZEROS.len().min(byte_count - offset)]);
+        (self.write_payload(&Vec::from_iter(slices), PayloadKind::Plaintext)).await
     }
 
     async fn write_plaintext_blocks(&mut self, blocks: &[&Block]) -> io::Result<()> {

@@ -341,6 +341,11 @@ impl<E: Engine> Worker<E> {
         self.is_ready() && (self.startup).check_gateways(now, self.requests.count_gateways())
     }
 
+    /// For a simulator that changes the engine's speed.
+    pub fn get_engine_mut(&mut self) -> &mut E {
+        &mut self.engine
+    }
+
     pub fn get_role(&self) -> Role {
         self.role.get_role()
     }
@@ -534,6 +539,15 @@ impl<E: Engine> Worker<E> {
             },
             Message::Resync => self.start_report_stream(now, scheduler),
             Message::Probe { source, is_remote } => self.blocks.start_probe(now, source, is_remote),
+            Message::ProbeLink { source } => self.blocks.start_link_probe(now, source),
+            Message::ProbeEngine => {
+                if self.lifecycle.is_accepting()
+                    && self.role.can_take_work()
+                    && self.requests.is_empty()
+                {
+                    self.engine.probe_speed(now, self.role.get_role());
+                }
+            }
             Message::PoolOrder(order) => self.blocks.handle_pool_order(now, *order),
             Message::ProposeRole(proposal) if self.lifecycle.is_accepting() => {
                 match self.role.handle_proposal(now, scheduler, *proposal) {

@@ -6,6 +6,7 @@ other side is `crates/worker/src/driver/vllm/exchange.rs`.
 """
 
 import ctypes
+import enum
 import mmap
 import os
 import queue
@@ -20,12 +21,14 @@ from typing import Any
 import numpy as np
 from vllm.config import VllmConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.sampling_params import SamplingParams
 from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.request import Request
 
 from kvfleet._paged_cache import BlockView
 from kvfleet.vllm.connector import BlockConnector, Transfer, create_executor, logger
 from kvfleet.vllm.continuation import extend_model_runner, restore_answer
+from kvfleet.vllm.crashes import observe_crashes
 from kvfleet.vllm.grammar import GrammarResumer, allow_several_backends
 from kvfleet.vllm.reloads import RELOAD_LISTENERS
 from kvfleet.vllm.speculation import exclude_seeded_requests
@@ -33,12 +36,19 @@ from kvfleet.vllm.speculation import exclude_seeded_requests
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _MFD_CLOEXEC = 1
 _PROTOCOL_VERSION = 3
-# The job's secret, whether to save, the rank and the block's index.
+# The job's secret, the operation, the rank and the block's index.
 _MESSAGE = struct.Struct("<16sIII")
+_NO_INDEX = 2**32 - 1
 _SUCCESS = b"\1"
 _TIMEOUT_SECONDS = 2.0
 # The connections among which one load is divided.
 _LOAD_STRIPES = 4
+
+
+class _Operation(enum.IntEnum):
+    LOAD = 0
+    SAVE = 1
+    REPORT_CRASH = 2
 
 
 @dataclass(frozen=True)
@@ -54,8 +64,12 @@ def _get_parameters(request: Request) -> Any:
 
 
 def _get_job(request: Request) -> _Job | None:
+    return _parse_job(_get_parameters(request))
+
+
+def _parse_job(parameters: Any) -> _Job | None:
     """An exception in vLLM's scheduler would stop the engine, so other values count as no job."""
-    match _get_parameters(request):
+    match parameters:
         case {
             "socket": str(name),
             "secret": str(secret),
@@ -100,6 +114,7 @@ class KvfleetWorkerConnector(BlockConnector):
         self._grammar_resumer = GrammarResumer(vllm_config)
         if role == KVConnectorRole.WORKER:
             extend_model_runner(vllm_config)
+            observe_crashes(self._report_crash)
         else:
             RELOAD_LISTENERS.add(self)
             allow_several_backends(vllm_config)
@@ -177,7 +192,10 @@ class KvfleetWorkerConnector(BlockConnector):
             with self._connect(transfer.locator) as (connection, memory):
                 for offset in offsets:
                     if not self._send_message(
-                        connection, transfer, offset, is_save=False
+                        connection,
+                        transfer.locator,
+                        _Operation.LOAD,
+                        transfer.first_index + offset,
                     ):
                         return offset
                     _copy_block(memory.split_like(views[offset]), views[offset])
@@ -197,9 +215,20 @@ class KvfleetWorkerConnector(BlockConnector):
         with self._connect(transfer.locator) as (connection, memory):
             for offset, view in enumerate(views):
                 _copy_block(view, memory.split_like(view))
-                if not self._send_message(connection, transfer, offset, is_save=True):
+                if not self._send_message(
+                    connection,
+                    transfer.locator,
+                    _Operation.SAVE,
+                    transfer.first_index + offset,
+                ):
                     return offset
         return len(views)
+
+    def _report_crash(self, parameters: SamplingParams) -> None:
+        transfer_parameters = (parameters.extra_args or {}).get("kv_transfer_params")
+        if job := _parse_job((transfer_parameters or {}).get("kvfleet")):
+            with self._connect(job) as (connection, _):
+                self._send_message(connection, job, _Operation.REPORT_CRASH, _NO_INDEX)
 
     @contextmanager
     def _connect(self, job: _Job) -> Iterator[tuple[socket.socket, _SharedBlock]]:
@@ -216,17 +245,10 @@ class KvfleetWorkerConnector(BlockConnector):
         self._idle_memory.put(memory)
 
     def _send_message(
-        self,
-        connection: socket.socket,
-        transfer: Transfer,
-        offset: int,
-        *,
-        is_save: bool,
+        self, connection: socket.socket, job: _Job, operation: _Operation, index: int
     ) -> bool:
-        secret = bytes.fromhex(transfer.locator.secret)
-        connection.sendall(
-            _MESSAGE.pack(secret, is_save, self.rank, transfer.first_index + offset)
-        )
+        secret = bytes.fromhex(job.secret)
+        connection.sendall(_MESSAGE.pack(secret, operation, self.rank, index))
         return connection.recv(1) == _SUCCESS
 
 

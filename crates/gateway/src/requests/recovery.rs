@@ -92,6 +92,9 @@ impl<C> RequestManager<C> {
                     return self.fail_request(now, slot, Failure::EngineFailed);
                 }
             }
+            AbortReason::CrashedEngine => {
+                return self.fail_request(now, slot, Failure::EngineFailed);
+            }
             AbortReason::ObsoleteEpoch => self.assign_random_epoch(slot),
             AbortReason::EngineFailed | AbortReason::TooLate | AbortReason::Expired => {}
         }

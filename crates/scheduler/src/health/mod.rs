@@ -8,6 +8,7 @@
 mod evidence;
 mod outliers;
 mod reachability;
+mod slow_devices;
 mod stalls;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ use evidence::{
 };
 use outliers::{Baseline, FleetEvidence, SHORT_WINDOW_SLOTS, Suspect, assess_worker};
 pub(crate) use reachability::{ExcludedWorkers, GatewayExclusions, Reachability};
+use slow_devices::{Device, SlowDevices};
 use stalls::StallLog;
 
 /// A fetch is slow from this network delay plus a multiple of the median delay. It is below TCP's
@@ -80,6 +82,11 @@ pub(crate) enum HealthAction {
         reader: WorkerIndex,
         source: WorkerIndex,
     },
+    ProbeLink {
+        reader: WorkerIndex,
+        source: WorkerIndex,
+    },
+    ProbeEngine(WorkerIndex),
 }
 
 pub(crate) struct HealthMonitor {
@@ -87,6 +94,7 @@ pub(crate) struct HealthMonitor {
     stalls: StallLog,
     fleet: FleetEvidence,
     pub reachability: Reachability,
+    pub slow_devices: SlowDevices,
     /// The suspects of the last evaluation, and the workers with a bad fetch since. Only these can
     /// be outliers.
     suspects: BTreeSet<WorkerIndex>,
@@ -109,6 +117,7 @@ impl HealthMonitor {
             stalls: StallLog::default(),
             fleet: FleetEvidence::default(),
             reachability: Reachability::default(),
+            slow_devices: SlowDevices::default(),
             suspects: BTreeSet::new(),
             remote_suspects: BTreeSet::new(),
             joining_workers: BTreeMap::new(),
@@ -130,6 +139,7 @@ impl HealthMonitor {
     pub fn remove_worker(&mut self, worker: WorkerIndex) {
         self.evidence.remove(worker);
         self.stalls.remove_worker(worker);
+        self.slow_devices.remove_worker(worker);
         self.joining_workers.remove(&worker);
         self.suspects.remove(&worker);
         self.remote_suspects.remove(&worker);
@@ -231,8 +241,29 @@ impl HealthMonitor {
         probed.extend(&self.suspects);
         probed.append(&mut self.remote_suspects);
         self.probe_workers(&probed, workers);
+        let probe = self.select_speed_probe(now, workers);
+        self.actions.extend(probe);
         (self.reachability).evaluate_boundaries(workers, &mut self.random, &mut self.actions);
         std::mem::take(&mut self.actions)
+    }
+
+    /// A link's partner is in its domain, so that no shared link limits the probe or carries it.
+    fn select_speed_probe(
+        &mut self,
+        now: Timestamp,
+        workers: &WorkerTable,
+    ) -> Option<HealthAction> {
+        let (worker, device) = (self.slow_devices.take_due_probe(now))
+            .filter(|&(worker, _)| workers.is_healthy(worker))?;
+        let Device::Link(end) = device else {
+            return Some(HealthAction::ProbeEngine(worker));
+        };
+        let location = workers[worker].location;
+        let partner = draw_worker(workers, &mut self.random, |other| {
+            other != worker && workers.is_healthy(other) && workers[other].location == location
+        })?;
+        let (source, reader) = order_ends(worker, end, partner);
+        Some(HealthAction::ProbeLink { reader, source })
     }
 
     fn classify_fetch(&mut self, sample: &FetchSample) -> FetchOutcome {
@@ -434,11 +465,20 @@ fn draw_worker(
 
 /// Returns the order for a fetch with `worker` at `end`.
 fn create_probe(worker: WorkerIndex, end: FetchEnd, partner: WorkerIndex) -> HealthAction {
-    let (source, reader) = match end {
+    let (source, reader) = order_ends(worker, end, partner);
+    HealthAction::Probe { reader, source }
+}
+
+/// Returns the source and the reader of a fetch with `worker` at `end`.
+fn order_ends(
+    worker: WorkerIndex,
+    end: FetchEnd,
+    partner: WorkerIndex,
+) -> (WorkerIndex, WorkerIndex) {
+    match end {
         FetchEnd::Source => (worker, partner),
         FetchEnd::Reader => (partner, worker),
-    };
-    HealthAction::Probe { reader, source }
+    }
 }
 
 fn describe_evidence(severity: Severity, summary: &Summary, baseline: &Baseline) -> String {

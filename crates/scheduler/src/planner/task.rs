@@ -145,11 +145,6 @@ impl Planner {
     pub fn decide(&mut self, now: Timestamp, decision: &mut Decision, index: &SharedIndex) {
         let deployment = decision.located.deployment;
         decision.result = self.plan(now, &decision.located, index, &mut decision.explanation);
-        if matches!(decision.result, Err(RefusalReason::DeadlineTooShort))
-            && self.fleet.reset_old_speeds(now.as_secs_f64(), deployment)
-        {
-            decision.result = self.plan(now, &decision.located, index, &mut decision.explanation);
-        }
         decision.prices = self.deployments[deployment as usize]
             .policy
             .forecast_prices();

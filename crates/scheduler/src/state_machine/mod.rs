@@ -273,6 +273,9 @@ impl Scheduler {
         explanation: Option<Explanation>,
     ) {
         self.last_planned_at = now;
+        if plan.is_err() {
+            self.fleet.record_refusal(now);
+        }
         (self.telemetry).record_decision(now, request, plan, explanation);
         if let Some(control) = self.controls.get_mut(&request.deployment) {
             control.last_planned_at = now;

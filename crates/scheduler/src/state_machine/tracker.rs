@@ -364,9 +364,17 @@ impl FleetTracker {
             state.slow_ssd_percent = session.get_slow_ssd_percent(report);
             state.max_context_tokens = session.get_max_context_tokens();
         });
+        let link_rate =
+            (session.meter.as_ref()).and_then(|meter| meter.profile.link_bytes_per_second);
+        (self.health.slow_devices).record_load(now, worker, &report.load, link_rate);
         for sample in &report.fetches {
             (self.health).record_fetch(now, worker, sample, &self.workers);
         }
+    }
+
+    /// An obsolete estimate of a slow engine or link may have caused the refusal.
+    pub fn record_refusal(&mut self, now: Timestamp) {
+        self.health.slow_devices.record_refusal(now);
     }
 
     /// If `report` is the first of a stream, replaces all that was known of the worker.
@@ -423,6 +431,14 @@ impl FleetTracker {
                         false => tracing::info!("fetches to and from {name} succeed again"),
                     }
                     self.tasks.push(PlannerTask::SetAreaCut(area, is_cut));
+                }
+                HealthAction::ProbeEngine(worker) => {
+                    let id = self.workers[worker].id;
+                    outputs.push_back(NetworkCommand::Send(id, Message::ProbeEngine));
+                }
+                HealthAction::ProbeLink { reader, source } => {
+                    let [reader, source] = [reader, source].map(|index| self.workers[index].id);
+                    outputs.push_back(NetworkCommand::Send(reader, Message::ProbeLink { source }));
                 }
                 HealthAction::Probe { reader, source } => {
                     let [reader, source] = [reader, source].map(|index| &self.workers[index]);

@@ -26,6 +26,8 @@ const LAST_SOURCE_TIMEOUT: Duration = Duration::from_millis(400);
 const BACKGROUND_SOURCE_TIMEOUT: Duration = Duration::from_millis(800);
 /// A probe takes this long on its reader's link, so that probes never saturate a link.
 const PROBE_TIME: Duration = Duration::from_millis(8);
+/// A probe of a link's rate lasts this long, which gives both ends several samples.
+const LINK_PROBE_TIME: Duration = Duration::from_millis(250);
 /// A probe that is unanswered for this long has failed.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(400);
 /// These timeouts allow for this network delay. On a slower network, they grow by the rest of it.
@@ -79,6 +81,13 @@ struct Probe {
     /// The source has sent a part, or has announced that the probe waits for its link.
     is_answered: bool,
     expires_at: Timestamp,
+}
+
+impl Probe {
+    /// Such a probe waits behind requests and is cut short, so it is no evidence of a worker's health.
+    fn measures_link(&self) -> bool {
+        self.byte_count > MAX_PROBE_BYTES.into()
+    }
 }
 
 /// Verified blocks that are not stored yet.
@@ -202,14 +211,33 @@ impl<P: Payload> InboundStreams<P> {
     pub fn open_probe(&mut self, now: Timestamp, source: NodeId, is_remote: bool) {
         let link_bytes = (self.link.get_rate() * PROBE_TIME.as_secs_f64()) as u64;
         let byte_count = (u64::from(!is_remote) * link_bytes).clamp(1, MAX_PROBE_BYTES.into());
+        self.fetch_padding(now, source, byte_count, Priority::HIGHEST, PROBE_TIMEOUT);
+    }
+
+    /// Fills the links from `source` with padding, so that the rate estimators of both ends see a backlog.
+    pub fn open_link_probe(&mut self, now: Timestamp, source: NodeId) {
+        if !self.probes.iter().any(|entry| entry.1.measures_link()) {
+            let priority = Priority::new(now, None);
+            self.fetch_padding(now, source, u32::MAX.into(), priority, LINK_PROBE_TIME);
+        }
+    }
+
+    fn fetch_padding(
+        &mut self,
+        now: Timestamp,
+        source: NodeId,
+        byte_count: u64,
+        priority: Priority,
+        timeout: Duration,
+    ) {
         let fetch = self.meters.open_meter(now, source);
-        let opening = self.link.open_flow(now, fetch, source, Priority::HIGHEST);
+        let opening = self.link.open_flow(now, fetch, source, priority);
         let probe = Probe {
             flow: opening.flow,
             byte_count,
             received_bytes: 0,
             is_answered: false,
-            expires_at: now + PROBE_TIMEOUT + self.compute_timeout_extension(),
+            expires_at: now + timeout + self.compute_timeout_extension(),
         };
         self.probes.push((fetch, probe));
         let request = FetchRequest {
@@ -234,8 +262,9 @@ impl<P: Payload> InboundStreams<P> {
         {
             probe.received_bytes += u64::from(byte_count);
             probe.is_answered = true;
-            self.meters
-                .record_bytes(now, id, byte_count.into(), elapsed);
+            if !probe.measures_link() {
+                (self.meters).record_bytes(now, id, byte_count.into(), elapsed);
+            }
             self.link
                 .record_arrival(now, probe.flow, probe.received_bytes, true);
             if probe.received_bytes >= probe.byte_count {
@@ -254,15 +283,14 @@ impl<P: Payload> InboundStreams<P> {
 
     pub fn run_tick(&mut self, now: Timestamp, pause: Duration) {
         self.link.run_tick(now, pause);
-        while let Some(&(id, Probe { is_answered, .. })) =
-            (self.probes.iter()).find(|entry| entry.1.expires_at <= now)
-        {
+        while let Some((id, probe)) = self.probes.iter().find(|entry| entry.1.expires_at <= now) {
+            let (id, is_answered, is_metered) = (*id, probe.is_answered, !probe.measures_link());
             // Failures are evidence of a partition. A source that answers is only slow, so the whole
             // time counts as the delay of a last byte.
-            if is_answered {
+            if is_metered && is_answered {
                 self.meters.record_bytes(now, id, 1, Duration::ZERO);
             }
-            self.close_probe(id, !is_answered);
+            self.close_probe(id, is_metered && !is_answered);
             self.commands.push_back(BlockCommand::CloseFetch(id));
         }
     }

@@ -244,6 +244,10 @@ impl<P: Payload> BlockManager<P> {
         self.acquirer.streams.open_probe(now, source, is_remote);
     }
 
+    pub fn start_link_probe(&mut self, now: Timestamp, source: NodeId) {
+        self.acquirer.streams.open_link_probe(now, source);
+    }
+
     pub fn get_paths_mut(&mut self) -> &mut RemotePaths {
         self.acquirer.streams.get_paths_mut()
     }

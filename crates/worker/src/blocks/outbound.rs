@@ -126,6 +126,7 @@ impl<P: Payload> OutboundStreams<P> {
             owner,
         } = request;
         let priority = match probe_bytes {
+            Some(byte_count) if byte_count > MAX_PROBE_BYTES => Priority::new(now, None),
             Some(byte_count)
                 if f64::from(byte_count) > self.link.get_rate() * MAX_URGENT_PROBE_SECONDS =>
             {
@@ -148,12 +149,12 @@ impl<P: Payload> OutboundStreams<P> {
         {
             self.streams[id].flow = Some(opening.flow);
         }
-        if let Some(byte_count) = probe_bytes.map(|bytes| bytes.min(MAX_PROBE_BYTES)) {
+        if let Some(byte_count) = probe_bytes {
             match self.streams[id].flow {
                 Some(_) => self.streams[id].queue_padding(byte_count),
                 None => {
                     let reply = FetchReply::Padding {
-                        byte_count,
+                        byte_count: byte_count.min(MAX_PROBE_BYTES),
                         elapsed: Duration::ZERO,
                     };
                     self.commands.push_back(BlockCommand::SendReply(id, reply));

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
-use kvfleet_protocol::{FetchReply, FetchRequest, MAX_POOL_VALUE_BYTES, NodeId, ReplyFrame};
+use kvfleet_protocol::{
+    FetchReply, FetchRequest, MAX_POOL_VALUE_BYTES, MAX_PROBE_BYTES, NodeId, ReplyFrame,
+};
 use kvfleet_transport::FetchStream;
 use tokio::task::AbortHandle;
 
@@ -48,6 +50,10 @@ pub(super) fn spawn_fetch_task(
         Some(byte_count) => byte_count..=byte_count,
     };
     let class = match block_bytes {
+        // A probe of the link's rate takes the connection that many of this worker's blocks would.
+        _ if request.probe_bytes > Some(MAX_PROBE_BYTES) => {
+            Executors::get_fetch_class(node.block_bytes, u16::MAX.into())
+        }
         _ if is_probe => TransferClass::Control,
         None => TransferClass::Bulk,
         Some(byte_count) => Executors::get_fetch_class(byte_count, request.blocks.len()),
@@ -127,6 +133,20 @@ async fn read_dedicated_stream(
         let reply = match stream.read_frame().await? {
             ReplyFrame::Missing(blocks) => FetchReply::Missing(blocks),
             ReplyFrame::Pending { hop_count } => FetchReply::Pending { hop_count },
+            // The worker closes a probe when its time has passed.
+            ReplyFrame::Padding {
+                byte_count,
+                elapsed,
+            } => {
+                let reply = FetchReply::Padding {
+                    byte_count,
+                    elapsed,
+                };
+                node.receive_from_link(byte_count.into(), move |worker, now| {
+                    worker.handle_fetch_reply(now, fetch, reply)
+                });
+                continue;
+            }
             ReplyFrame::Blocks {
                 first_index,
                 lengths,

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    AnswerDeltas, BlockOwner, BlockRange, Chain, FinishReason, LogPosition, Payload, Reservation,
-    Role, Timestamp,
+    AnswerDeltas, AttemptId, BlockOwner, BlockRange, Chain, FinishReason, LogPosition, Payload,
+    Reservation, Role, Timestamp,
 };
 
 pub use profile::{ComputeCost, EngineLoad, EngineProfile, PrefillWork};
@@ -123,6 +123,10 @@ pub enum EngineEvent<P> {
         tokens: Vec<u32>,
         rejection: Rejection,
     },
+    /// The work of [`Engine::probe_speed`] took `slowdown` times its nominal time.
+    SpeedProbed { role: Role, slowdown: f64 },
+    /// This attempt is making the engine crash, and would crash any other. `Unavailable` follows.
+    CrashCause(AttemptId),
     /// The engine can take the work of the role of [`Engine::switch_role`].
     RoleSwitched,
     /// The engine has died or failed, for the given reason. The worker returns its requests,
@@ -189,6 +193,10 @@ pub trait Engine {
     /// The worker has taken the engine for hung, and has cancelled every request. The engine sends
     /// [`EngineEvent::Available`] once it responds.
     fn probe_health(&mut self);
+
+    /// Runs a little synthetic work of `role` on the engine, which has no request. That work does not
+    /// count in [`Self::get_load`], and ends with [`EngineEvent::SpeedProbed`] unless it fails.
+    fn probe_speed(&mut self, now: Timestamp, role: Role);
 
     fn handle_job_result(&mut self, now: Timestamp, result: Self::JobResult);
 

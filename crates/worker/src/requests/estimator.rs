@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::Timestamp;
+use kvfleet_protocol::{Role, WorkerLoad};
 
 use crate::engine::{ComputeCost, EngineLoad, PrefillWork};
 
@@ -16,11 +16,6 @@ const SPEED_WINDOW_SECONDS: f64 = 2.0;
 const PRIOR_SPEED_SECONDS: f64 = 0.02;
 /// One measurement counts as at most this many times its expected value.
 const MAX_OUTLIER_FACTOR: f64 = 4.0;
-/// An engine is slow beyond this multiple of its nominal time.
-const SLOW_ENGINE_FACTOR: f64 = 2.0;
-/// A slow engine's estimate expires after this many first-token targets without work. A scheduler
-/// waits longer before it plans with the nominal speed.
-const SPEED_EXPIRY_TARGETS: u32 = 4;
 
 /// The ratio of measured compute time to the nominal time of the same work.
 struct Slowdown {
@@ -51,8 +46,8 @@ pub(super) struct Estimator {
     decode_slowdown: Slowdown,
     /// The load at the last measurement.
     measured: EngineLoad,
-    /// The busy time at the last call of `expire_slow_speeds`, and since when it is unchanged.
-    idle_start: (Duration, Timestamp),
+    /// The role whose estimate a probe has lowered, if no work has followed.
+    probed_role: Option<Role>,
     mean_output_tokens: f64,
     /// The weight of `mean_output_tokens`, in answers.
     answer_count: f64,
@@ -65,7 +60,7 @@ impl Estimator {
             prefill_slowdown: Slowdown::NOMINAL,
             decode_slowdown: Slowdown::NOMINAL,
             measured: EngineLoad::default(),
-            idle_start: (Duration::ZERO, Timestamp::ZERO),
+            probed_role: None,
             mean_output_tokens: PRIOR_OUTPUT_TOKENS,
             answer_count: 1.0,
         }
@@ -89,18 +84,29 @@ impl Estimator {
         self.mean_output_tokens += (tokens - self.mean_output_tokens) / self.answer_count;
     }
 
-    /// Only work measures the engine, so aborts of late requests would keep an estimate after a recovery.
-    pub fn expire_slow_speeds(&mut self, now: Timestamp, first_token_target: Duration) {
-        let (busy_time, idle_since) = self.idle_start;
-        if busy_time != self.measured.busy_time {
-            self.idle_start = (self.measured.busy_time, now);
-        } else if now - idle_since >= first_token_target.saturating_mul(SPEED_EXPIRY_TARGETS) {
-            for slowdown in [&mut self.prefill_slowdown, &mut self.decode_slowdown] {
-                if slowdown.factor > SLOW_ENGINE_FACTOR {
-                    *slowdown = Slowdown::NOMINAL;
-                }
-            }
+    /// A probe is short and includes the fixed cost of a request, so it can only lower an estimate.
+    pub fn record_probe(&mut self, role: Role, factor: f64) {
+        let slowdown = match role {
+            Role::Prefill => &mut self.prefill_slowdown,
+            _ => &mut self.decode_slowdown,
+        };
+        tracing::debug!(factor, estimate = slowdown.factor, "probed the engine");
+        let factor = factor.max(1.0);
+        if factor < slowdown.factor {
+            *slowdown = Slowdown {
+                factor,
+                ..Slowdown::NOMINAL
+            };
+            self.probed_role = Some(role);
         }
+    }
+
+    pub fn fill_load(&self, role: Role, load: &mut WorkerLoad) {
+        load.engine_slowdown = match role {
+            Role::Prefill => self.prefill_slowdown.factor,
+            _ => self.decode_slowdown.factor,
+        } as f32;
+        load.is_engine_probed = self.probed_role == Some(role);
     }
 
     /// Learns from the work since the last call.
@@ -126,6 +132,7 @@ impl Estimator {
         };
         let busy_time = load.busy_time - previous.busy_time;
         slowdown.record_work(busy_time, nominal_time);
+        self.probed_role.take_if(|_| !busy_time.is_zero());
     }
 }
 
@@ -137,23 +144,30 @@ mod tests {
     use crate::engine::EngineProfile;
 
     #[test]
-    fn the_estimate_of_a_slow_engine_expires_only_without_work() {
+    fn a_probe_only_lowers_the_estimate_and_is_reported_until_the_next_work() {
         let nominal = EngineProfile::from_config(&Config::default()).cost;
         let (mut estimator, mut load) = (Estimator::new(nominal), EngineLoad::default());
-        for second in 1..=40 {
-            if second <= 20 {
-                load.charged_prefill.tokens += 16_000;
-                load.busy_time += Duration::from_secs(1);
-            }
+        let mut run_slow_second = |estimator: &mut Estimator| {
+            load.charged_prefill.tokens += 16_000;
+            load.busy_time += Duration::from_secs(1);
             estimator.record_load(load);
-            let now = Timestamp::ZERO + Duration::from_secs(second);
-            estimator.expire_slow_speeds(now, Duration::from_secs(2));
-            assert_eq!(
-                estimator.get_prefill_cost() == nominal,
-                second >= 28,
-                "at {second} s"
-            );
+        };
+        let get_report = |estimator: &Estimator| {
+            let mut load = WorkerLoad::default();
+            estimator.fill_load(Role::Prefill, &mut load);
+            (load.engine_slowdown.round(), load.is_engine_probed)
+        };
+        (0..40).for_each(|_| run_slow_second(&mut estimator));
+        for (factor, expected) in [
+            (30.0, (10.0, false)),
+            (4.0, (4.0, true)),
+            (0.1, (1.0, true)),
+        ] {
+            estimator.record_probe(Role::Prefill, factor);
+            assert_eq!(get_report(&estimator), expected);
         }
+        run_slow_second(&mut estimator);
+        assert!(!get_report(&estimator).1);
     }
 
     #[test]

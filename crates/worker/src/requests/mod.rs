@@ -369,6 +369,15 @@ impl Requests {
                 gateways.send_rejection(now, self.decode.get_attempt_id(id), rejection);
                 (self.decode).end_request(context, gateways, id, &tokens, failure);
             }
+            EngineEvent::SpeedProbed { role, slowdown } => {
+                self.estimator.record_probe(role, slowdown)
+            }
+            EngineEvent::CrashCause(attempt) => {
+                if let Some(key) = gateways.find_attempt(attempt) {
+                    let end = AttemptEnd::Aborted(AbortReason::CrashedEngine);
+                    self.cancel_request(context, key, end);
+                }
+            }
             EngineEvent::RoleSwitched | EngineEvent::Unavailable(_) | EngineEvent::Available => {}
         }
     }
@@ -397,7 +406,6 @@ impl Requests {
         next_tick_at: Timestamp,
     ) {
         self.estimator.record_load(context.engine.get_load());
-        (self.estimator).expire_slow_speeds(context.now, self.settings.first_token_target);
         self.prefill.cost = self.estimator.get_prefill_cost();
         self.prefill.run_tick(context, &mut self.gateways);
         self.decode.expire_requests(context, &mut self.gateways);
@@ -444,6 +452,7 @@ impl Requests {
     }
 
     pub fn fill_load(&self, now: Timestamp, load: &mut WorkerLoad) {
+        self.estimator.fill_load(self.settings.role, load);
         load.prefill_queue = self.prefill.list_queued(now);
         load.reserved_context_tokens = self.decode.get_reserved_tokens();
     }

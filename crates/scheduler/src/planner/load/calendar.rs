@@ -14,9 +14,6 @@ const MAX_INTERVALS: usize = 16;
 /// A saturated device gives the other sixteenth of its time to background copies.
 const FOREGROUND_SHARE: f64 = 15.0 / 16.0;
 
-/// Rates within this factor of each other confirm the same estimate.
-const MAX_CONFIRMING_FACTOR: f64 = 2.0;
-
 /// A busy time.
 #[derive(Clone, Copy, Debug)]
 struct Interval {
@@ -47,11 +44,6 @@ pub struct Transfer {
 #[derive(Clone, Debug)]
 pub struct Calendar {
     pub seconds_per_byte: f64,
-    /// When a report last changed `seconds_per_byte`.
-    pub rate_change_time: f64,
-    /// The idle periods after which a measurement was still near `reference_seconds_per_byte`.
-    pub confirmation_count: u32,
-    reference_seconds_per_byte: f64,
     /// Sorted and disjoint.
     intervals: SmallVec<[Interval; 4]>,
     utilization: DecayingRate,
@@ -70,27 +62,10 @@ impl Calendar {
     pub fn new(seconds_per_byte: f64, window_seconds: f64) -> Self {
         Self {
             seconds_per_byte,
-            rate_change_time: 0.0,
-            confirmation_count: 0,
-            reference_seconds_per_byte: seconds_per_byte,
             intervals: SmallVec::new(),
             recent_bookings: SmallVec::new(),
             utilization: DecayingRate::new(window_seconds),
         }
-    }
-
-    /// An idle period is at least `min_idle_seconds` without a change of the rate.
-    pub fn set_byte_time(&mut self, now: f64, seconds_per_byte: f64, min_idle_seconds: f64) {
-        if std::mem::replace(&mut self.seconds_per_byte, seconds_per_byte) == seconds_per_byte {
-            return;
-        }
-        let ratio = seconds_per_byte / self.reference_seconds_per_byte;
-        if ratio.max(ratio.recip()) > MAX_CONFIRMING_FACTOR {
-            (self.reference_seconds_per_byte, self.confirmation_count) = (seconds_per_byte, 0);
-        } else if now - self.rate_change_time >= min_idle_seconds {
-            self.confirmation_count += 1;
-        }
-        self.rate_change_time = now;
     }
 
     pub fn convert_to_seconds(&self, byte_count: f64) -> f64 {

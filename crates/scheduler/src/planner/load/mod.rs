@@ -16,9 +16,7 @@ mod speed;
 
 use std::ops::{Index, IndexMut};
 
-use kvfleet_protocol::{
-    AttemptId, MAX_PREFILL_SEGMENTS, NodeId, PlanRequest, Role, Tier, WorkerProfile, WorkerReport,
-};
+use kvfleet_protocol::{AttemptId, NodeId, PlanRequest, Role, Tier, WorkerProfile, WorkerReport};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -31,7 +29,6 @@ pub use pins::PinnedBlocks;
 pub use prefill::{PrefillJob, PrefillQueue};
 
 use speed::PrefillSpeed;
-pub use speed::compute_estimate_lifetime;
 
 use crate::index::Holding;
 use crate::prefetch::{prefetch_element, prefetch_value};
@@ -117,8 +114,6 @@ pub struct WorkerView {
     /// This worker's part of the fleet's totals.
     totals: FleetTotals,
     counters: WorkCounters,
-    /// When a report last showed work of the engine.
-    last_work_time: f64,
 }
 
 impl WorkerView {
@@ -278,7 +273,6 @@ impl Fleet {
             state,
             generation: self.next_generation,
             counters: WorkCounters::default(),
-            last_work_time: now,
             totals: FleetTotals::default(),
             prefill: PrefillQueue::new(speed),
             decode: DecodeLoad::new(now, profile, load.block_tokens, load.targets),
@@ -332,7 +326,6 @@ impl Fleet {
         let deployment = self.get_view(view.state.deployment);
         let target = deployment.targets.first_token_seconds;
         let tolerance_seconds = target * UNREPORTED_BACKLOG_TARGETS;
-        let min_lifetime = compute_estimate_lifetime(target, 0);
         let decode_worker_count = deployment.count_workers(Role::Decode);
         self.update_worker(now, worker, |view, lengths| {
             let load = &report.load;
@@ -346,8 +339,12 @@ impl Fleet {
             // The first report's totals measure the speed since the worker started.
             let previous = std::mem::replace(&mut view.counters, counters);
             let busy_seconds = (counters.busy_seconds - previous.busy_seconds).max(0.0);
-            if busy_seconds > 0.0 {
-                view.last_work_time = now;
+            if load.is_engine_probed && busy_seconds == 0.0 {
+                let slowdown = match view.state.role {
+                    Role::Prefill => &mut view.prefill.speed.slowdown,
+                    _ => &mut view.decode.slowdown,
+                };
+                slowdown.record_probe(load.engine_slowdown.into());
             }
             if let Some(rates) = load.rates {
                 for (calendar, rate, share) in [
@@ -355,8 +352,7 @@ impl Fleet {
                     (&mut view.egress, rates.egress, PLANNED_LINK_SHARE),
                     (&mut view.ssd, rates.ssd_read, 1.0),
                 ] {
-                    let seconds = 1.0 / (share * rate as f64).max(1.0);
-                    calendar.set_byte_time(now, seconds, min_lifetime);
+                    calendar.seconds_per_byte = 1.0 / (share * rate as f64).max(1.0);
                 }
             }
             for (calendar, backlog_bytes) in [
@@ -394,31 +390,6 @@ impl Fleet {
                     .reconcile_report(report_time, report, lengths, decode_worker_count);
             }
         });
-    }
-
-    /// Forgets the old estimates of slow engines among the least loaded workers, and returns whether
-    /// there was one. Only work measures an engine, so refusals would keep them after a recovery.
-    pub fn reset_old_speeds(&mut self, now: f64, deployment: DeploymentIndex) -> bool {
-        let load = &self.deployments[deployment as usize];
-        let target = load.targets.first_token_seconds;
-        let old_time = now - compute_estimate_lifetime(target, 0);
-        let rankings = [&load.prefill_ranking, &load.decode_ranking].into_iter();
-        let workers = rankings.flat_map(|ranking| ranking.iter().take(MAX_PREFILL_SEGMENTS));
-        let mut is_reset = false;
-        for worker in
-            Vec::from_iter(workers.filter(|&worker| self[worker].last_work_time <= old_time))
-        {
-            self.update_worker(now, worker, |view, _| {
-                let idle_seconds = now - view.last_work_time;
-                is_reset |= view
-                    .prefill
-                    .speed
-                    .slowdown
-                    .reset_if_slow(idle_seconds, target);
-                is_reset |= view.decode.slowdown.reset_if_slow(idle_seconds, target);
-            });
-        }
-        is_reset
     }
 
     /// Applies `change` to a known worker, then updates the rankings and the totals.

@@ -6,23 +6,10 @@ const PRIOR_WINDOW_SHARE: f64 = 0.01;
 const MAX_FACTOR: f64 = 1000.0;
 /// One measurement counts as at most this many times the expected time.
 const MAX_OUTLIER_FACTOR: f64 = 4.0;
-/// An engine is slow beyond this multiple of its nominal time.
-const SLOW_ENGINE_FACTOR: f64 = 2.0;
-/// The lifetime of an estimate without a confirmation, in first-token targets.
-const MIN_LIFETIME_TARGETS: f64 = 5.0;
-/// Bounds the time for which a device that has recovered causes refusals.
-const MAX_LIFETIME_DOUBLINGS: u32 = 3;
 /// A report's weight in the fit of the context term falls by a factor of e over this many reports.
 const FIT_WINDOW_REPORTS: f64 = 1024.0;
 /// The fitted context term replaces the profile's only if they differ by this many standard errors.
 const SIGNIFICANT_ERRORS: f64 = 4.0;
-
-/// Returns how long the estimate of a slow engine or link holds without a measurement. It doubles with
-/// each confirmation: a measurement that found the device still slow after an idle period.
-pub fn compute_estimate_lifetime(first_token_target: f64, confirmation_count: u32) -> f64 {
-    let factor = 1 << confirmation_count.min(MAX_LIFETIME_DOUBLINGS);
-    MIN_LIFETIME_TARGETS * first_token_target * f64::from(factor)
-}
 
 /// The ratio of measured time to the time that the worker's profile predicts for the same work.
 #[derive(Clone, Copy, Debug)]
@@ -31,8 +18,6 @@ pub struct Slowdown {
     window_seconds: f64,
     measured_seconds: f64,
     nominal_seconds: f64,
-    /// The resets since the engine was last measured at a normal speed.
-    reset_count: u32,
 }
 
 impl Slowdown {
@@ -41,7 +26,6 @@ impl Slowdown {
             window_seconds,
             measured_seconds: window_seconds * PRIOR_WINDOW_SHARE,
             nominal_seconds: window_seconds * PRIOR_WINDOW_SHARE,
-            reset_count: 0,
         }
     }
 
@@ -49,18 +33,12 @@ impl Slowdown {
         (self.measured_seconds / self.nominal_seconds).clamp(1.0 / MAX_FACTOR, MAX_FACTOR)
     }
 
-    /// Returns to the nominal speed if the engine counts as slow and `idle_seconds` exceeds the lifetime
-    /// of that estimate, and returns whether it did.
-    pub fn reset_if_slow(&mut self, idle_seconds: f64, first_token_target: f64) -> bool {
-        let is_expired = self.get_factor() > SLOW_ENGINE_FACTOR
-            && idle_seconds >= compute_estimate_lifetime(first_token_target, self.reset_count);
-        if is_expired {
-            *self = Self {
-                reset_count: self.reset_count + 1,
-                ..Self::new(self.window_seconds)
-            };
+    /// Replaces an estimate above `factor`, which a probe of the idle engine has measured.
+    pub fn record_probe(&mut self, factor: f64) {
+        if factor >= 1.0 && factor < self.get_factor() {
+            *self = Self::new(self.window_seconds);
+            self.measured_seconds *= factor;
         }
-        is_expired
     }
 
     /// Returns the part of `measured_seconds` that counts.
@@ -71,11 +49,6 @@ impl Slowdown {
             measured_seconds.min(nominal_seconds * self.get_factor() * MAX_OUTLIER_FACTOR);
         self.measured_seconds = self.measured_seconds * retained + measured_seconds;
         self.nominal_seconds = self.nominal_seconds * retained + nominal_seconds;
-        // Just after a reset, the factor shows the prior and not the engine.
-        let is_measured = self.nominal_seconds > self.window_seconds / 4.0;
-        if is_measured && self.get_factor() <= SLOW_ENGINE_FACTOR {
-            self.reset_count = 0;
-        }
         measured_seconds
     }
 }

@@ -71,10 +71,10 @@ fn simultaneous_readers_of_a_long_document_share_its_computation() {
 }
 
 #[test]
-fn old_estimate_of_a_slow_link_admits_one_request_in_each_interval() {
+fn a_slow_link_admits_no_impossible_deadline_until_it_is_measured_again() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
-    let admitted = (0..25).filter(|&second| {
-        report_idle_workers(&mut harness, 0.016);
+    let admitted = (0..202).filter(|&second| {
+        report_idle_workers(&mut harness, if second < 200 { 0.016 } else { 1.0 });
         let mut request = harness.create_request(second, 300_000);
         request.deadline_after = Duration::from_secs(10);
         let is_admitted = harness.plan(&request).is_ok();
@@ -82,7 +82,7 @@ fn old_estimate_of_a_slow_link_admits_one_request_in_each_interval() {
         harness.advance_time(Duration::from_secs(1));
         is_admitted
     });
-    assert_eq!(Vec::from_iter(admitted), [10, 20]);
+    assert_eq!(Vec::from_iter(admitted), [200, 201]);
 }
 
 #[test]
@@ -169,7 +169,7 @@ fn healed_and_idle_fleet_admits_every_valid_request_after_any_history() {
 }
 
 #[test]
-fn old_estimate_of_a_slow_engine_refuses_no_request() {
+fn a_slow_engine_admits_no_impossible_deadline_until_a_probe_shows_its_recovery() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
     let mut report = WorkerReport::default();
     for _ in 0..60 {
@@ -178,61 +178,20 @@ fn old_estimate_of_a_slow_engine_refuses_no_request() {
         report.counters.prefill_charged_tokens += 16_000;
         harness.send_report(0, Duration::ZERO, &report);
     }
-    harness.advance_time(Duration::from_secs(3600));
-    harness.send_report(0, Duration::ZERO, &report);
-    let mut request = harness.create_request(1, 300_000);
-    request.deadline_after = Duration::from_secs(10);
-    harness.plan(&request).unwrap();
-}
-
-/// Repeats five times: 10 s of prefill at a tenth of the nominal speed, `idle_seconds` without work, and a
-/// request whose deadline needs the nominal speed. Returns how many of those are admitted.
-pub(super) fn count_admitted_after_slow_work(
-    harness: &mut Harness,
-    report: &mut WorkerReport,
-    idle_seconds: u32,
-) -> usize {
-    let admitted = (0..5).filter(|_| {
-        for second in 0..10 + idle_seconds {
-            harness.advance_time(Duration::from_secs(1));
-            if second < 10 {
-                report.counters.prefill_charged_tokens += 16_000;
-                report.counters.busy_time += Duration::from_secs(1);
-            }
-            harness.send_report(0, Duration::ZERO, report);
-        }
-        let mut request = harness.create_request(harness.request_count, 300_000);
-        request.deadline_after = Duration::from_secs(10);
-        harness.plan(&request).is_ok()
-    });
-    admitted.count()
-}
-
-#[test]
-fn an_engine_that_stays_slow_admits_no_impossible_deadline() {
-    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
-    let count = count_admitted_after_slow_work(&mut harness, &mut WorkerReport::default(), 15);
-    assert!(
-        count <= 1,
-        "an impossible deadline was admitted {count} times"
-    );
-}
-
-#[test]
-fn a_recovery_restores_the_short_lifetime_of_a_slow_estimate() {
-    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
-    let mut report = WorkerReport::default();
-    count_admitted_after_slow_work(&mut harness, &mut report, 100);
-    for second in 0..70 {
-        harness.advance_time(Duration::from_secs(1));
-        report.counters.prefill_charged_tokens += if second < 10 { 160_000 } else { 16_000 };
-        report.counters.busy_time += Duration::from_secs(1);
+    for (slowdown, is_probed, expected) in
+        [(10.0, false, false), (8.0, true, false), (1.1, true, true)]
+    {
+        (report.load.engine_slowdown, report.load.is_engine_probed) = (slowdown, is_probed);
+        harness.advance_time(Duration::from_secs(3600));
         harness.send_report(0, Duration::ZERO, &report);
+        let mut request = harness.create_request(1, 300_000);
+        request.deadline_after = Duration::from_secs(10);
+        assert_eq!(
+            harness.plan(&request).is_ok(),
+            expected,
+            "slowdown {slowdown}"
+        );
     }
-    assert_eq!(
-        count_admitted_after_slow_work(&mut harness, &mut report, 15),
-        1
-    );
 }
 
 #[test]

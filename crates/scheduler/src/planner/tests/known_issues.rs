@@ -1,7 +1,6 @@
 //! Decisions that are still wrong. Each test asserts the right behavior, and is expected to fail.
 
 use super::decode_admission::{count_admitted, create_cached_request};
-use super::idle_fleet::count_admitted_after_slow_work;
 use super::*;
 
 /// Known issue: a backlog of interrupted answers that takes over 8 s then yields to new requests.
@@ -55,18 +54,6 @@ fn a_deadline_protects_the_predicted_length_of_an_answer_that_may_end_early() {
             "{count} at {deadline_milliseconds} ms"
         );
     }
-}
-
-/// Known issue: only work measures an engine, so after 80 s without work a slow one counts as recovered.
-#[test]
-#[should_panic(expected = "an impossible deadline was admitted 5 times")]
-fn a_slow_engine_admits_no_impossible_deadline_after_a_long_idle_period() {
-    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
-    let count = count_admitted_after_slow_work(&mut harness, &mut WorkerReport::default(), 100);
-    assert!(
-        count <= 1,
-        "an impossible deadline was admitted {count} times"
-    );
 }
 
 /// Known issue: the text of a refused estimate is never tokenized, so no prompt corrects its demand.

@@ -36,6 +36,11 @@ pub(super) struct CompletionRunner {
     pub probe_lock: tokio::sync::Mutex<()>,
 }
 
+/// The error of a completion that the connector has named as the cause of an exception.
+#[derive(Debug, thiserror::Error)]
+#[error("a request has crashed the engine")]
+pub(super) struct CrashCause;
+
 /// Puts the blocks that the engine saves in order.
 struct SavedBlocks {
     grant: Grant,
@@ -119,18 +124,22 @@ impl CompletionRunner {
             received: BTreeMap::new(),
         };
         request["fields"]["kv_transfer_params"] = saved.grant.to_parameters();
-        match completion.id {
-            CompletionId::Prefill(_) => {
-                let end_index = first_index + savable_count;
-                self.stream_prefill(completion.id, request, prompt, saved, end_index)
-                    .await
+        let crash = saved.grant.get_crash_token();
+        let stream = async {
+            match completion.id {
+                CompletionId::Prefill(_) => {
+                    let end_index = first_index + savable_count;
+                    self.stream_prefill(completion.id, request, prompt, saved, end_index)
+                        .await
+                }
+                CompletionId::Answer(id) => {
+                    let attempt = completion.reservation.attempt;
+                    self.stream_answer(id, attempt, request, Prompt::clone(prompt), saved)
+                        .await
+                }
             }
-            CompletionId::Answer(id) => {
-                let attempt = completion.reservation.attempt;
-                self.stream_answer(id, attempt, request, Prompt::clone(prompt), saved)
-                    .await
-            }
-        }
+        };
+        crash.run_until_cancelled(stream).await.ok_or(CrashCause)?
     }
 
     fn send_block(&self, id: CompletionId, prompt: &Prompt, saved: &SavedBlocks, block: Block) {

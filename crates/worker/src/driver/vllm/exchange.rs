@@ -4,6 +4,7 @@
 //! block. Each message then asks to copy a part into that memory or out of it, and gets one byte
 //! that says whether it was done. No block of the store is ever shared, so a late or faulty engine
 //! cannot change one, and only the secret of a running completion gives access to its blocks.
+//! A message can instead name its completion as the cause of the engine's crash.
 
 use std::fs::File;
 use std::io::{self, IoSliceMut, Read, Write};
@@ -22,6 +23,7 @@ use rustc_hash::FxHashMap;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use serde_json::{Value, json};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio_util::sync::CancellationToken;
 
 use super::EngineDescription;
 
@@ -29,6 +31,11 @@ use super::EngineDescription;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The wait after a failed `accept`, which usually means that descriptors have run out.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The operations of a message.
+const LOAD: u32 = 0;
+const SAVE: u32 = 1;
+const REPORT_CRASH: u32 = 2;
 
 /// A block whose ranks have not all saved their parts.
 struct PartialBlock {
@@ -41,6 +48,7 @@ struct SharedBlocks {
     savable: BlockRange,
     partial: Mutex<FxHashMap<u32, PartialBlock>>,
     saved: UnboundedSender<(u32, Bytes)>,
+    crash: CancellationToken,
 }
 
 pub(super) struct BlockExchange {
@@ -102,6 +110,7 @@ impl BlockExchange {
             stored: Mutex::new(stored),
             partial: Mutex::default(),
             saved: sender,
+            crash: CancellationToken::new(),
         });
         let secret = rand::random();
         self.completions.lock().insert(secret, blocks.clone());
@@ -142,18 +151,23 @@ impl BlockExchange {
             let (mut secret, mut fields) = ([0; 16], [[0; 4]; 3]);
             stream.read_exact(&mut secret)?;
             stream.read_exact(fields.as_flattened_mut())?;
-            let [is_save, rank, index] = fields.map(u32::from_le_bytes);
+            let [operation, rank, index] = fields.map(u32::from_le_bytes);
             let blocks = self
                 .completions
                 .lock()
                 .get(&u128::from_be_bytes(secret))
                 .cloned();
-            let is_done = match blocks.filter(|_| (rank as usize) < self.rank_count) {
-                Some(blocks) if is_save != 0 => {
-                    self.save_part(&blocks, rank as usize, index, &memory)?
+            let is_done = match (
+                operation,
+                blocks.filter(|_| (rank as usize) < self.rank_count),
+            ) {
+                (LOAD, Some(blocks)) => self.load_part(&blocks, rank as usize, index, &memory)?,
+                (SAVE, Some(blocks)) => self.save_part(&blocks, rank as usize, index, &memory)?,
+                (REPORT_CRASH, Some(blocks)) => {
+                    blocks.crash.cancel();
+                    true
                 }
-                Some(blocks) => self.load_part(&blocks, rank as usize, index, &memory)?,
-                None => false,
+                _ => false,
             };
             stream.write_all(&[is_done.into()])?;
         }
@@ -238,6 +252,11 @@ impl Grant {
             "stored_blocks": self.blocks.savable.start,
             "saved_blocks": self.blocks.savable.len(),
         }})
+    }
+
+    /// Returns a token that is cancelled if the completion crashes the engine.
+    pub fn get_crash_token(&self) -> CancellationToken {
+        self.blocks.crash.clone()
     }
 
     /// Frees the stored blocks. An engine that needs them again recomputes them.

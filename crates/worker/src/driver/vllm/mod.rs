@@ -14,6 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use http::StatusCode;
 use kvfleet_config::{Config, NodeOptions};
+use kvfleet_protocol::Role;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
@@ -22,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{DriverOptions, EngineResources, JobRunner, run_worker_with_engine};
 use crate::engine::vllm::{Completion, Job, JobResult, VllmEngine};
-use completion::CompletionRunner;
+use completion::{CompletionRunner, CrashCause};
 use exchange::BlockExchange;
 use server::StatusError;
 pub use server::{EngineDescription, VllmServer};
@@ -114,11 +115,12 @@ fn create_job_runner(
     );
     runtime.spawn(monitor_health(
         runner.clone(),
-        description,
+        description.clone(),
         engine_timeout,
         signals.clone(),
     ));
     let mut tasks: FxHashMap<_, AbortHandle> = FxHashMap::default();
+    let mut measurement: Option<AbortHandle> = None;
     Box::new(move |job| {
         match job {
             Job::Start(completion) => {
@@ -134,9 +136,28 @@ fn create_job_runner(
                 }
             }
             Job::Probe => signals.probe.notify_one(),
+            Job::Measure { role, token_count } => {
+                if measurement.as_ref().is_none_or(AbortHandle::is_finished) {
+                    let task =
+                        run_measurement(runner.clone(), description.clone(), role, token_count);
+                    measurement = Some(runtime.spawn(task).abort_handle());
+                }
+            }
         }
         None
     })
+}
+
+async fn run_measurement(
+    runner: Arc<CompletionRunner>,
+    description: EngineDescription,
+    role: Role,
+    token_count: u32,
+) {
+    match settings::measure_speed(&runner.server, &description, token_count).await {
+        Ok(times) => runner.send_result(JobResult::Measured(role, times)),
+        Err(error) => tracing::warn!("cannot measure the speed of the engine: {error:#}"),
+    }
 }
 
 /// Reports a dead, replaced or stopping engine before the failure of its completion. The worker would otherwise
@@ -150,6 +171,12 @@ async fn run_job(
     let Err(error) = runner.run_completion(completion).await else {
         return;
     };
+    if error.is::<CrashCause>() {
+        tracing::error!(?attempt, "{error}");
+        runner.send_result(JobResult::CrashCause(attempt));
+        runner.send_result(JobResult::Unavailable(error.to_string()));
+        return signals.probe.notify_one();
+    }
     let status_error = error.downcast_ref::<StatusError>();
     let unavailability = match status_error.map(|error| (error.status, error.message.as_str())) {
         // The message of a rejection may quote the request, so it is not logged.

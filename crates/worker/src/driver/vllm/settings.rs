@@ -10,6 +10,7 @@ use kvfleet_model::{EngineKind, ModelConfig};
 use serde_json::json;
 
 use super::server::{EngineDescription, Step, VllmServer};
+use crate::engine::vllm::Measurement;
 use crate::engine::{EngineProfile, PrefillWork};
 
 /// The measured prompt doubles in length until its new half takes this long.
@@ -120,49 +121,70 @@ pub async fn derive_config(server: &VllmServer) -> Result<Config> {
     Ok(config)
 }
 
-/// The speeds with the second half of a prompt of `token_count` tokens, whose first half was cached.
-#[derive(Clone, Copy)]
-struct Measurement {
+/// Measures an uncached prompt of `token_count` tokens, or the longest that the context allows.
+pub(super) async fn measure_speed(
+    server: &VllmServer,
+    engine: &EngineDescription,
     token_count: u32,
-    prefill_time: Duration,
-    step_time: Duration,
+) -> Result<Measurement> {
+    let max_tokens = engine.context_limit.saturating_sub(MEASURED_STEP_COUNT + 1);
+    measure_request(
+        server,
+        engine,
+        &generate_salt(),
+        token_count.min(max_tokens),
+    )
+    .await
 }
 
-/// Returns measurements at two or more lengths, unless the context is too short.
+fn generate_salt() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+/// vLLM caches a shorter earlier prompt with the same `salt`, which `prefill_time` then omits.
+async fn measure_request(
+    server: &VllmServer,
+    engine: &EngineDescription,
+    salt: &str,
+    token_count: u32,
+) -> Result<Measurement> {
+    let prompt: Vec<_> = (0..token_count)
+        .map(|index| index % engine.vocab_size)
+        .collect();
+    let request = json!({"token_ids": prompt, "cache_salt": salt, "fields":
+            {"temperature": 0, "max_tokens": MEASURED_STEP_COUNT + 1, "ignore_eos": true}});
+    let mut last_token_at = Instant::now();
+    let mut stream = server.open_stream(&engine.digest, request).await?;
+    let mut delays = Vec::new();
+    loop {
+        let Step {
+            tokens,
+            finish_reason,
+            ..
+        } = stream.read_step().await?;
+        let delay = std::mem::replace(&mut last_token_at, Instant::now()).elapsed();
+        delays.extend(tokens.iter().map(|_| delay / tokens.len() as u32));
+        if finish_reason.is_some() {
+            break;
+        }
+    }
+    let prefill_time = delays[0];
+    delays.sort();
+    Ok(Measurement {
+        token_count,
+        prefill_time,
+        step_time: delays[delays.len() / 2],
+    })
+}
+
+/// Returns measurements at two or more lengths, unless the context is too short. The first half of
+/// each prompt is cached.
 async fn measure_engine(
     server: &VllmServer,
     engine: &EngineDescription,
 ) -> Result<Vec<Measurement>> {
-    let salt = format!("{:032x}", rand::random::<u128>());
-    let measure_prompt = async |token_count: u32| -> Result<Measurement> {
-        let prompt: Vec<_> = (0..token_count)
-            .map(|index| index % engine.vocab_size)
-            .collect();
-        let request = json!({"token_ids": prompt, "cache_salt": salt, "fields":
-            {"temperature": 0, "max_tokens": MEASURED_STEP_COUNT + 1, "ignore_eos": true}});
-        let mut last_token_at = Instant::now();
-        let mut stream = server.open_stream(&engine.digest, request).await?;
-        let mut delays = Vec::new();
-        loop {
-            let Step {
-                tokens,
-                finish_reason,
-                ..
-            } = stream.read_step().await?;
-            let delay = std::mem::replace(&mut last_token_at, Instant::now()).elapsed();
-            delays.extend(tokens.iter().map(|_| delay / tokens.len() as u32));
-            if finish_reason.is_some() {
-                break;
-            }
-        }
-        let prefill_time = delays[0];
-        delays.sort();
-        Ok(Measurement {
-            token_count,
-            prefill_time,
-            step_time: delays[delays.len() / 2],
-        })
-    };
+    let salt = generate_salt();
+    let measure_prompt = |token_count| measure_request(server, engine, &salt, token_count);
     let max_tokens = engine.context_limit.saturating_sub(MEASURED_STEP_COUNT + 1);
     let mut token_count = FIRST_MEASURED_TOKENS
         .max(engine.block_tokens)

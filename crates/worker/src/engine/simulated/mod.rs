@@ -41,6 +41,8 @@ pub struct SimulatedEngine<P> {
     /// `Timestamp::MAX` unless a role switch is in progress.
     role_switched_at: Timestamp,
     device: Device,
+    /// The role and the nominal time of the probe that `device` runs.
+    probe: Option<(Role, Duration)>,
     busy_time: Duration,
     /// The end of the first work that has a timer.
     timeout_at: Timestamp,
@@ -62,6 +64,7 @@ impl<P> SimulatedEngine<P> {
             role_switch_time: config.hardware.role_switch_time,
             role_switched_at: Timestamp::MAX,
             device: Device::new(config.worker.jitter, seed),
+            probe: None,
             busy_time: Duration::ZERO,
             timeout_at: Timestamp::MAX,
             is_timeout_stale: false,
@@ -69,6 +72,12 @@ impl<P> SimulatedEngine<P> {
             prefill: PrefillQueue::new(config),
             decode: DecodeBatch::new(&profile),
         }
+    }
+
+    /// Later work runs at `speed_factor` times the speed of `[hardware]`.
+    pub fn set_speed_factor(&mut self, speed_factor: f64) {
+        let cost = self.profile.cost.multiply_by(1.0 / speed_factor);
+        self.is_timeout_stale |= std::mem::replace(&mut self.cost, cost) != cost;
     }
 
     fn start_work(&mut self, now: Timestamp) {
@@ -89,8 +98,13 @@ impl<P> SimulatedEngine<P> {
     }
 
     fn finish_work(&mut self) {
-        self.busy_time += self.device.finish_work();
+        let duration = self.device.finish_work();
         self.is_timeout_stale = true;
+        if let Some((role, nominal_time)) = self.probe.take() {
+            let slowdown = duration.div_duration_f64(nominal_time);
+            return (self.outbox.events).push_back(EngineEvent::SpeedProbed { role, slowdown });
+        }
+        self.busy_time += duration;
         if self.prefill.is_running() {
             return self.prefill.finish_chunk(&mut self.outbox);
         }
@@ -106,7 +120,7 @@ impl<P> SimulatedEngine<P> {
             let chunks = self.prefill.list_timerless_chunks();
             let durations = chunks.map(|work| self.cost.get_prefill_time(work));
             self.device.predict_finish_time(durations, limit)
-        } else if self.is_step_event_needed || self.device.is_idle() {
+        } else if self.is_step_event_needed || self.device.is_idle() || self.probe.is_some() {
             self.device.get_finish_time()
         } else {
             let steps = self.decode.list_timerless_steps();
@@ -179,6 +193,15 @@ impl<P: Payload> Engine for SimulatedEngine<P> {
 
     fn probe_health(&mut self) {
         self.outbox.events.push_back(EngineEvent::Available);
+    }
+
+    fn probe_speed(&mut self, now: Timestamp, role: Role) {
+        if self.device.is_idle() {
+            // One factor scales all costs, so a step of an empty batch measures either role.
+            self.probe = Some((role, self.profile.cost.get_decode_time(1, 0)));
+            (self.device).start_work(now, now, self.cost.get_decode_time(1, 0));
+            self.is_timeout_stale = true;
+        }
     }
 
     fn handle_job_result(&mut self, now: Timestamp, result: JobResult<P>) {

@@ -8,16 +8,17 @@ mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    AnswerDeltas, Block, BlockOwner, BlockRange, Chain, EngineCapabilities, FinishReason,
-    LogPosition, Reservation, Role, Timestamp,
+    AnswerDeltas, AttemptId, Block, BlockOwner, BlockRange, Chain, EngineCapabilities,
+    FinishReason, LogPosition, Reservation, Role, Timestamp,
 };
 
 use super::{
     DecodeId, DecodeInput, Engine, EngineEvent, EngineLoad, EngineProfile, PrefillId, PrefillInput,
-    Rejection,
+    PrefillWork, Rejection,
 };
 use decode::DecodeBatch;
 use prefill::PrefillQueue;
@@ -45,6 +46,19 @@ pub enum Job {
     Cancel(CompletionId),
     /// Answered with [`JobResult::Available`] once vLLM completes a request.
     Probe,
+    /// Answered with [`JobResult::Measured`], unless it fails.
+    Measure {
+        role: Role,
+        token_count: u32,
+    },
+}
+
+/// The times of a synthetic request with a prompt of `token_count` tokens.
+#[derive(Clone, Copy, Debug)]
+pub struct Measurement {
+    pub token_count: u32,
+    pub prefill_time: Duration,
+    pub step_time: Duration,
 }
 
 #[derive(Debug)]
@@ -68,6 +82,8 @@ pub enum JobResult {
     Failed(CompletionId, Rejection),
     /// vLLM has computed a token while its completions were silent.
     Responsive,
+    Measured(Role, Measurement),
+    CrashCause(AttemptId),
     Unavailable(String),
     Available,
 }
@@ -165,6 +181,15 @@ impl Engine for VllmEngine {
         self.outbox.jobs.push_back(Job::Probe);
     }
 
+    fn probe_speed(&mut self, _now: Timestamp, role: Role) {
+        // The fixed cost of a request would distort a prefill of less than a step.
+        let token_count = match role {
+            Role::Prefill => self.profile.capabilities.prefill_step_tokens,
+            _ => 1,
+        };
+        (self.outbox.jobs).push_back(Job::Measure { role, token_count });
+    }
+
     fn handle_job_result(&mut self, now: Timestamp, result: JobResult) {
         // The API server can fail a request while the model is hung.
         self.response_count += u64::from(!matches!(result, JobResult::Failed(..)));
@@ -202,6 +227,20 @@ impl Engine for VllmEngine {
                 self.decode.fail_sequence(id, rejection, outbox)
             }
             JobResult::Responsive => {}
+            JobResult::Measured(role, times) => {
+                let (cost, mut work) = (&self.profile.cost, PrefillWork::default());
+                work.add_tokens(0, times.token_count);
+                let slowdown = match role {
+                    Role::Prefill => {
+                        (times.prefill_time).div_duration_f64(cost.get_prefill_time(work))
+                    }
+                    _ => (times.step_time).div_duration_f64(cost.get_decode_time(1, work.tokens)),
+                };
+                (outbox.events).push_back(EngineEvent::SpeedProbed { role, slowdown });
+            }
+            JobResult::CrashCause(attempt) => {
+                outbox.events.push_back(EngineEvent::CrashCause(attempt))
+            }
             JobResult::Unavailable(reason) => {
                 outbox.events.push_back(EngineEvent::Unavailable(reason));
             }

@@ -9,7 +9,6 @@ mod cost;
 mod counted_costs;
 mod decode;
 mod demand;
-mod link_probe;
 mod paths;
 mod prefill;
 mod reception;
@@ -35,7 +34,6 @@ use candidate::{CandidateList, Search};
 use cost::{Device, PlanHistory, Prices, price_shared_link};
 use decode::{DecodeChoice, DecodePlacer, DecodeWork};
 use demand::Resource;
-use link_probe::LinkProbe;
 use paths::{Destination, DomainHoldings, PathUsage};
 use prefill::{Candidates, Pipeline, PrefillPlacer, Segment};
 use routes::{Route, Router, Routes, count_routed_blocks, iter_deliveries};
@@ -51,7 +49,6 @@ pub struct KvfleetPolicy {
     history: PlanHistory,
     router: Router,
     decode_placer: DecodePlacer,
-    link_probe: LinkProbe,
 }
 
 /// What one decision has found before it places the request.
@@ -259,7 +256,6 @@ impl KvfleetPolicy {
             history: PlanHistory::default(),
             router: Router::default(),
             decode_placer: DecodePlacer::default(),
-            link_probe: LinkProbe::default(),
         }
     }
 
@@ -611,13 +607,7 @@ impl KvfleetPolicy {
                 (self.link_admission).check_new_request(context, bottleneck, rng, explanation)?;
             }
         }
-        if let Err(reason) = self.check_plan(context, options, &decode) {
-            (self.link_probe)
-                .predict_recovered_choice(context, pipeline.get_last_segment(), decode)
-                .filter(|decode| self.check_plan(context, options, decode).is_ok())
-                .ok_or(reason)?;
-            self.link_probe.record_probe(context);
-        }
+        self.check_plan(context, options, &decode)?;
         if let Some(bottleneck) = bottleneck.filter(|_| context.is_stalled()) {
             (self.link_admission).check_stalled_request(
                 context,

@@ -1,0 +1,51 @@
+//! Slow engines and links, in a fleet whose only requests need the nominal speed.
+
+mod common;
+
+use std::io::Write;
+use std::time::Duration;
+
+use common::{create_scenario, run_scenario};
+
+/// Sends a prompt of 300,000 tokens with a deadline of 8 s every 5 s, so that no request measures a
+/// device that is known to be slow. `fault` must last from 1 s to 151 s.
+fn check_recovery(fault: &str) {
+    let mut trace = tempfile::Builder::new()
+        .suffix(".jsonl")
+        .tempfile()
+        .unwrap();
+    for index in 0..40 {
+        let (timestamp, ids) = (5000 * index, Vec::from_iter(586 * index..586 * (index + 1)));
+        writeln!(trace, r#"{{"timestamp": {timestamp}, "input_length": 300000, "output_length": 4, "hash_ids": {ids:?}}}"#).unwrap();
+    }
+    let mut scenario = create_scenario(1, 200, &[fault]);
+    scenario.has_real_payloads = false;
+    scenario.workload.trace = Some(trace.path().into());
+    scenario.workload.load = 1.0;
+    scenario.config.requests.base_timeout = Duration::from_secs(8);
+    let report = run_scenario(&scenario);
+    report.require_no_violations().unwrap();
+    for (seconds, expected) in [(30..150, (24, 0)), (165..196, (0, 7))] {
+        let counts = report.by_second[seconds.clone()]
+            .iter()
+            .map(|second| second.counts);
+        let refused_count: u64 = counts.clone().map(|counts| counts.refused).sum();
+        let completed_count: u64 = counts.map(|counts| counts.completed).sum();
+        assert_eq!(
+            (refused_count, completed_count),
+            expected,
+            "{fault} in seconds {seconds:?}"
+        );
+    }
+}
+
+#[test]
+fn a_slow_engine_causes_refusals_until_it_recovers_and_no_longer() {
+    check_recovery("1s:slow-engine=10%:prefill:150s");
+}
+
+#[test]
+fn a_slow_link_causes_refusals_until_it_recovers_and_no_longer() {
+    check_recovery("1s:slow-link=1%:prefill:150s");
+    check_recovery("1s:slow-link=1%:decode:150s");
+}

@@ -1,0 +1,25 @@
+# Probes of slow engines and links
+
+Only work measured an engine or a link, and the planner refuses the work that a slow one would make late. So it assumed a recovery after
+10 to 80 s without work, and an admitted request found out. If the device was still slow, that request got a 504.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the estimate until other work changes it | A fleet whose requests all need the nominal speed refuses them forever. |
+| Each worker probes on a timer | A fleet whose links are all slower than configured would fill them with padding. A worker also knows no peers. |
+| Time one small fetch | A token bucket passes it at any rate, and at 50 GB/s it is shorter than the latency. |
+| A scheduler orders probes, one at a time, and sooner while it refuses requests (chosen) | One rule covers engines and both directions of a link. |
+
+A link's probe is a backlog of padding for 250 ms, which the ordinary estimators of both ends measure. It takes the connection that blocks of its size
+would, and is no evidence for [peer health](peer-health.md). An engine's probe can only lower the estimate, because vLLM's includes the fixed cost of a request.
+
+Simulated on 1+1 workers, with a prompt of 300,000 tokens and a deadline of 8 s every 5 s, and a fault of 150 s:
+
+| Fault | Admitted requests that fail, before | After | Refusals after the recovery, before | After |
+| --- | --- | --- | --- | --- |
+| The prefill worker's link at 1% | 11 | 3 | 0 | 1 |
+| The decode worker's link at 1% | 10 | 1 | 0 | 2 |
+| The prefill engine at 10% | Not run | 1 | Not run | 1 |
+
+The remaining failures are the requests that first measure the fault. The cost is the last column: the first request after a recovery is
+refused unless the probe of every 30 s came first. `tests/engines/test_vllm_probes.py` runs a decode engine's probe on vLLM.

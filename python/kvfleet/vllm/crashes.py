@@ -1,0 +1,43 @@
+"""Finds the request that has crashed an engine, so that no other engine gets it."""
+
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+from vllm.sampling_params import SamplingParams
+from vllm.v1.core.sched.output import SchedulerOutput
+
+from kvfleet._patches import Patch
+
+# PyTorch raises RuntimeError for a faulty or exhausted device, which no request is the cause of.
+_INPUT_ERRORS = (
+    ArithmeticError,
+    AssertionError,
+    AttributeError,
+    LookupError,
+    NotImplementedError,
+    TypeError,
+    ValueError,
+)
+
+
+def observe_crashes(report_cause: Callable[[SamplingParams], None]) -> None:
+    """Call `report_cause` if a step of this rank raises an input error and has one new request.
+
+    The other requests of that step have passed an earlier one. With several new requests, or none,
+    the cause is unknown.
+    """
+
+    def execute_step(
+        original: Any, rank: Any, scheduler_output: SchedulerOutput
+    ) -> Any:
+        try:
+            return original(rank, scheduler_output)
+        except _INPUT_ERRORS:
+            match scheduler_output.scheduled_new_reqs:
+                case [request] if request.sampling_params is not None:
+                    with suppress(OSError):
+                        report_cause(request.sampling_params)
+            raise
+
+    Patch.VLLM_STEP_FAILURES.install(execute_step)
