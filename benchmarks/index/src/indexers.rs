@@ -81,7 +81,7 @@ impl Indexer for Kvfleet {
 
     fn apply_events(&mut self, events: Vec<Self::Event>) {
         for (worker, event) in events {
-            self.index.apply_event(worker, &event);
+            self.index.apply_event(worker, event);
         }
     }
 

@@ -76,12 +76,12 @@ impl<T: Default> Shard<T> {
         self.entry_count += 1;
     }
 
-    /// Keeps the entries that are not expired, in slots for half as many again.
+    /// Keeps the entries that are not expired, in slots for half as many again and `spare_count` more.
     #[cold]
-    fn rebuild(&mut self, is_expired: impl Fn(&T) -> bool) {
+    fn rebuild(&mut self, spare_count: usize, is_expired: impl Fn(&T) -> bool) {
         let is_kept = |slot: &Slot<T>| slot.hash != 0 && !is_expired(&slot.value);
         let kept_count = self.slots.iter().filter(|slot| is_kept(slot)).count();
-        let slot_count = kept_count * 150 / Self::MAX_LOAD_PERCENT + 4;
+        let slot_count = kept_count * 150 / Self::MAX_LOAD_PERCENT + spare_count;
         // The compiler would otherwise allocate zeroed pages. A probe reads such a page before it
         // writes it, which costs two page faults and a TLB flush on every core of the process.
         let mut slots = std::hint::black_box(Vec::with_capacity(slot_count));
@@ -177,9 +177,11 @@ impl<T: Default, const SHARD_BITS: u32> ShardedTable<T, SHARD_BITS> {
     /// the number of live entries without timers.
     pub fn insert_expiring(&mut self, key: u64, value: T, is_expired: impl Fn(&T) -> bool) {
         let (shard, hash) = Self::split_hash(key);
+        // Shards fill evenly, so with equal sizes all would grow within the same second.
+        let spare_count = 4 + shard % 16;
         let shard = &mut self.shards[shard];
         if (shard.entry_count + 1) * 100 > shard.slots.len() * Shard::<T>::MAX_LOAD_PERCENT {
-            shard.rebuild(is_expired);
+            shard.rebuild(spare_count, is_expired);
         }
         shard.insert_slot(Slot { hash, value });
     }

@@ -114,7 +114,7 @@ impl Scenario {
         let first = self.random.random_range(start..=shared_end.min(length - 1));
         let end = self.random.random_range(first + 1..=length);
         let event = create_stored_event(chain, start, first..end, tier, is_home);
-        self.index.apply_event(worker, &event);
+        self.index.apply_event(worker, event);
         let chain = chain[..end as usize].to_vec();
         self.model.extents.insert(
             key,
@@ -155,7 +155,7 @@ impl Scenario {
                 }
             }
         };
-        self.index.apply_event(worker, &event);
+        self.index.apply_event(worker, event);
     }
 
     fn run_step(&mut self) {
@@ -269,7 +269,7 @@ fn a_deep_holder_is_found_among_thousands_of_branches_of_block_0() {
             index.add_worker(worker);
         }
         let event = create_stored_event(&create_chain(session), start, start..6, Tier::Dram, true);
-        index.apply_event(worker, &event);
+        index.apply_event(worker, event);
     }
     let mut lookup = ChainLookup::default();
     for session in [0, 1, 999, 1000, 3999] {
@@ -293,7 +293,7 @@ fn readers_of_a_hot_prefix_do_not_all_see_the_first_replicas() {
         index.add_worker(worker);
         index.apply_event(
             worker,
-            &create_stored_event(&chain, 0, 0..156, Tier::Dram, false),
+            create_stored_event(&chain, 0, 0..156, Tier::Dram, false),
         );
     }
     let mut lookup = ChainLookup::default();
@@ -318,7 +318,7 @@ fn a_new_snapshot_replaces_the_retired_entries_without_a_sweep() {
     for block_count in [24, 10] {
         index.add_worker(0);
         let event = create_stored_event(&chain, 0, 0..block_count, Tier::Ssd, true);
-        index.apply_event(0, &event);
+        index.apply_event(0, event);
     }
     assert!(!index.has_garbage());
     let mut lookup = ChainLookup::default();
@@ -340,7 +340,7 @@ fn index_entries_do_not_outlive_their_blocks() {
             head,
             block_count: 0,
         };
-        scenario.index.apply_event(worker, &event);
+        scenario.index.apply_event(worker, event);
     }
     assert_eq!(scenario.index.get_size(), IndexSize::default());
 }
@@ -350,10 +350,7 @@ fn an_outdated_lookup_does_not_report_the_blocks_of_another_chain() {
     let [evicted, stored] = [1, 2].map(|content| extend_chain(&[], content, 10));
     let (mut index, mut lookup) = (BlockIndex::default(), ChainLookup::default());
     index.add_worker(0);
-    index.apply_event(
-        0,
-        &create_stored_event(&evicted, 0, 0..10, Tier::Dram, true),
-    );
+    index.apply_event(0, create_stored_event(&evicted, 0, 0..10, Tier::Dram, true));
     index.find_holdings(&evicted, 0, &mut lookup);
     let count_blocks = |index: &BlockIndex| {
         let mut block_count = 0;
@@ -365,13 +362,13 @@ fn an_outdated_lookup_does_not_report_the_blocks_of_another_chain() {
     let head = evicted[0].to_head_fingerprint();
     index.apply_event(
         0,
-        &ExtentEvent::Truncated {
+        ExtentEvent::Truncated {
             tier: Tier::Dram,
             head,
             block_count: 0,
         },
     );
-    index.apply_event(0, &create_stored_event(&stored, 0, 0..10, Tier::Dram, true));
+    index.apply_event(0, create_stored_event(&stored, 0, 0..10, Tier::Dram, true));
     assert_eq!(count_blocks(&index), 0);
 }
 
@@ -383,20 +380,20 @@ fn extents_with_colliding_heads_leave_no_entries_and_change_no_other_chain() {
     let (mut index, tier) = (BlockIndex::default(), Tier::Dram);
     index.add_worker(0);
     index.add_worker(1);
-    index.apply_event(0, &create_stored_event(&other, 0, 0..10, tier, true));
+    index.apply_event(0, create_stored_event(&other, 0, 0..10, tier, true));
     let expected = (index.get_size(), index.get_digest(0));
     for blocks in [0..5, 5..10] {
         for (worker, chain) in [(0, &first), (1, &second), (0, &second), (1, &first)] {
             index.apply_event(
                 worker,
-                &create_stored_event(chain, 0, blocks.clone(), tier, true),
+                create_stored_event(chain, 0, blocks.clone(), tier, true),
             );
         }
     }
     for worker in [0, 1] {
         index.apply_event(
             worker,
-            &ExtentEvent::Truncated {
+            ExtentEvent::Truncated {
                 tier,
                 head,
                 block_count: 0,

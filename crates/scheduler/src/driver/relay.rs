@@ -57,7 +57,7 @@ async fn exchange_batches(
             () = events.closed() => return endpoint,
             Some((commands, live_events)) = outputs.recv() => {
                 commands.into_iter().for_each(|command| endpoint.execute(command));
-                index.apply_events(&live_events);
+                index.apply_events(live_events);
             }
             (Ok(permit), first) = receive => {
                 let mut batch = Vec::with_capacity(EVENT_BATCH_SIZE);

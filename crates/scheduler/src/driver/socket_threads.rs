@@ -7,7 +7,8 @@ use kvfleet_transport::Endpoint;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 /// Report threads fill up one after another, because a busy thread has larger batches.
-const WORKERS_PER_REPORT_THREAD: usize = 2000;
+/// One thread cannot decode the snapshots of twice as many workers as fast as the index applies them.
+const WORKERS_PER_REPORT_THREAD: usize = 500;
 const REPORT_THREAD_COUNT: usize = 5;
 /// Enough to read far more requests than the planner decides. A backlog in a socket has no known age,
 /// so it cannot be shed.

@@ -160,7 +160,11 @@ impl Run {
     }
 
     fn replace_fingerprints(&mut self, kept_count: usize, appended: &[u32]) {
-        self.fingerprints = [&self.fingerprints[..kept_count], appended].concat().into();
+        self.set_fingerprints([&self.fingerprints[..kept_count], appended].concat());
+    }
+
+    pub fn set_fingerprints(&mut self, fingerprints: Vec<u32>) {
+        self.fingerprints = fingerprints.into();
         self.last_fingerprint = self.fingerprints.last().copied().unwrap_or_default();
     }
 

@@ -70,9 +70,11 @@ impl SharedIndex {
     }
 
     /// Applies `reports` in order. The cache misses are taken under the read lock.
-    pub fn apply_events(&self, reports: &[StreamEvents]) {
-        let mut events = (reports.iter())
-            .flat_map(|report| report.events.iter().map(move |event| (report, event)));
+    pub fn apply_events(&self, reports: impl IntoIterator<Item = StreamEvents>) {
+        let mut events = reports.into_iter().flat_map(|report| {
+            let stream = (report.worker, report.stream_number);
+            report.events.into_iter().map(move |event| (stream, event))
+        });
         let mut batch = SmallVec::<[_; EVENTS_PER_LOCK]>::new();
         loop {
             batch.extend(events.by_ref().take(EVENTS_PER_LOCK));
@@ -81,13 +83,13 @@ impl SharedIndex {
             }
             let index = self.read();
             for stage in PrefetchStage::ALL {
-                (batch.iter()).for_each(|&(_, event)| index.prefetch_event(stage, event));
+                (batch.iter()).for_each(|(_, event)| index.prefetch_event(stage, event));
             }
             drop(index);
             let mut index = self.write();
-            for (report, event) in batch.drain(..) {
-                if index.get_stream_number(report.worker) == Some(report.stream_number) {
-                    index.apply_event(report.worker, event);
+            for ((worker, stream_number), event) in batch.drain(..) {
+                if index.get_stream_number(worker) == Some(stream_number) {
+                    index.apply_event(worker, event);
                 }
             }
         }
@@ -126,7 +128,7 @@ mod tests {
             create_report(current, 50..5000),
         ];
         std::thread::scope(|scope| {
-            let writer = scope.spawn(|| index.apply_events(&reports));
+            let writer = scope.spawn(|| index.apply_events(reports));
             while !writer.is_finished() {
                 let size = index.read().get_size();
                 assert_eq!(size.block_count, size.run_count);

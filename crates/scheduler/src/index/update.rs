@@ -64,11 +64,11 @@ impl BlockIndex {
     }
 
     /// Ignores an event of an unknown worker, and one that continues blocks that the index lacks.
-    pub fn apply_event(&mut self, worker: WorkerIndex, event: &ExtentEvent) {
+    pub fn apply_event(&mut self, worker: WorkerIndex, event: ExtentEvent) {
         let Some(owner) = self.get_owner(worker) else {
             return;
         };
-        match *event {
+        match event {
             ExtentEvent::Truncated {
                 tier,
                 head,
@@ -82,7 +82,7 @@ impl BlockIndex {
                 root,
                 first_index,
                 offset,
-                ref fingerprints,
+                fingerprints,
                 is_home,
             } => {
                 let class = CopyClass::new(tier, is_home);
@@ -90,19 +90,43 @@ impl BlockIndex {
                     self.truncate_extent(owner, tier, head, usize::MAX, Some(class));
                     return;
                 }
+                let head_mask = 1 << (first_index % self.head_period.0);
+                if offset == 0
+                    && fingerprints.len() <= MAX_RUN_BLOCKS
+                    && self.table.find_run(head).is_none()
+                {
+                    let run = self.table.create_run(head, root, head_mask);
+                    return self.fill_new_run(run, owner, class, fingerprints);
+                }
                 let mut end = self.truncate_extent(owner, tier, head, offset as usize, Some(class));
                 if offset == 0 {
-                    let run = self.table.find_run(head).unwrap_or_else(|| {
-                        self.table
-                            .create_run(head, root, 1 << (first_index % self.head_period.0))
-                    });
+                    let run = self
+                        .table
+                        .find_run(head)
+                        .unwrap_or_else(|| self.table.create_run(head, root, head_mask));
                     end = Some(ExtentEnd { run, offset: 0 });
                 }
                 if let Some(end) = end {
-                    self.extend_extent(owner, class, end, fingerprints);
+                    self.extend_extent(owner, class, end, &fingerprints);
                 }
             }
         }
+    }
+
+    /// Most events of a snapshot end here. The run keeps the event's allocation, whose page faults
+    /// a socket thread has taken.
+    fn fill_new_run(
+        &mut self,
+        id: RunId,
+        owner: OwnerId,
+        class: CopyClass,
+        fingerprints: Vec<u32>,
+    ) {
+        self.count_added_blocks(owner, class, &fingerprints);
+        self.owners[owner as usize].holder_count += 1;
+        let run = &mut self.table.runs[id];
+        run.set_holder(Holder::new(class, owner, fingerprints.len(), NO_RUN));
+        run.set_fingerprints(fingerprints);
     }
 
     /// Keeps the first `block_count` blocks, as `new_class` if given. Returns the extent's end if
@@ -225,6 +249,10 @@ impl BlockIndex {
             };
         }
         let added = &fingerprints[..fingerprints.len() - remaining.len()];
+        self.count_added_blocks(owner, class, added);
+    }
+
+    fn count_added_blocks(&mut self, owner: OwnerId, class: CopyClass, added: &[u32]) {
         let digest = self.owners[owner as usize].get_digest_mut(class.get_tier());
         self.block_count += added.len() as u64;
         digest.block_count += added.len() as u64;

@@ -104,7 +104,7 @@ impl IndexFeed {
             if let Some(stream) = stream.filter(|stream| stream.0 == slice.stream_number) {
                 stream.1 -= slice.events.len();
             }
-            self.index.apply_events(&[slice]);
+            self.index.apply_events([slice]);
         }
         if self.has_garbage && now >= self.next_collection_at {
             let mut index = self.index.write();

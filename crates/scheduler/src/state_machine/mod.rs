@@ -130,7 +130,7 @@ impl Scheduler {
     /// Does what a driver that calls the `start_` methods does on other threads.
     fn finish_input(&mut self, now: Timestamp) {
         let (mut tasks, events) = self.take_work();
-        self.get_index().apply_events(&events);
+        self.get_index().apply_events(events);
         self.planner
             .lock()
             .execute_tasks(&mut tasks, self.get_index(), &|| now);

@@ -172,7 +172,7 @@ impl Harness {
             fingerprints: keys.iter().map(|key| key.to_fingerprint()).collect(),
             is_home: true,
         };
-        self.index.write().apply_event(worker, &event);
+        self.index.write().apply_event(worker, event);
     }
 
     fn execute_task(&mut self, mut task: PlannerTask) -> PlannerTask {

@@ -136,7 +136,7 @@ impl Fixture {
             fingerprints: keys.iter().map(|key| key.to_fingerprint()).collect(),
             is_home,
         };
-        self.index.apply_event(worker, &event);
+        self.index.apply_event(worker, event);
     }
 
     fn create_request(&mut self, chain: &Chain) -> (PlanRequest, ChainLookup) {
