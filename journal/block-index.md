@@ -87,3 +87,33 @@ The second row surprised us. A snapshot arrives faster than the sweep removes th
 most runs briefly had two holders, and the allocator kept the memory of their lists.
 
 A run of 32 bytes would save 0.36 more. It needs a pointer without a length, and so unsafe code.
+
+## 3.3 billion blocks
+
+With eight 7.68 TB drives on each of 1,000 workers, a restarted scheduler must index 151 million extents in two minutes.
+Memory was never the problem. The speed was: 500 million blocks took 29 to 31 s, which extrapolates to 200 s.
+
+We expected cache misses in the index to be the limit, and planned to shard it over threads. A profile showed the report thread at a full core, and the
+decision thread at 70%. To skip unknown variants, serde buffered every event as an untagged enum. Sharding was not needed.
+
+| Change | Effect by itself |
+| --- | --- |
+| Check a variant's name, and then decode it in place | Buffering and its cleanup were half of the report thread's samples. |
+| Write a new shard's zeros | A probe read each zeroed page before writing it. The second fault's TLB flush was about 15% of the decision thread's samples. |
+| A new run keeps its event's allocation; two report threads; shards of unequal sizes | Measured together, below. Equal shards all grew within seconds, while reports waited. |
+
+`examples/load --blocks 3300000000 --event-rate 30000 --no-faults`, under 3,000 requests/s from the start, three alternating runs on 32 idle cores:
+
+| | The first two changes | All |
+| --- | --- | --- |
+| Complete after, s | 188, 101, 94 | 94, 88, 91 |
+| Meanwhile: p99 round trip, ms | 16.1, 3.9, 4.0 | 6.7, 4.6, 4.5 |
+| Meanwhile: p99 wait of a report, at most, ms | over 1,000, 100, 100 | 20, 5, 5 |
+| Memory, GB | 24.9 | 25.5 |
+
+The slow first run was also the machine's first use of that memory, so the host probably had to back each page. It suspended
+workers 376 times. The final version never ran first, and may miss two minutes there too. A development build of the first two changes on a
+saturated machine took 149 and 184 s.
+
+A worker now sends its extents by last use, from a heap that it builds at the snapshot's start. Passes over bands of ages would need no
+memory, but an extent that is used during the snapshot moves into a band that has been sent.
