@@ -113,7 +113,7 @@ the code of their time, and [the docs](../docs/architecture.md) describe the pre
 - [workloads](workloads.md): Prompts are descriptions, so that millions of requests need no tokens.
 - [random-workloads](random-workloads.md): Think times counted in requests let every load replay one sequence.
 - [daily-workload](daily-workload.md): Returns take the place of uploads, so the request rate follows the curve.
-- [client-retries](client-retries.md): At rated load, retries prolong an outage far beyond its end.
+- [client-retries](client-retries.md): Retries prolong an outage far beyond its end, unless they get only spare capacity.
 - [load-generator](load-generator.md): Bodies are slices of one encoded corpus, and verification is the largest cost in user space.
 - [simulator-speed](simulator-speed.md): One thread is bound by cache misses, so nodes run in parallel, with the same history.
 - [simulated-topology](simulated-topology.md): One shard owns all shared links, so the history stays independent of the threads. Real processes are compared with it.

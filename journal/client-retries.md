@@ -47,14 +47,62 @@ The real runs had 3 cores of a busy machine for 36 nodes and the generator. With
 with the fixed interval 188 of 72,390. That last run was short of CPU, with a median generator lag of 60 ms, so it is no baseline for
 admission. Both need repeating on idle cores. The other runs broke no promise.
 
+## Draining through spare capacity
+
+- `Precedence` orders new requests. Only first attempts count as demand. A later precedence is admitted up to its own limit on the
+  pressure that shedding already measures, and that limit falls to 0 as first attempts overload the resource.
+- The scheduler books each shed request in a calendar of 59 seconds of spare capacity. A gateway without schedulers has only the outage's age.
+- A gateway fingerprints the refused prompts of clients without the header. It refuses an early repeat by itself for 20 ms after the
+  scheduler has shed that tenant and priority.
+
+`benchmarks/recovery.py outage outage-no-header --simulate --seeds 1 2 3`, on 12+18. These are the tuning seeds. Spare capacity allows
+the backlog to end after 68, 73 and 67 s.
+
+| Pressure limit | New arrivals good | Backlog, s | Attempts | Good without the header |
+| --- | --- | --- | --- | --- |
+| 0.5 (seed 1) | 99.2% | 137 | 1.43 | 98.9% |
+| 0.7 | 98.8 to 99.3% | 126, 130, 98 | 1.37 to 1.41 | |
+| 1.0 | 98.5 to 99.1% | 101, 117, 77 | 1.35 | 96.2 to 97.6% |
+| 1.4 (chosen) | 98.2 to 98.8% | 74, 92, 64 | 1.29 | 95.2 to 97.3% |
+| 1.4, falling with any excess demand | 99.0 to 99.2% | 137, 141, 126 | 1.38 to 1.46 | |
+
+The first four rows precede the rule that the limit falls in overload, and the combination was not measured on this scenario.
+
+From 10 to 25 s after the outage, only 95.1% are good. Retries were the wrong guess: it is 94.8% without any, and 95.0% without
+their minimum share. The likely cause is the uncached follow-ups of refused uploads.
+
+Twelve real clusters side by side on 32 cores gave no usable timing. They used 21 cores on average, and only 50 to 59% of new arrivals
+were good. Ten at load 2 had 10 to 27 late refusals each, of up to 142 ms. The examples were late by the gateway's own clock too.
+Both need repeating with at most four clusters.
+
 ## Fault seeds
 
-The seeds' clients do not retry yet. A temporary program ran seeds 0 to 999 with 2 retries, 40 retries, or 40 at 100 ms, by the seed
-modulo 3. None broke a promise. Seed 70 (`mooncake`, 30 s deadlines, load 2 before healing, 40 retries) missed the recovery check: one of
-its 59 late arrivals failed, and none does without retries. It was not traced. A share of the seeds should retry, drawn from a generator
-of their own, once backlogs drain through spare capacity.
+A quarter of the seeds retry: twice, 40 times, or 40 times at 100 ms. Seeds 0 to 399 passed, on a build that also had the unmerged
+changes below. Seed 70 had missed the recovery check in an earlier trial with 40 forced retries, and was not traced.
 
-## What the cluster does not do yet
+## Stalls and the first-token budget
 
-Gateways ignore `x-stainless-retry-count`, so the simulated clients do not pass `RetryPolicy::get_announced_count` to them. They draw their delay
-from the gateway's constant `RETRY_AFTER_MS`. A forecast delay would reach them in `RequestEvent::Refused`.
+A scheduler cannot see how long a plan request waited for its own stall. With stalls of 70 ms and load 3, 99.0 to 99.4% of the admitted
+requests were good on four seeds, and most others were late by under 0.15 s. A gateway now takes its longest recent wait out of the budget,
+which gives 99.5 to 99.7%.
+
+## Short deadlines: measured, not merged
+
+1. A request's required length is the one that 10% of the answers exceed, once 32 have ended. Resumed requests keep their certain length.
+   Admission refuses if it does not fit, unless the decode worker is idle, and later requests yield to it.
+2. Slack and lendable time use the first-token limit at the predicted step time. They use the idle one, so overtaking causes misses.
+3. A deadline within 15 TTFT targets holds against other tenants, and against interrupted answers that can wait. After a tenant within its
+   share has yielded, other tenants' requests that need a batch under half full are refused for one target.
+
+| `benchmarks/recovery.py`, 12+18 | Without, seed 1 | With, simulated | With, real, seeds 101 to 103 |
+| --- | --- | --- | --- |
+| `deadlines`: admitted that miss | 1 of 607 | 5 of 1,874 | 2 of 1,822 |
+| `deadlines`: feasible that are admitted | 88.3% | 89.8 to 90.5% | 87.0 to 89.9% |
+| `deadlines-peak`: admitted that miss | 13 of 990 | 19 of 3,047 | |
+| `deadlines-natural`: admitted that miss | 735 of 1,500 | 39 of 455 | 107 of 1,260 |
+
+The last two columns count the gateway's 25 ms delivery margin in what is feasible; without it, an idle fleet admits 96.5%. A margin of one step
+left 1 miss in 2,862 at load 1, but admitted 3 points fewer. Ranking decode workers by their deadline limit gained nothing.
+
+The required length was exceeded by 10.1, 9.9 and 11.4% of exponential, Pareto and uniform answers, but by 26.5% of bimodal ones. In
+`OutputLengths`, a bucket without ends contradicts its prior, is discounted, and so returns to the prior. Not discounting it gave 4.2%.

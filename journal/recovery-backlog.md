@@ -108,6 +108,19 @@ alone in 6 s.
 The check can still fail by chance. A healed phase on one or two prefill workers has 30 to 90 arrivals at about 100%
 utilization, and the worst of the ranked seeds complete 80 to 82% of them, where 80% is required.
 
+## A third of the fleet loses power
+
+`benchmarks/recovery.py zone zone-retries striped --simulate`, 12+18, seed 1. No answer with a live gateway failed in the `zone` runs. Over half of
+the dead gateway's 296 requests did not complete. Good input tokens were 90 to 94% of two thirds of the ceiling, and 90 to 93% of the offered ones after the zone's return.
+
+| `zone` | p99 stall | Time to compute the lost tokens |
+| --- | --- | --- |
+| With the bucket | 55 s | 16 s |
+| With 55% of prefill and no bucket | 24 s | 16 s |
+
+Not merged: ignore the bucket, and charge no overdraft, while the fleet has fewer workers than within the last minute. Such a fleet refuses
+new requests anyway. It broke none of the frozen seeds in `outages.rs`.
+
 ## Requests that engines fail under
 
 Migration carried a request that crashed an engine to each engine in turn. A plain limit of two engine failures would
