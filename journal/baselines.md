@@ -78,3 +78,10 @@ its worst range of prompt lengths is only 89% to 97% good.
   one prefill, and both workloads end within 3% of their ceilings.
 - **The balancing threshold** again hardly matters. One domain at load 1.03 was 99.10%, 99.18%, 99.26% and 99.22% good with 1, 1.1, 1.5
   and 4. The tables use the default of 1, so 1.5 might add about 0.01 to a capacity.
+
+### The same seed for every policy
+
+[The manual](../docs/topology.md#simulated-figures) has the capacities. They use constant loads and the build before shedding on shared links. With it, `kvfleet`'s last passing run of each workload changed by at most 0.05 points.
+
+The gain on shared content is small because 48+72 workers are bound by decode there, and `kvfleet` is at that ceiling. On `shared-documents`, prefill alone could serve load 1.93.
+A better split moves both: 120 elastic workers reach 1.34 of a ceiling of 1.38, and `least-tokens` on 36+84 reaches 1.31 of 1.34.

@@ -64,3 +64,14 @@ The last two rows have only 200 and 632 requests, so their p99 is noisy; both me
 every connection of their domains. My guess is that preconnects timed out during the start, since they are not repeated.
 1,020 workers saturated the three cores while they started, so there is no figure for that size. Every gateway still dials every worker,
 which at nine gateways would add 6 sockets to the 31.
+
+Both sizes then ran side by side on 32 cores, in a release build with default settings, at load 0.2 with seed 4392. Both were 100% good. At load 0.5, over HTTP/1.1, a run of 1,000 workers
+collapsed to 0.08% good, with late and missing outcomes. The generator's lag was not recorded, and the cause is not traced.
+
+| Workers | Gateways | Mean sockets (most) | CPU ms a request | p99 TTFT, ms |
+| --- | --- | --- | --- | --- |
+| 120 | 3 | 34.4 (39) | 21.0 | 300 |
+| 1,000 | 8 | 36.8 (42) | 17.7 | 301 |
+
+Dialing workers on demand was not built. Any gateway can get any session, so at rated load each of 8 gateways would use each of 1,000 workers about every 1.3 s, by calculation. No connection
+would be idle, and a handshake would count against the admission cutoff.

@@ -61,7 +61,10 @@ On `hot-prefix` up to 13% of the blocks were planned as computed, although none 
 
 **A sudden hot prefix.** The table of blocks in flight kept five bookings of a chain, so a burst forgot which domains were already fetching it. A displaced booking now stays if it
 was the first of its domain. A finished plan also replaces a remote source with a nearer one that the lookup's sample of eight holders lacked. For 2,500 simultaneous readers in three zones, the
-plans cross zone links twice. The earlier figure of 5.5 crossings included the handoffs of a block that each question completed.
+plans cross zone links twice. The earlier figure of 5.5 crossings included the handoffs of a block that each question completed; `--burst-tokens 79872` avoids those.
+Workers still sent the prefix over zone links 4.5 to 7.2 times (seeds 1 to 4), against 2.0 and 9.2 without the two changes (seeds 1 and 2), so no gain in bytes is shown. The cause is not found. I guessed that a fetch
+overtakes its near source's reservation, and falls back to a remote source. Asking the near source again at the next tick left 4.2 to 5.8 crossings, and made about 40 requests
+miss their deadline on two seeds, so it was not kept. Cycles among reordered plans and background copies remain to be checked.
 
 ## Other workloads
 
@@ -109,7 +112,7 @@ Each cell is the mean good share of the offered and of the admitted requests. `r
 
 ## Fault seeds that do not recover
 
-Both seeds have two zones with links at 1%. They are expected failures in `crates/sim/tests/topology_seeds.rs`.
+Both seeds have two zones with links at 1%. They are regression tests in `crates/sim/tests/topology_seeds.rs`.
 
 **Seed 110** completes 21 of 29 requests after healing, against 29 without faults. While zone-1's prefill worker is away, its only decode worker switches to
 prefill. The other one returns, so the zone has two prefill workers, and all of their handoffs cross its link. Zones exchange roles only after 20 s of
@@ -146,3 +149,18 @@ The scheduler's load example with 2,000 workers and 6,000 requests/s used 0.28 c
 These are single runs on oversubscribed cores, without link-time optimization, so their round trips mean nothing. The profile has no single cause: a decision prices about
 twice as many candidates, a split ranks up to 20 more workers instead of 8, and the areas' rankings take about 5%. A backlogged planner could skip the zone's
 candidates and split only within a domain. In three alternating runs at 9,000 requests/s, that took 0.48 to 0.54 cores against 0.49 to 0.56, and was not kept.
+
+On 32 idle cores, with `--workers 10000 --rate 30000 --blocks 30000000 --event-rate 30000 --no-faults`. The first two rows ran under `perf`:
+
+| Fleet | Runs | Mean decision | Planner cores | Admitted a second | p99 round trip |
+| --- | --- | --- | --- | --- | --- |
+| Flat, before | 1 | 22.4 us | 0.94 | 29,208 | 21 ms |
+| Domains of 20, before | 1 | 30.0 us | 0.98 | 23,337 | 17 ms |
+| Flat, after | 1 | 22.2 us | 0.94 | 29,476 | 20 ms |
+| Domains of 20, after | 3 | 24.9 to 25.4 us | 0.97 | 26,390 to 27,008 | 27 to 35 ms |
+
+The profile showed the areas' rankings (6% more than on a flat network) and the prices of paths (6%). These changes were made together, and have no separate figures: a narrow search drops remote
+candidates whose lower load cannot pay for their path, a zone ranks only the first worker of each domain, a backlogged planner compares fewer workers of the zone, and the home domain's first workers are prefetched.
+
+The target of 10 ms is missed, and the p99 with domains rose, which was not traced. One planner thread is nearly full even on a flat network: decisions take 0.67 cores, and its other work, with 50,000 reports a second, takes the rest.
+No function exceeds 10% of it. Most runs also had a background step of over 20 ms. They precede the staggered growth of the index's shards.

@@ -55,10 +55,18 @@ Both capacities lie between 1.10 and 1.15, but the real runs above 1.1 lacked CP
 The run with 91.1% is not explained: its hit ratio fell from 68.7% to
 63.6%, so a short lack of CPU time may have started recomputations across zones that then sustained the overload.
 
+A later set used seed 4394, `--rates 89.3`, and 10 cores for each run. The generators' p99 lag was 27 to 51 ms. The capacities are 1.11 and 1.10.
+
+| 24+36, good at load | 1.1 | 1.15 | 1.2 |
+| --- | --- | --- | --- |
+| Real | 99.23% | 98.30% | 97.63% |
+| Simulated | 99.05% | 98.17% | 97.52% |
+
 ## Separate machines
 
 The question: do schedulers learn a zone link's rate through a real bottleneck that blocks, prompts and control messages share, and does each side serve while one zone is cut off?
 One machine cannot show it, because there control traffic bypasses the shaped link. Three machines are the fewest that can.
+The run has not been made. Its design: a scheduler, a gateway and a `bench --shard` on each machine, 6+4, 3+7 and 3+7 workers so that handoffs must cross, 128 bytes a token, and each machine capped at 300 Mbit/s.
 
 ## Cost on a flat network
 
