@@ -60,7 +60,8 @@ def main() -> None:
             prewarm_document(client, token, None).prompt_tokens_details
             for token in tokens
         ]
-        shares = [f"{detail.cached_tokens / DOCUMENT_TOKENS:.0%}" for detail in details]
+        counts = [(detail.cached_tokens or 0) if detail else 0 for detail in details]
+        shares = [f"{count / DOCUMENT_TOKENS:.0%}" for count in counts]
         print(f"age {age} s, ttl {ttl}: cached", *shares, flush=True)
 
 
