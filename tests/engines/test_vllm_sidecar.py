@@ -130,6 +130,7 @@ def test_an_answer_without_a_generation_prompt_has_the_last_role(
         assert answer["message"]["role"] == "user"
     url = f"{cluster.get_url()}/v1/chat/completions"
     with open_request(url, body | options | {"stream": True}) as stream:
+        assert stream.readline().startswith(b"id: ")
         assert b'"delta":{"role":"user"' in stream.readline()
 
 
