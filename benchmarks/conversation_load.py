@@ -4,8 +4,9 @@
     kvfleet up --prefill 8 --decode 12 --gateways 3 &
     benchmarks/conversation_load.py 8000 8001 8002
 
-Half of the conversations are stored. Their text is random paragraphs of this project's
-documents. This script does not verify the answers.
+Half of the conversations are stored. Turn 50 is sent in both forms at once, on
+the same cached blocks, so that both meet the same queues. The text is random paragraphs of this
+project's documents. This script does not verify the answers.
 """
 
 import argparse
@@ -24,6 +25,8 @@ import text_load as workload
 
 BYTES_PER_TOKEN = 4
 LONG_TURN_COUNT = 50
+LONG_CONVERSATION_COUNT = 8
+# Of the requests, for each of the two forms.
 LONG_FOLLOW_UP_SHARE = 0.1
 
 
@@ -58,14 +61,14 @@ class LoadGenerator:
         return text
 
     async def send_turn(
-        self, conversation: Conversation, input_tokens: float, output_tokens: int
+        self, conversation: Conversation, text: str, output_tokens: int
     ) -> tuple[Conversation | None, Sample]:
         """Return the longer conversation, unless the request was refused or failed."""
-        message = {"role": "user", "content": self.generate_text(input_tokens)}
+        message = {"role": "user", "content": text}
         items = [*conversation.items, message]
         body = json.dumps(
             {
-                "input": items,
+                "input": [message] if conversation.is_stored else items,
                 "previous_response_id": conversation.previous_id,
                 "store": conversation.is_stored,
                 "max_output_tokens": output_tokens,
@@ -86,19 +89,32 @@ class LoadGenerator:
             usage["input_tokens"],
             cached_tokens,
         )
-        if conversation.is_stored:
-            return Conversation(True, [], response["id"]), sample
-        return Conversation(False, items + response["output"]), sample
+        previous_id = response["id"] if conversation.is_stored else None
+        items += response["output"]
+        return Conversation(conversation.is_stored, items, previous_id), sample
 
-    async def create_long_conversation(self, is_stored: bool) -> Conversation:
-        conversation = Conversation(is_stored, [])
+    async def create_long_conversation(self) -> Conversation:
+        conversation = Conversation(True, [])
         token_count = workload.MEAN_DOCUMENT_TOKENS
         for _ in range(LONG_TURN_COUNT - 1):
-            longer, _ = await self.send_turn(conversation, token_count, 1)
+            text = self.generate_text(token_count)
+            longer, _ = await self.send_turn(conversation, text, 1)
             if longer is None:
                 raise RuntimeError("the idle cluster did not complete a request")
             conversation, token_count = longer, workload.QUESTION_TOKENS
         return conversation
+
+    async def send_sample(
+        self, group: str | None, conversation: Conversation, text: str
+    ) -> Conversation | None:
+        """`group` is None during the warm-up."""
+        longer, sample = await self.send_turn(
+            conversation, text, workload.OUTPUT_TOKENS
+        )
+        if group:
+            kind = "stored" if conversation.is_stored else "resent"
+            self.samples[f"{group}, {kind}"].append(sample)
+        return longer
 
     async def send_request(
         self, long_conversations: list[Conversation], is_scored: bool
@@ -108,20 +124,31 @@ class LoadGenerator:
         if draw < workload.UPLOAD_SHARE:
             group, conversation = "upload", Conversation(self.random.random() < 0.5, [])
             token_count = workload.draw_document_tokens(self.random)
-        elif draw > 1 - LONG_FOLLOW_UP_SHARE or not idle:
-            group = f"turn {LONG_TURN_COUNT}"
-            conversation = self.random.choice(long_conversations)
-        else:
+        elif idle and draw < 1 - 2 * LONG_FOLLOW_UP_SHARE:
             group = "follow-up"
             conversation = idle.pop(self.random.randrange(len(idle)))
-        longer, sample = await self.send_turn(
-            conversation, token_count, workload.OUTPUT_TOKENS
-        )
-        if longer and conversation not in long_conversations:
+        else:
+            # Half of these draws send a pair, which keeps the request rate.
+            if self.random.random() < 0.5:
+                await self.send_pair(self.random.choice(long_conversations), is_scored)
+            return
+        text = self.generate_text(token_count)
+        if longer := await self.send_sample(
+            group if is_scored else None, conversation, text
+        ):
             idle.append(longer)
-        if is_scored:
-            kind = "stored" if conversation.is_stored else "resent"
-            self.samples[f"{group}, {kind}"].append(sample)
+
+    async def send_pair(self, stored: Conversation, is_scored: bool) -> None:
+        group = f"turn {LONG_TURN_COUNT}" if is_scored else None
+        token_count = workload.QUESTION_TOKENS - workload.OUTPUT_TOKENS
+        await asyncio.gather(
+            *(
+                self.send_sample(group, conversation, self.generate_text(token_count))
+                for conversation in self.random.sample(
+                    [stored, Conversation(False, stored.items)], 2
+                )
+            )
+        )
 
 
 def format_samples(samples: list[Sample]) -> str:
@@ -139,10 +166,9 @@ def format_samples(samples: list[Sample]) -> str:
 
 async def run_load(args: argparse.Namespace) -> None:
     generator = LoadGenerator(args.ports, args.seed)
-    long_conversations = [
-        await generator.create_long_conversation(is_stored)
-        for is_stored in (False, True)
-    ]
+    long_conversations = await asyncio.gather(
+        *(generator.create_long_conversation() for _ in range(LONG_CONVERSATION_COUNT))
+    )
     start_time, offset = time.monotonic(), 0.0
     async with asyncio.TaskGroup() as tasks:
         while offset < args.warm_up_seconds + args.seconds:

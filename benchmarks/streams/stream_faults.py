@@ -41,6 +41,8 @@ from stream_client import OTHER_KEY, OWNER_KEY, Gateways, StreamRecord
 FAULT_SECONDS, FAULT_GAP_SECONDS = 3, 2
 REFERENCE_SAMPLE_COUNT = 50
 START_TIMEOUT_SECONDS = 120
+# A started answer is computed again only after a migration.
+COUNTER_NAMES = ["prefill_tokens", "gateway_attachments", "gateway_migrations"]
 
 
 class Cluster:
@@ -48,6 +50,7 @@ class Cluster:
         self.args, self.stack = args, stack
         self.directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         self.store = args.store_command and self.start_process(args.store_command)
+        self.counters_of_killed_nodes: Counter[str] = Counter()
         self.start_nodes()
 
     def start_process(self, argv: list[str]) -> subprocess.Popen[bytes]:
@@ -90,22 +93,17 @@ class Cluster:
         manifest = json.loads(path.read_text())
         self.urls, self.nodes = manifest["gateway_urls"], manifest["processes"]
 
-    def count_prefill_tokens(self) -> int:
-        opener, token_count = (
-            urllib.request.build_opener(urllib.request.ProxyHandler({})),
-            0,
-        )
-        for node in self.nodes:
+    def read_counters(self, nodes: list[dict[str, Any]]) -> Counter[str]:
+        """Return the sums of COUNTER_NAMES over `nodes`."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        counters: Counter[str] = Counter()
+        for node in nodes:
             with opener.open(node["admin_url"] + "/metrics") as page:
-                token_count += sum(
-                    map(
-                        int,
-                        re.findall(
-                            rb"\nkvfleet_prefill_tokens_total\S* (\d+)", page.read()
-                        ),
-                    )
-                )
-        return token_count
+                text = page.read().decode()
+            for name in COUNTER_NAMES:
+                values = re.findall(rf"\nkvfleet_{name}_total\S* (\d+)", text)
+                counters[name] += sum(map(int, values))
+        return counters
 
     def restart_all(self) -> None:
         for node in self.nodes:
@@ -137,6 +135,7 @@ class Cluster:
                 os.kill(node["pid"], signal.SIGSTOP)
                 undo.callback(os.kill, node["pid"], signal.SIGCONT)
             else:
+                self.counters_of_killed_nodes.update(self.read_counters([node]))
                 os.kill(node["pid"], signal.SIGKILL)
             yield
         if kind == "kill-store":
@@ -304,7 +303,8 @@ def run_faults(args: argparse.Namespace) -> dict[str, Any]:
             ]
             fault_count = cluster.inject_faults()
             records = [record for load in loads for record in load.result()]
-        prefill_tokens = cluster.count_prefill_tokens()
+        counters = cluster.read_counters(cluster.nodes)
+        counters.update(cluster.counters_of_killed_nodes)
         cluster.restart_all()
         stored_records = [record for record in records if record.response_id]
         violations = Counter(asyncio.run(check_store(cluster.urls, stored_records)))
@@ -318,7 +318,7 @@ def run_faults(args: argparse.Namespace) -> dict[str, Any]:
         "background": summarize_records(
             [record for record in records if record.is_background]
         ),
-        "prefill_tokens": prefill_tokens,
+        **counters,
         "uncached_tokens_of_answers": sum(
             count_uncached_tokens(record.outcome["usage"])
             for record in records
