@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kvfleet_protocol::ServiceTier;
 use serde::{Deserialize, Serialize};
 
 use crate::require;
@@ -22,6 +23,9 @@ pub struct RequestsConfig {
     /// See `base_timeout`.
     #[serde(with = "kvfleet_model::duration")]
     pub timeout_per_token: Duration,
+    /// The least such deadline with `service_tier: "flex"`.
+    #[serde(with = "kvfleet_model::duration")]
+    pub flex_timeout: Duration,
     /// The silence after which a gateway moves a worker's requests.
     #[serde(with = "kvfleet_model::duration")]
     pub worker_timeout: Duration,
@@ -40,6 +44,7 @@ impl Default for RequestsConfig {
             token_interval_target: Duration::from_millis(50),
             base_timeout: Duration::from_secs(10),
             timeout_per_token: Duration::from_millis(50),
+            flex_timeout: Duration::from_secs(600),
             worker_timeout: Duration::from_millis(350),
             stream_reserve: Duration::from_millis(600),
         }
@@ -47,8 +52,10 @@ impl Default for RequestsConfig {
 }
 
 impl RequestsConfig {
-    pub fn get_default_timeout(&self, max_tokens: u32) -> Duration {
-        (self.base_timeout).saturating_add(self.timeout_per_token.saturating_mul(max_tokens))
+    pub fn get_default_timeout(&self, tier: ServiceTier, max_tokens: u32) -> Duration {
+        (self.base_timeout)
+            .saturating_add(self.timeout_per_token.saturating_mul(max_tokens))
+            .max(self.flex_timeout * u32::from(tier.is_flex()))
     }
 
     pub(crate) fn validate(&self) -> Result<(), String> {

@@ -17,6 +17,35 @@ pub const MAX_PREFILL_SEGMENTS: usize = 8;
 /// The longest retry delay that the OpenAI and Anthropic SDKs obey.
 pub const MAX_RETRY_AFTER: Duration = Duration::from_secs(60);
 
+/// A request's `service_tier`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ServiceTier {
+    /// It has no latency targets, and gets only the capacity that other requests leave spare.
+    Flex,
+    /// Any other tier of OpenAI or Anthropic, which keep adding names.
+    #[default]
+    #[serde(other)]
+    Default,
+}
+
+impl ServiceTier {
+    pub fn is_flex(self) -> bool {
+        self == Self::Flex
+    }
+
+    pub fn is_default(&self) -> bool {
+        *self == Self::Default
+    }
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Default => "default",
+            Self::Flex => "flex",
+        }
+    }
+}
+
 /// The order in which new requests get capacity. Each variant after the first gets what the earlier ones
 /// leave spare.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

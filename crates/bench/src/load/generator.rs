@@ -11,7 +11,9 @@ use tokio::task::JoinSet;
 
 use super::verifier::Verifier;
 use super::{Corpus, LoadJob};
-use crate::{DeploymentOptions, Outcome, RequestRecord, RetryPolicy, ScheduledRequest, Workload};
+use crate::{
+    DeploymentOptions, Outcome, RequestRecord, RetryPolicy, ScheduledRequest, TenantShare, Workload,
+};
 use kvfleet_model::ModelConfig;
 
 /// Ended requests are verified together, because each hand-over costs two thread switches.
@@ -38,8 +40,8 @@ struct Generator<Sink> {
     deployments: DeploymentOptions,
     /// [`DeploymentOptions::list_models`].
     models: Vec<ModelConfig>,
-    /// The priority and the API key of each tenant entry.
-    tenants: Vec<(i32, Option<String>)>,
+    /// Each tenant entry and its API key.
+    tenants: Vec<(TenantShare, Option<String>)>,
     origin: Instant,
     verifier: Verifier,
     handle_record: Sink,
@@ -59,7 +61,7 @@ pub async fn generate_load(
             .api_keys
             .iter()
             .find(|entry| entry.tenant == tenant.name);
-        (tenant.priority, entry.map(|entry| entry.key.clone()))
+        (tenant.clone(), entry.map(|entry| entry.key.clone()))
     });
     let generator = Arc::new(Generator {
         client: CompletionClient::new(&job.client)?,
@@ -104,15 +106,16 @@ impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
     }
 
     async fn run_request(self: Arc<Self>, arrival: ScheduledRequest) -> EndedRequest {
-        let (priority, api_key) = self.tenants[usize::from(arrival.tenant_index)].clone();
+        let (tenant, api_key) = &self.tenants[usize::from(arrival.tenant_index)];
         let mut request = CompletionRequest {
             model: self.get_model(&arrival).name.clone(),
             prompt: self.corpus.encode_prompt(&arrival.prompt),
             limits: arrival.limits,
             timeout: arrival.timeout,
-            priority,
+            priority: tenant.priority,
+            service_tier: tenant.service_tier,
             cache_salt: None,
-            api_key,
+            api_key: api_key.clone(),
             retry_count: None,
         };
         let mut record = RequestRecord::new(&arrival);

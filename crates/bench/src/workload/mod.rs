@@ -57,7 +57,7 @@ pub struct ScheduledRequest {
     /// The scheduled time, from the start of the run.
     pub at: Duration,
     pub class: RequestClass,
-    /// An index into [`RunPlan::tenants`], which also gives the priority.
+    /// An index into [`RunPlan::tenants`], which also gives the priority and the service tier.
     pub tenant_index: u16,
     pub prompt: PromptContent,
     pub limits: OutputLimits,
@@ -225,6 +225,11 @@ pub struct RunPlan {
 }
 
 impl RunPlan {
+    pub fn is_flex_tenant(&self, tenant_index: u16) -> bool {
+        (self.tenants.get(usize::from(tenant_index)))
+            .is_some_and(|tenant| tenant.service_tier.is_flex())
+    }
+
     /// Returns the time whose arrivals count in the good share, the rates and the ceiling.
     pub fn get_scored_arrival_time(&self) -> Range<Duration> {
         self.peak_hour.as_ref().unwrap_or(&self.scored_time).clone()
@@ -248,6 +253,7 @@ pub struct Workload {
     output_steps: Vec<OutputStep>,
     short_deadline_share: f64,
     has_natural_lengths: bool,
+    flex_timeout: Duration,
 }
 
 impl Workload {
@@ -360,6 +366,7 @@ impl Workload {
             reference_tiers: ReferenceTiers::new(config, fleet),
             short_deadline_share: options.short_deadlines,
             has_natural_lengths: options.natural_lengths,
+            flex_timeout: config.requests.flex_timeout,
             output_steps: (options.output_steps.iter().copied())
                 .sorted_by_key(|step| step.at)
                 .collect(),
@@ -399,7 +406,9 @@ impl Iterator for Workload {
         if let Some(step) = step.filter(|step| step.factor > 1.0) {
             arrival.lengthen_output(step.factor, &self.plan.model);
         }
-        if self.short_deadline_share > 0.0 {
+        if self.plan.is_flex_tenant(arrival.tenant_index) {
+            arrival.timeout = arrival.timeout.max(self.flex_timeout);
+        } else if self.short_deadline_share > 0.0 {
             let random =
                 &mut Xoshiro256PlusPlus::seed_from_u64(mix(self.plan.seed) ^ arrival.index);
             if random.random_bool(self.short_deadline_share) {
@@ -437,6 +446,7 @@ fn create_plan(
             name: "default".to_owned(),
             share: 1.0,
             priority: 0,
+            service_tier: Default::default(),
         });
     }
     let warm_up = options.get_warm_up();

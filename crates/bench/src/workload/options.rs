@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use kvfleet_config::Config;
 use kvfleet_model::duration::parse_duration;
+use kvfleet_protocol::ServiceTier;
 use serde::{Deserialize, Serialize};
 
 use super::random::RandomWorkload;
@@ -96,24 +97,31 @@ impl FromStr for OutputStep {
     }
 }
 
-/// A share of the arrivals, written `NAME:SHARE[:PRIORITY]`.
+/// A share of the arrivals, written `NAME:SHARE[:PRIORITY][:flex]`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TenantShare {
     pub name: String,
     pub share: f64,
     pub priority: i32,
+    #[serde(default)]
+    pub service_tier: ServiceTier,
 }
 
 impl FromStr for TenantShare {
     type Err = String;
     fn from_str(text: &str) -> Result<Self, String> {
+        let (text, service_tier) = match text.strip_suffix(":flex") {
+            Some(text) => (text, ServiceTier::Flex),
+            None => (text, ServiceTier::Default),
+        };
         let (name, share, priority) = match text.split(':').collect::<Vec<_>>()[..] {
             [name, share] => (name, share, "0"),
             [name, share, priority] => (name, share, priority),
-            _ => return Err("expected NAME:SHARE or NAME:SHARE:PRIORITY".to_owned()),
+            _ => return Err("expected NAME:SHARE[:PRIORITY][:flex]".to_owned()),
         };
         Ok(Self {
             name: name.to_owned(),
+            service_tier,
             share: parse_positive(share)?,
             priority: (priority.parse()).map_err(|_| format!("{priority:?} is not an integer"))?,
         })
@@ -202,8 +210,13 @@ pub struct WorkloadOptions {
     /// Seed of the arrivals and the prompts
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// Tenants, their shares of the arrivals and their requests' priority. A name may repeat
-    #[arg(long, value_name = "NAME:SHARE[:PRIORITY],...", value_delimiter = ',')]
+    /// Tenants, their shares of the arrivals and their requests' priority and service tier. A
+    /// name may repeat
+    #[arg(
+        long,
+        value_name = "NAME:SHARE[:PRIORITY][:flex],...",
+        value_delimiter = ','
+    )]
     pub tenants: Vec<TenantShare>,
     /// Send a request again up to this many times if it is refused or fails before its first
     /// token, with the delays and headers of the OpenAI SDK

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kvfleet_protocol::OutputLimits;
+use kvfleet_protocol::{OutputLimits, ServiceTier};
 use serde::Serialize;
 
 /// Token ids as JSON text, each after a comma. A clone shares the text.
@@ -67,6 +67,8 @@ pub struct CompletionRequest {
     pub timeout: Duration,
     /// Lower is served first within a tenant.
     pub priority: i32,
+    /// [`ServiceTier::Flex`] may wait for minutes, so it needs a long `timeout`.
+    pub service_tier: ServiceTier,
     pub cache_salt: Option<String>,
     /// Replaces the client's key for this request.
     pub api_key: Option<String>,
@@ -80,6 +82,8 @@ struct BodyFields<'a> {
     #[serde(flatten)]
     limits: OutputLimits,
     priority: i32,
+    #[serde(skip_serializing_if = "ServiceTier::is_default")]
+    service_tier: ServiceTier,
     #[serde(skip_serializing_if = "Option::is_none")]
     cache_salt: Option<&'a str>,
     /// An engine's penalties distinguish the answer from the prompt.
@@ -100,6 +104,7 @@ impl CompletionRequest {
             },
             timeout: super::get_default_timeout(max_tokens),
             priority: 0,
+            service_tier: ServiceTier::Default,
             cache_salt: None,
             api_key: None,
             retry_count: None,
@@ -113,6 +118,7 @@ impl CompletionRequest {
             model: &self.model,
             limits,
             priority: self.priority,
+            service_tier: self.service_tier,
             cache_salt,
             continued_tokens: NonZeroUsize::new(received_tokens.len()),
         };

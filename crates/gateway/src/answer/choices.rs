@@ -44,8 +44,12 @@ impl ChoicesFormat {
         let fingerprint_field = (model.version.as_ref()).map_or(String::new(), |version| {
             format!(r#""system_fingerprint":"{version}","#)
         });
+        let tier_field = match request.options.service_tier.is_flex() {
+            true => r#""service_tier":"flex","#,
+            false => "",
+        };
         let envelope = format!(
-            r#"{}{{"id":"{id_prefix}-{id}","object":"{object}","created":{},"model":{},{fingerprint_field}"choices":["#,
+            r#"{}{{"id":"{id_prefix}-{id}","object":"{object}","created":{},"model":{},{fingerprint_field}{tier_field}"choices":["#,
             if is_streaming { "data: " } else { "" },
             created_at,
             Value::from(model.name.as_str()),

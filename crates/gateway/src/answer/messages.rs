@@ -1,7 +1,7 @@
 //! The format of Anthropic's Messages API.
 
 use kvfleet_model::ModelConfig;
-use kvfleet_protocol::{FinishReason, RequestId};
+use kvfleet_protocol::{FinishReason, RequestId, ServiceTier};
 use serde_json::{Map, Value, json};
 
 use super::events::{AnswerEvent, ChoiceEnd, Usage};
@@ -10,25 +10,32 @@ use super::{AnswerFormat, end_event, start_named_event, write_error_event};
 use crate::api::Api;
 use crate::error::ApiError;
 use crate::json::{parse_with_literals, serialize_with_literals, write_field};
+use crate::parsing::RequestOptions;
 
 pub(super) struct MessagesFormat {
     id: RequestId,
     model_name: String,
     is_streaming: bool,
+    service_tier: ServiceTier,
     blocks: ItemList,
 }
 
 impl MessagesFormat {
-    pub fn new(id: RequestId, model: &ModelConfig, is_streaming: bool) -> Self {
+    pub fn new(id: RequestId, model: &ModelConfig, options: &RequestOptions) -> Self {
         Self {
             id,
             model_name: model.name.clone(),
-            is_streaming,
+            is_streaming: options.is_streaming,
+            service_tier: options.service_tier,
             blocks: ItemList::default(),
         }
     }
 
-    fn build_message(&self, end: Option<&ChoiceEnd>, usage: Value) -> Value {
+    fn build_message(&self, end: Option<&ChoiceEnd>, mut usage: Value) -> Value {
+        if self.service_tier.is_flex() {
+            // Anthropic's types have no other name for a tier below the standard one.
+            usage["service_tier"] = "batch".into();
+        }
         let (stop_reason, stop_sequence) = end.map(|end| self.find_stop_reason(end)).unzip();
         json!({
             "id": format!("msg_{}", self.id),

@@ -131,7 +131,7 @@ impl AnswerWriter {
         let format: Box<dyn AnswerFormat> = match options.api {
             Api::Completions | Api::Chat => Box::new(ChoicesFormat::new(head, model, request)),
             Api::Responses => Box::new(ResponsesFormat::new(head, model, options.clone())),
-            Api::Messages => Box::new(MessagesFormat::new(head.id, model, options.is_streaming)),
+            Api::Messages => Box::new(MessagesFormat::new(head.id, model, &options)),
         };
         charge.resize(format.count_retained_bytes());
         Self {

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use kvfleet_protocol::ServiceTier;
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -115,6 +116,7 @@ pub(super) struct Fields {
     #[serde(skip)]
     pub marked_lifetime: Option<std::time::Duration>,
     pub priority: Option<i64>,
+    pub service_tier: Option<ServiceTier>,
 
     pub messages: Option<Vec<Message>>,
     pub tools: Option<Vec<Value>>,

@@ -8,7 +8,7 @@ use kvfleet_config::{ApiConfig, Config};
 use kvfleet_model::{EngineKind, ModelConfig};
 use kvfleet_protocol::{
     CacheHints, CacheLifetime, CachePolicy, CacheScope, MAX_CHOICE_COUNT, OutputLimits,
-    SamplingParameters, TenantId,
+    SamplingParameters, ServiceTier, TenantId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,8 @@ const MAX_ENGINE_STOP_TOKEN_IDS: usize = 128;
 pub(crate) struct SavedOptions {
     text: Arc<TextOptions>,
     priority: i64,
+    #[serde(default)]
+    service_tier: ServiceTier,
     salt: u64,
     cache_policy: CachePolicy,
     is_prewarm: bool,
@@ -52,6 +54,7 @@ impl SavedOptions {
             stored_input: Some(Arc::new(input)),
             text: self.text,
             priority: self.priority,
+            service_tier: self.service_tier,
             salt: self.salt,
             cache_policy: self.cache_policy,
             is_prewarm: self.is_prewarm,
@@ -78,6 +81,7 @@ pub(crate) struct RequestOptions {
     /// The number of tokens at the end of the prompt that an earlier request generated.
     pub continued_tokens: u32,
     pub priority: i64,
+    pub service_tier: ServiceTier,
     /// [`CacheScope::salt`].
     salt: u64,
     /// A limit on the cached tokens is 0 until the prompt is tokenized.
@@ -192,6 +196,7 @@ impl RequestOptions {
             text: Arc::new(text),
             continued_tokens: fields.continued_tokens.unwrap_or(0),
             priority: fields.priority.unwrap_or(0),
+            service_tier: fields.service_tier.unwrap_or_default(),
             is_streaming: fields.stream == Some(true) || fields.is_background,
             is_background: fields.is_background,
             is_polled: fields.is_background && fields.stream != Some(true),
@@ -217,6 +222,7 @@ impl RequestOptions {
         SavedOptions {
             text: self.text.clone(),
             priority: self.priority,
+            service_tier: self.service_tier,
             salt: self.salt,
             cache_policy: self.cache_policy,
             is_prewarm: self.is_prewarm,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kvfleet_protocol::{
     BlockKey, CacheScope, DeploymentId, FinishReason, GatewayState, LeaseTerms, NetworkCommand,
-    OutputLimits, Prompt, RefusalReason, RequestId, Timestamp,
+    OutputLimits, Prompt, RefusalReason, RequestId, ServiceTier, Timestamp,
 };
 use strum::IntoEnumIterator;
 
@@ -41,6 +41,7 @@ pub struct Submission {
     pub scope: CacheScope,
     /// Lower goes first.
     pub priority: i64,
+    pub service_tier: ServiceTier,
     /// The deadline, from `arrived_at`.
     pub timeout: Duration,
     /// The client reads the tokens as they come, so they pass through the playout buffer.

@@ -118,6 +118,7 @@ impl Requests {
                 _ => scope,
             },
             priority: 0,
+            service_tier: Default::default(),
             timeout: Duration::from_secs(60),
             has_stop_condition: false,
             lease: None,

@@ -221,6 +221,7 @@ fn draw_tenants(random: &mut impl Rng) -> Vec<TenantShare> {
         name: format!("tenant-{index}"),
         share: f64::from(index + 1).powf(-exponent),
         priority: 0,
+        service_tier: Default::default(),
     };
     (0..count).map(create_tenant).collect()
 }

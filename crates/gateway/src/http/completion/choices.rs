@@ -225,7 +225,7 @@ impl ChoiceSubmitter<'_> {
         if !matches!(choices.mode, Some(SubmitMode::Estimate { .. })) {
             return Ok(());
         }
-        let timeout = self.get_timeout(model, prepared.limits);
+        let timeout = self.get_timeout(model, &prepared.options, prepared.limits);
         for (index, request) in (0..).zip(&mut choices.requests) {
             let prompt = self.derive_choice_prompt(&prepared.prompt, index);
             let stop_text = create_stop_text(model, &prepared.options);
@@ -360,24 +360,34 @@ impl ChoiceSubmitter<'_> {
             limits,
             scope: options.get_scope(&self.head.tenant),
             priority: options.priority,
+            service_tier: options.service_tier,
             has_stop_condition: options.text.has_stop_condition(),
             is_streaming: options.is_streaming,
             resumption: self.head.resumption,
             retry_count: self.head.retry_count,
             lease,
-            timeout: self.get_timeout(model, longest_limits),
+            timeout: self.get_timeout(model, options, longest_limits),
         };
         let deltas = options.is_engine_formatted.then(Arc::default);
         submitter.submit(submission, mode, create_stop_text(model, options), deltas)
     }
 
     /// Returns the latest time at which the request can fail.
-    pub fn get_failure_time(&self, model: &ServedModel, limits: OutputLimits) -> Instant {
-        self.arrived_at + subtract_delivery_margin(self.get_timeout(model, limits))
+    pub fn get_failure_time(&self, model: &ServedModel, request: &PreparedRequest) -> Instant {
+        self.arrived_at
+            + subtract_delivery_margin(self.get_timeout(model, &request.options, request.limits))
     }
 
-    pub fn get_timeout(&self, model: &ServedModel, limits: OutputLimits) -> Duration {
-        let default_timeout = model.config.requests.get_default_timeout(limits.max_tokens);
+    pub fn get_timeout(
+        &self,
+        model: &ServedModel,
+        options: &RequestOptions,
+        limits: OutputLimits,
+    ) -> Duration {
+        let default_timeout = model
+            .config
+            .requests
+            .get_default_timeout(options.service_tier, limits.max_tokens);
         (self.head.timeout.unwrap_or(default_timeout)).saturating_sub(self.cutoff_extension)
     }
 }

@@ -65,7 +65,7 @@ impl ChoiceSubmitter<'_> {
     ) -> Option<EventId> {
         request.options.has_event_ids().then(|| {
             let created_at = get_unix_time();
-            let deadline_ms = to_unix_milliseconds(self.get_failure_time(model, request.limits));
+            let deadline_ms = to_unix_milliseconds(self.get_failure_time(model, request));
             EventId {
                 origin: StreamOrigin {
                     secret: self.stream_secret,
@@ -120,7 +120,11 @@ impl ChoiceSubmitter<'_> {
             .created_at
             .saturating_mul(1000)
             .saturating_add(origin.deadline_after_ms);
-        let timeout = get_time_until(deadline_ms).min(self.get_timeout(&model, request.limits));
+        let timeout = get_time_until(deadline_ms).min(self.get_timeout(
+            &model,
+            &request.options,
+            request.limits,
+        ));
         if timeout.is_zero() {
             return Err(Failure::DeadlineExceeded.into());
         }

@@ -91,7 +91,7 @@ impl ChoiceSubmitter<'_> {
             tenant: tenant.clone(),
             options: options.clone(),
             created_at: get_unix_time(),
-            deadline: self.get_failure_time(model, request.limits),
+            deadline: self.get_failure_time(model, request),
         }))
     }
 }

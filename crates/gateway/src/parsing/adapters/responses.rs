@@ -225,6 +225,9 @@ fn select_echoed_fields(body: &Map<String, Value>) -> Value {
             field.clone_from(value);
         }
     }
+    if body.get("service_tier").is_some_and(|tier| tier == "flex") {
+        fields["service_tier"] = "flex".into();
+    }
     fields
 }
 

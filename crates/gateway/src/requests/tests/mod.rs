@@ -284,6 +284,7 @@ impl Harness {
             },
             scope: Default::default(),
             priority: 0,
+            service_tier: Default::default(),
             has_stop_condition: false,
             is_streaming: true,
             timeout: Duration::from_secs(20),
