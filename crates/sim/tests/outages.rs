@@ -233,6 +233,61 @@ fn clients_retry_through_an_outage_of_the_schedulers() {
     assert!(fixed_count > 3 * sdk_count, "{fixed_count} and {sdk_count}");
 }
 
+#[test]
+fn a_backlog_of_retries_takes_under_3_points_from_new_arrivals() {
+    let [expected_share, share] = [0, 40].map(|retries| {
+        let mut scenario = create_scenario(8, 50, &["15s:kill:schedulers:10s"]);
+        scenario.has_real_payloads = false;
+        (scenario.workload.load, scenario.workload.retries) = (1.0, retries);
+        run_scenario(&scenario).recovery.unwrap().healed.good_share
+    });
+    assert!(
+        share > expected_share - 0.03,
+        "{share}, against {expected_share} without retries"
+    );
+}
+
+#[test]
+fn interrupted_answers_resume_before_a_lost_third_of_the_workers_returns() {
+    let mut scenario = create_scenario(
+        6,
+        65,
+        &["20s:power-loss:prefill-0+prefill-3+decode-0+decode-3+decode-6:45s"],
+    );
+    scenario.topology.locations.zones = Some(3);
+    (scenario.has_real_payloads, scenario.workload.load) = (false, 1.0);
+    let report = run_scenario(&scenario);
+    assert_eq!(report.total.counts.get_failed_count(), 0, "{report}");
+    let stall = report.recovery.unwrap().stream_stall;
+    assert!(stall.max.unwrap() < 35.0, "{stall:?}");
+}
+
+#[test]
+fn admitted_requests_meet_short_deadlines_at_rated_load() {
+    for (natural_lengths, max_missed_share) in [(false, 0.01), (true, 0.1)] {
+        let mut scenario = create_scenario(8, 40, &[]);
+        scenario.has_real_payloads = false;
+        let workload = &mut scenario.workload;
+        (
+            workload.load,
+            workload.short_deadlines,
+            workload.natural_lengths,
+        ) = (1.0, 0.3, natural_lengths);
+        workload.warm_up = Some(std::time::Duration::from_secs(10));
+        if natural_lengths {
+            scenario.config.model.mean_output_tokens = 100;
+        }
+        let groups = run_scenario(&scenario).by_deadline;
+        let admitted_count: u64 = groups.iter().map(|group| group.admitted).sum();
+        let missed_count: u64 = groups.iter().map(|group| group.missed).sum();
+        assert!(
+            admitted_count > 100
+                && (missed_count as f64) < max_missed_share * admitted_count as f64,
+            "{groups:?}"
+        );
+    }
+}
+
 /// Known issue: the follow-ups of refused uploads are uncached, and overload prefill for 25 s.
 #[test]
 #[should_panic(expected = "of the new arrivals are good")]

@@ -7,6 +7,8 @@ use crate::{RequestRecord, RunPlan};
 
 /// The longest timeout of each group, in seconds.
 const GROUP_TIMEOUTS: [f64; 4] = [0.3, 1.0, 3.0, 10.0];
+/// A gateway fails a request at least this long before its deadline, so that the error arrives in time.
+const DELIVERY_MARGIN_SECONDS: f64 = 0.025;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DeadlineGroup {
@@ -42,7 +44,7 @@ pub(super) fn add_record(groups: &mut Vec<DeadlineGroup>, record: &RequestRecord
         );
     }
     let (group, is_admitted) = (&mut groups[index], record.is_admitted());
-    let is_feasible = record.compute_idle_seconds(plan) <= record.timeout;
+    let is_feasible = record.compute_idle_seconds(plan) + DELIVERY_MARGIN_SECONDS <= record.timeout;
     group.offered += 1;
     group.feasible += u64::from(is_feasible);
     group.feasible_admitted += u64::from(is_feasible && is_admitted);

@@ -154,21 +154,18 @@ impl Planner {
                 booking.last_computed_blocks = missing_blocks;
                 self.book_compute(&booking, worker, position, missing_blocks);
             } else {
-                let sequence = BookedSequence {
-                    tenant: request.tenant,
-                    prompt_tokens: request.prompt_tokens,
-                    limits: request.limits,
-                    start_time: ready_time,
-                    deadline_time: decision_time + request.deadline_after.as_secs_f64(),
-                };
                 self.fleet.update_worker(now, worker, |view, lengths| {
+                    let sequence = BookedSequence {
+                        required_tokens: lengths.predict_required_tokens(request),
+                        tenant: request.tenant,
+                        prompt_tokens: request.prompt_tokens,
+                        limits: request.limits,
+                        start_time: ready_time,
+                        deadline_time: decision_time + request.deadline_after.as_secs_f64(),
+                    };
                     // A report can overtake a shared plan.
                     if is_admitted && view.decode.is_reported(request.attempt) {
-                        (view.decode).confirm_sequence(
-                            request.attempt,
-                            sequence.deadline_time,
-                            lengths,
-                        );
+                        (view.decode).confirm_sequence(request.attempt, &sequence, lengths);
                     } else {
                         (view.decode).book_sequence(now, request.attempt, sequence, lengths);
                     }

@@ -86,6 +86,8 @@ pub struct Explanation {
     pub in_flight_blocks: u32,
     pub predicted_first_token_seconds: f32,
     pub first_token_budget_seconds: f32,
+    /// The latest first token that meets the deadline at the predicted step time.
+    pub first_token_limit_seconds: Option<f32>,
     /// The fullest resource of each pool, against the level at which sustained overload holds it.
     /// It is 0 unless demand has exceeded that resource for longer than the first-token target absorbs.
     pub prefill_pressure: f32,
@@ -302,7 +304,12 @@ impl Planner {
         }
         let now = now.as_secs_f64();
         let budget_seconds = f64::from(explanation.first_token_budget_seconds);
-        let origin = PlanOrigin::Own { budget_seconds };
+        let limit_seconds = explanation
+            .first_token_limit_seconds
+            .map_or(budget_seconds, f64::from);
+        let origin = PlanOrigin::Own {
+            budget_seconds: budget_seconds.min(limit_seconds),
+        };
         let mut booking = self.book_plan(now, located, &plan, &sources, origin);
         booking.prediction = (!request.is_admitted).then_some(Prediction {
             first_token_time: now + plan.predicted_first_token_after.as_secs_f64(),

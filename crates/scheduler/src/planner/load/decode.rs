@@ -42,6 +42,8 @@ pub struct BookedSequence {
     pub start_time: f64,
     /// Infinite if only a report has shown the sequence.
     pub deadline_time: f64,
+    /// The output for which `deadline_time` must leave time.
+    pub required_tokens: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -347,12 +349,13 @@ impl DecodeLoad {
     pub fn confirm_sequence(
         &mut self,
         attempt: AttemptId,
-        deadline_time: f64,
+        booking: &BookedSequence,
         lengths: &OutputLengths,
     ) {
         self.set_cancelled(attempt, false, lengths);
         if let Some(sequence) = self.sequences.get_mut(&attempt) {
-            sequence.booking.deadline_time = deadline_time;
+            sequence.booking.deadline_time = booking.deadline_time;
+            sequence.booking.required_tokens = booking.required_tokens;
             let sequence = *sequence;
             self.lower_deadline_limit(&sequence);
         }
@@ -449,6 +452,7 @@ impl DecodeLoad {
                     limits,
                     start_time: self.report_time,
                     deadline_time: f64::INFINITY,
+                    required_tokens: get_certain_tokens(limits),
                 };
                 let sequence = booked.unwrap_or_else(|| Sequence::new(booking, lengths));
                 let replaced = self.sequences.insert(attempt, sequence);

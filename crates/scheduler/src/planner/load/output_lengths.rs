@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use kvfleet_protocol::OutputLimits;
+use kvfleet_protocol::{OutputLimits, PlanRequest};
 
 /// The number of future steps at which decode memory is forecast.
 pub const POINT_COUNT: usize = 64;
@@ -43,6 +43,8 @@ const MAX_CHANGE_RETAINED_WEIGHT: f64 = 0.2;
 const MIN_HISTORY_WEIGHT: f64 = 2.0 * PRIOR_END_COUNT;
 /// A bucket whose own recent ends are within this many standard deviations keeps its counts.
 const CONFIRMED_DEVIATIONS: f64 = 1.5;
+/// An answer is admitted if it is at most this likely to outlast its deadline.
+const MAX_OVERRUN_PROBABILITY: f64 = 0.1;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Bucket {
@@ -96,6 +98,8 @@ pub struct OutputLengths {
     survival_curves: [[f32; POINT_COUNT]; BUCKET_COUNT],
     tokens_until_refresh: f64,
     ends_until_refresh: f64,
+    /// Observed answers outweigh the prior. Until then, a predicted length refuses no request.
+    pub is_learned: bool,
 }
 
 fn find_bucket(token_count: u32) -> usize {
@@ -131,6 +135,7 @@ impl Default for OutputLengths {
             survival_curves: [[0.0; POINT_COUNT]; BUCKET_COUNT],
             tokens_until_refresh: 0.0,
             ends_until_refresh: 0.0,
+            is_learned: false,
         };
         lengths.refresh_estimates();
         lengths
@@ -201,6 +206,16 @@ impl OutputLengths {
         tokens
     }
 
+    /// Returns the length for which a deadline must leave time. Resumed requests have lost time, so their
+    /// predicted lengths would demand nearly empty batches.
+    pub fn predict_required_tokens(&self, request: &PlanRequest) -> u32 {
+        let limits = request.limits;
+        match self.is_learned && !request.is_resumed() {
+            true => self.predict_tail_tokens(limits, MAX_OVERRUN_PROBABILITY) as u32,
+            false => get_certain_tokens(limits),
+        }
+    }
+
     /// Returns the hazard and the length of each part of `tokens` that is in one bucket.
     fn iter_hazards(&self, tokens: Range<u32>) -> impl Iterator<Item = (f64, f64)> {
         split_by_bucket(tokens)
@@ -224,7 +239,13 @@ impl OutputLengths {
         };
         let min_weight = (MIN_HISTORY_WEIGHT / history_weight.max(1.0)).min(RETAINED_WEIGHT);
         for bucket in &mut self.buckets {
-            let own_weight = bucket.recent.compute_retained_weight();
+            // Where almost no answer has ended, only the prior predicts too many ends. Discounting would strengthen it.
+            let is_prior_too_high = bucket.previous_counts[0] < PRIOR_END_COUNT
+                && bucket.recent.observed_count < bucket.recent.predicted_count;
+            let own_weight = match is_prior_too_high {
+                true => RETAINED_WEIGHT,
+                false => bucket.recent.compute_retained_weight(),
+            };
             let weight = match bucket.recent.is_prediction_confirmed() {
                 true => own_weight,
                 false => own_weight.min(recent.compute_retained_weight()),
@@ -252,6 +273,7 @@ impl OutputLengths {
             (exposed_tokens + PRIOR_END_COUNT * PRIOR_MEAN_TOKENS) / (end_count + PRIOR_END_COUNT);
         self.tokens_until_refresh =
             (SEQUENCES_PER_REFRESH * mean_tokens).min(MAX_TOKENS_PER_REFRESH);
+        self.is_learned |= end_count >= SEQUENCES_PER_REFRESH;
         self.ends_until_refresh = end_count.clamp(MIN_ENDS_PER_REFRESH, SEQUENCES_PER_REFRESH);
         for bucket in &mut self.buckets {
             bucket.hazard = (bucket.end_count + PRIOR_END_COUNT)
@@ -351,6 +373,43 @@ mod tests {
             assert!(
                 pairs.all(|(survival, expected)| *survival > expected - 0.15),
                 "seed {seed}"
+            );
+        }
+    }
+
+    #[test]
+    fn at_most_about_a_tenth_of_the_answers_exceed_the_required_length() {
+        let distributions: [fn(f64) -> f64; 4] = [
+            |draw| -400.0 * draw.ln(),
+            |draw| 20.0 / draw,
+            |draw| 100.0 + 200.0 * draw,
+            |draw| {
+                if draw < 0.7 {
+                    30.0 * draw
+                } else {
+                    1500.0 * draw
+                }
+            },
+        ];
+        let request = PlanRequest {
+            limits: LIMITS,
+            ..PlanRequest::default()
+        };
+        for (index, compute_length) in distributions.into_iter().enumerate() {
+            let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+            let (mut lengths, mut overrun_count) = (OutputLengths::default(), 0);
+            assert_eq!(lengths.predict_required_tokens(&request), 1);
+            for _ in 0..10_000 {
+                let length = compute_length(random.random()).ceil() as u32;
+                let tokens = 0..length.min(LIMITS.max_tokens);
+                overrun_count += u32::from(
+                    lengths.is_learned && tokens.end > lengths.predict_required_tokens(&request),
+                );
+                lengths.record_tokens(LIMITS, tokens, length <= LIMITS.max_tokens);
+            }
+            assert!(
+                (300..1200).contains(&overrun_count),
+                "{index}: {overrun_count}"
             );
         }
     }

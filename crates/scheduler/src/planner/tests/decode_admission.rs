@@ -73,10 +73,10 @@ fn preemption_admits_only_what_fits_the_memory() {
 }
 
 #[test]
-fn later_requests_slow_a_batch_only_as_far_as_its_deadlines_or_their_share_allow() {
-    // The 2 s to spare cover 400 steps of 12 prompts. Another tenant may take half of the memory.
+fn later_requests_slow_a_batch_only_as_far_as_its_deadlines_allow() {
+    // The 2 s to spare cover 400 steps of 12 prompts.
     for (tenant, is_standby, expected) in
-        [(0, false, 10..=12), (0, true, 10..=12), (1, false, 20..=39)]
+        [(0, false, 10..=12), (0, true, 10..=12), (1, false, 10..=12)]
     {
         let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
         let mut request = create_cached_request(&mut harness, 0, 2000, 1000);
@@ -95,9 +95,18 @@ fn later_requests_slow_a_batch_only_as_far_as_its_deadlines_or_their_share_allow
 
 /// Returns 1+1 workers with one answer whose deadline allows a batch of 12 prompts of 100,000 tokens.
 fn start_tight_answer() -> Harness {
+    start_answer(1000, Duration::from_secs(14))
+}
+
+/// The same with a deadline that is too distant to go before other tenants and interrupted answers.
+fn start_long_tight_answer() -> Harness {
+    start_answer(5000, Duration::from_millis(62_200))
+}
+
+fn start_answer(output_tokens: u32, deadline: Duration) -> Harness {
     let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
-    let mut request = create_cached_request(&mut harness, 0, 2000, 1000);
-    request.deadline_after = Duration::from_secs(14);
+    let mut request = create_cached_request(&mut harness, 0, 2000, output_tokens);
+    request.deadline_after = deadline;
     harness.plan(&request).unwrap();
     harness
 }
@@ -111,7 +120,7 @@ fn start_uncertain_answer(harness: &mut Harness, min_tokens: u32, deadline: Dura
 }
 
 #[test]
-fn a_short_deadline_of_an_answer_that_may_end_early_refuses_no_other_request() {
+fn a_short_deadline_of_an_answer_that_may_end_early_refuses_nothing_before_lengths_are_learned() {
     for deadline in (2..40).map(|index| Duration::from_millis(250 * index)) {
         let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
         start_uncertain_answer(&mut harness, 0, deadline);
@@ -142,7 +151,7 @@ fn placement_avoids_a_worker_whose_answer_would_miss_its_predicted_length() {
 
 #[test]
 fn light_tenants_do_not_shrink_the_share_that_a_tight_deadline_leaves() {
-    let mut harness = start_tight_answer();
+    let mut harness = start_long_tight_answer();
     for tenant in 2..10 {
         let request = create_cached_request(&mut harness, tenant, 2000, 1000);
         harness.plan(&request).unwrap();
@@ -152,8 +161,8 @@ fn light_tenants_do_not_shrink_the_share_that_a_tight_deadline_leaves() {
 }
 
 #[test]
-fn interrupted_answers_do_not_yield_to_a_tight_deadline() {
-    let mut harness = start_tight_answer();
+fn interrupted_answers_do_not_yield_to_a_distant_tight_deadline() {
+    let mut harness = start_long_tight_answer();
     for index in 0..20 {
         let mut request = create_cached_request(&mut harness, 0, 100_000, 400);
         request.is_admitted = true;
@@ -299,4 +308,74 @@ fn a_tight_deadline_holds_if_later_answers_are_twice_as_long_as_predicted() {
     // With a mean of 1,000 tokens for the prior's 500, an answer shares 63% of the 1,000 steps.
     let mean_tokens = admitted.count() as f64 * 0.632 * 20_400.0;
     assert!(mean_tokens < 500_000.0, "{mean_tokens}");
+}
+
+#[test]
+fn an_interrupted_answer_yields_to_a_near_deadline_only_if_it_can_wait() {
+    for (deadline_seconds, expected) in [(112, 10..=12), (20, 20..=20)] {
+        let mut harness = start_tight_answer();
+        let planned = (0..20).filter(|_| {
+            let mut request = create_cached_request(&mut harness, 0, 100_000, 400);
+            (request.is_admitted, request.deadline_after) =
+                (true, Duration::from_secs(deadline_seconds));
+            harness.plan(&request).is_ok()
+        });
+        let count = planned.count();
+        assert!(expected.contains(&count), "{count} at {deadline_seconds} s");
+    }
+}
+
+#[test]
+fn tight_deadlines_are_refused_while_they_keep_another_tenant_from_its_share() {
+    for (tenant, expected) in [(0, None), (1, Some(RefusalReason::OverFairShare))] {
+        let mut harness = start_tight_answer();
+        let request = create_cached_request(&mut harness, tenant, 900_000, 1000);
+        assert_eq!(
+            harness.plan(&request).err(),
+            Some(RefusalReason::DecodeOverload)
+        );
+        let mut request = create_cached_request(&mut harness, 0, 2000, 200);
+        request.deadline_after = Duration::from_millis(3800);
+        assert_eq!(harness.plan(&request).err(), expected);
+    }
+}
+
+/// Returns 1+1 workers that have seen answers with a mean of 200 tokens, of which a tenth exceed 460.
+fn learn_lengths() -> Harness {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let mut rng = PlannerRng::seed_from_u64(1);
+    harness.planner.fleet.update_worker(0.0, 1, |_, lengths| {
+        for _ in 0..4000 {
+            let length = (-200.0 * rng.random::<f64>().ln()).ceil() as u32;
+            lengths.record_tokens(LIMITS, 0..length, true);
+        }
+    });
+    harness
+}
+
+#[test]
+fn a_deadline_protects_the_predicted_length_of_an_answer_that_may_end_early() {
+    for (deadline_seconds, expected) in [(7, 1..=20), (60, 38..=39)] {
+        let mut harness = learn_lengths();
+        start_uncertain_answer(&mut harness, 0, Duration::from_secs(deadline_seconds));
+        let count = count_admitted(&mut harness, |_| 0, 100_000);
+        assert!(expected.contains(&count), "{count} at {deadline_seconds} s");
+    }
+}
+
+#[test]
+fn only_an_idle_worker_takes_an_answer_that_is_likely_to_miss_its_deadline() {
+    for (is_idle, deadline_seconds, expected) in [
+        (true, 4, None),
+        (false, 4, Some(RefusalReason::DeadlineTooShort)),
+        (false, 7, None),
+    ] {
+        let mut harness = learn_lengths();
+        if !is_idle {
+            harness.plan_document(1, 2000).unwrap();
+        }
+        let mut request = harness.create_request(2, 2000);
+        request.deadline_after = Duration::from_secs(deadline_seconds);
+        assert_eq!(harness.plan(&request).err(), expected);
+    }
 }

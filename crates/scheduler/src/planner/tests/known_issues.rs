@@ -1,6 +1,6 @@
 //! Decisions that are still wrong. Each test asserts the right behavior, and is expected to fail.
 
-use super::decode_admission::{count_admitted, create_cached_request};
+use super::decode_admission::create_cached_request;
 use super::*;
 
 /// Known issue: a backlog of interrupted answers that takes over 8 s then yields to new requests.
@@ -22,38 +22,6 @@ fn a_large_backlog_of_interrupted_answers_goes_before_new_requests() {
     }
     assert!(backlog.len() < 20, "under 8 s of the backlog were planned");
     assert_eq!(backlog.len(), 0, "interrupted answers were deferred");
-}
-
-/// Known issue: another tenant's share of a decode worker goes before an admitted request's deadline.
-#[test]
-#[should_panic(expected = "the first answer misses its deadline")]
-fn another_tenant_does_not_slow_an_answer_past_its_deadline() {
-    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
-    let mut request = create_cached_request(&mut harness, 0, 2000, 1000);
-    request.deadline_after = Duration::from_secs(14);
-    harness.plan(&request).unwrap();
-    let count = count_admitted(&mut harness, |_| 1, 100_000);
-    assert!(count <= 39, "{count} prompts exceed the decode memory");
-    assert!(count <= 12, "the first answer misses its deadline");
-}
-
-/// Known issue: refusals protect only the tokens that an answer is certain to have.
-#[test]
-#[should_panic(expected = "at 7000 ms")]
-fn a_deadline_protects_the_predicted_length_of_an_answer_that_may_end_early() {
-    for (deadline_milliseconds, expected) in [(7000, 1..=20), (60_000, 38..=39)] {
-        let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
-        let mut request = create_cached_request(&mut harness, 0, 2000, 1000);
-        request.limits.ignore_eos = false;
-        request.deadline_after = Duration::from_millis(deadline_milliseconds);
-        harness.plan(&request).unwrap();
-        let count = count_admitted(&mut harness, |_| 0, 100_000);
-        assert!((1..=39).contains(&count), "{count} prompts were admitted");
-        assert!(
-            expected.contains(&count),
-            "{count} at {deadline_milliseconds} ms"
-        );
-    }
 }
 
 /// Known issue: the text of a refused estimate is never tokenized, so no prompt corrects its demand.

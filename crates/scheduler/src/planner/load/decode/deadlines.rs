@@ -1,10 +1,6 @@
 //! The limit that the deadlines of a batch's sequences put on its context, and so on its step time.
 
-use kvfleet_protocol::TenantId;
-
-use super::{
-    BookedSequence, DecodeLoad, SAFE_DEVIATIONS, STEP_TARGET_SHARE, Sequence, get_certain_tokens,
-};
+use super::{BookedSequence, DecodeLoad, SAFE_DEVIATIONS, STEP_TARGET_SHARE, Sequence};
 
 /// A sequence that is predicted to need this multiple of its remaining time fails with any further load.
 const MAX_RECOVERABLE_OVERRUN: f64 = 1.05;
@@ -14,8 +10,8 @@ const DEADLINE_DEVIATIONS: f64 = 2.0 * SAFE_DEVIATIONS;
 /// The length that an answer must reach by its deadline.
 #[derive(Clone, Copy)]
 pub enum AnswerLength {
-    /// The minimum that its limits guarantee.
-    Certain,
+    /// What admission requires: the minimum of its limits, or a length that few answers exceed.
+    Required,
     /// The mean of the fleet's answers within its limits. The actual length can be far shorter.
     Predicted,
 }
@@ -43,7 +39,7 @@ impl DecodeLoad {
             None => (0, booking.start_time.max(self.report_time)),
         };
         let required_tokens = match length {
-            AnswerLength::Certain => get_certain_tokens(booking.limits),
+            AnswerLength::Required => booking.required_tokens,
             AnswerLength::Predicted => sequence.final_tokens - booking.prompt_tokens,
         };
         let step_count = f64::from(required_tokens.saturating_sub(output_tokens));
@@ -59,7 +55,7 @@ impl DecodeLoad {
 
     /// Returns the lowest `max_tokens` that either length of `sequence` allows the batch.
     fn compute_sequence_limit(&self, sequence: &Sequence) -> f64 {
-        [AnswerLength::Certain, AnswerLength::Predicted]
+        [AnswerLength::Required, AnswerLength::Predicted]
             .into_iter()
             .filter_map(|length| Some(self.find_remaining_steps(sequence, length)?.max_tokens))
             .fold(f64::INFINITY, f64::min)
@@ -76,10 +72,10 @@ impl DecodeLoad {
         self.deadline_limit_tokens = self.deadline_limit_tokens.min(max_tokens);
     }
 
-    /// Returns the mean step time over the certain tokens of `new`, during which contexts grow and booked
+    /// Returns the mean step time over `output_tokens` of `new`, during which contexts grow and booked
     /// sequences start.
-    pub fn predict_mean_step_seconds(&self, new: &BookedSequence) -> f64 {
-        let step_count = f64::from(get_certain_tokens(new.limits).max(1));
+    pub fn predict_mean_step_seconds(&self, new: &BookedSequence, output_tokens: u32) -> f64 {
+        let step_count = f64::from(output_tokens.max(1));
         let mut tokens = f64::from(new.prompt_tokens) + step_count / 2.0;
         // The forecast keeps ended sequences until it is rebuilt.
         if self.get_sequence_count() > 0 {
@@ -90,13 +86,13 @@ impl DecodeLoad {
         self.predict_step_seconds(tokens)
     }
 
-    /// Returns the tenant of each sequence that would not reach `length` by its deadline if `new` ran for `run_steps`.
-    pub fn list_delayed_tenants(
+    /// Returns each sequence that would not reach `length` by its deadline if `new` ran for `run_steps`.
+    pub fn list_delayed_sequences(
         &self,
         new: &BookedSequence,
         run_steps: f64,
         length: AnswerLength,
-    ) -> Vec<TenantId> {
+    ) -> Vec<BookedSequence> {
         if self.deadline_limit_tokens >= self.get_capacity_tokens() {
             return Vec::new();
         }
@@ -121,7 +117,7 @@ impl DecodeLoad {
                 self.find_remaining_steps(sequence, length)
                     .is_some_and(is_delayed)
             })
-            .map(|sequence| sequence.booking.tenant)
+            .map(|sequence| sequence.booking)
             .collect()
     }
 }

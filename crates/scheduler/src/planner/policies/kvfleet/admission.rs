@@ -232,6 +232,7 @@ impl Admission {
             is_deferrable: has_share && relative_cost > NEGLIGIBLE_RELATIVE_COST,
             cost_class,
         };
+        self.stalled_budget.observe_fleet(context);
         self.record_request(context, class, demand.cost);
         if demand.has_extended_budget && has_share && self.would_displace_others(context, class) {
             return Err(RefusalReason::PrefillOverload);
@@ -405,6 +406,7 @@ impl Admission {
         context: &PlanContext,
         demand: &RequestDemand,
     ) -> Result<(), RefusalReason> {
+        self.stalled_budget.observe_fleet(context);
         let is_long = demand.cost[Resource::PrefillTime as usize] > context.delays.hop_seconds;
         match is_long
             && !self

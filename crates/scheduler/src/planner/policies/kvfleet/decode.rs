@@ -27,6 +27,9 @@ const LONGEST_PROMPT_RETENTION: f64 = 0.9995;
 
 /// A worker with over this share of its memory available takes a prompt that would wait for another's.
 const UNDERUSED_FREE_SHARE: f64 = 0.5;
+/// A deadline within this many first-token targets goes before other tenants' shares and before
+/// interrupted answers. A later one could keep them from its worker for hours.
+const NEAR_DEADLINE_TARGETS: f64 = 15.0;
 
 /// What a request needs from the decode pool.
 pub struct DecodeWork {
@@ -36,6 +39,8 @@ pub struct DecodeWork {
     pub step_count: f64,
     /// The output that it is unlikely to exceed.
     pub tail_tokens: f64,
+    /// The output for which its deadline must leave time.
+    pub required_tokens: u32,
 }
 
 impl DecodeWork {
@@ -47,8 +52,15 @@ impl DecodeWork {
         Self {
             token_steps: (f64::from(request.prompt_tokens) + step_count / 2.0) * step_count,
             step_count,
+            required_tokens: lengths.predict_required_tokens(request),
             tail_tokens: lengths.predict_tail_tokens(request.limits, TAIL_PROBABILITY),
         }
+    }
+
+    /// Returns the latest first token after which `required_tokens` meet the deadline.
+    pub fn get_first_token_limit(&self, context: &PlanContext, step_seconds: f64) -> f64 {
+        context.request.deadline_after.as_secs_f64()
+            - f64::from(self.required_tokens.saturating_sub(1)) * step_seconds
     }
 }
 
@@ -62,7 +74,7 @@ pub struct DecodeChoice {
     pub start_time: f64,
     /// The same, or beyond the budget if the worker would start it early and slow its batch.
     pub safe_start_time: f64,
-    /// At its start, or the mean over its certain tokens if that is longer and the deadline is tight.
+    /// At its start, or the mean over its required tokens if that is longer and the deadline is tight.
     pub step_seconds: f64,
     /// From the start to the first token.
     pub first_step_seconds: f64,
@@ -72,8 +84,10 @@ pub struct DecodeChoice {
     pub dominant_tenant: Option<TenantId>,
     /// It would slow the batch so much that an admitted sequence is predicted to miss its deadline.
     delays_others: bool,
-    /// The same for a sequence's certain tokens, and its tenant's share does not entitle it to that.
+    /// The same for a sequence's required tokens, and nothing entitles it to that.
     pub must_yield: bool,
+    /// It yields only to other tenants, although its own is within its share of the worker.
+    pub yields_share: bool,
     cost: f64,
 }
 
@@ -276,6 +290,7 @@ impl DecodePlacer {
             prompt_tokens: request.prompt_tokens,
             limits: request.limits,
             start_time: decode.predict_slot_time(block_time, lengths, SAFE_DEVIATIONS),
+            required_tokens: work.required_tokens,
             deadline_time: context.now + request.deadline_after.as_secs_f64(),
         };
         let predict_start_time = |preempted_tenant| {
@@ -305,16 +320,25 @@ impl DecodePlacer {
             start_time,
             ..sequence
         };
-        let list_delayed = |length| decode.list_delayed_tenants(&started, work.step_count, length);
-        // A predicted length affects placement but refuses nothing: a client that sets a short timeout
-        // often expects a short answer, and the fleet's mean length would then demand an empty batch.
-        let delayed_tenants = list_delayed(AnswerLength::Certain);
-        let is_delay_certain = !delayed_tenants.is_empty();
-        let delays_others = is_delay_certain || !list_delayed(AnswerLength::Predicted).is_empty();
-        // An admitted request has a deadline too, and would miss it by waiting.
-        let must_yield = !request.is_resumed()
-            && (delayed_tenants.contains(&request.tenant)
-                || is_delay_certain && is_over_memory_share(context, worker, &delayed_tenants));
+        let list_delayed =
+            |length| decode.list_delayed_sequences(&started, work.step_count, length);
+        let delayed = list_delayed(AnswerLength::Required);
+        let delays_others =
+            !delayed.is_empty() || !list_delayed(AnswerLength::Predicted).is_empty();
+        let delayed_tenants = Vec::from_iter(delayed.iter().map(|other| other.tenant));
+        let is_within_share = delayed.is_empty()
+            || !delayed_tenants.contains(&request.tenant)
+                && !is_over_memory_share(context, worker, &delayed_tenants);
+        let near_time = context.now + NEAR_DEADLINE_TARGETS * context.first_token_target;
+        let must_yield = !is_within_share && !request.is_resumed()
+            || delayed.iter().any(|other| {
+                // An interrupted answer yields only if it has the time to wait.
+                other.deadline_time <= near_time
+                    && (!request.is_resumed()
+                        || other.deadline_time
+                            + work.tail_tokens * decode.predict_full_step_seconds()
+                            < sequence.deadline_time)
+            });
         let capacity_tokens = decode.get_capacity_tokens();
         // A worker that its step time limits does not make a sequence wait for memory.
         if safe_start_time > block_time && capacity_tokens < decode.memory_tokens {
@@ -326,10 +350,11 @@ impl DecodePlacer {
             decode.predict_first_step_seconds(request.prompt_tokens, start_time, step_seconds);
         let misses_deadline = |step_seconds| {
             start_time + first_step_seconds - context.now
-                > context.get_first_token_limit(step_seconds)
+                > work.get_first_token_limit(context, step_seconds)
         };
         if misses_deadline(decode.predict_step_seconds(decode.memory_tokens)) {
-            step_seconds = step_seconds.max(decode.predict_mean_step_seconds(&started));
+            step_seconds =
+                step_seconds.max(decode.predict_mean_step_seconds(&started, work.required_tokens));
         }
         let is_infeasible = must_yield || misses_deadline(step_seconds);
         let decode_seconds = sequence.deadline_time - start_time;
@@ -347,6 +372,7 @@ impl DecodePlacer {
             dominant_tenant,
             delays_others,
             must_yield,
+            yields_share: must_yield && is_within_share,
             is_too_slow: overrun_share > 0.0,
             cost: prices.price_first_token(safe_start_time + first_step_seconds)
                 + self.price_memory(context, work, worker)

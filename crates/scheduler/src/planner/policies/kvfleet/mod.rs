@@ -49,6 +49,8 @@ pub struct KvfleetPolicy {
     history: PlanHistory,
     router: Router,
     decode_placer: DecodePlacer,
+    /// The last tenant that other tenants' deadlines kept from its share, and until when that counts.
+    yielding_tenant: Option<(TenantId, f64)>,
 }
 
 /// What one decision has found before it places the request.
@@ -256,6 +258,7 @@ impl KvfleetPolicy {
             history: PlanHistory::default(),
             router: Router::default(),
             decode_placer: DecodePlacer::default(),
+            yielding_tenant: None,
         }
     }
 
@@ -512,7 +515,10 @@ impl KvfleetPolicy {
         }
         let first_token_seconds = decode.start_time + decode.first_step_seconds - now;
         // In overload, a request that is likely to outlast its deadline yields to one that is not.
-        let is_too_slow = first_token_seconds > context.get_first_token_limit(decode.step_seconds)
+        let is_too_slow = first_token_seconds
+            > options
+                .work
+                .get_first_token_limit(context, decode.step_seconds)
             || decode.is_too_slow && self.admission.is_overloaded(now, Resource::DecodeMemory);
         // A client that sets a short timeout may expect a short answer, but cannot foresee slow transfers.
         // So each second that those add reserves one for the answer, up to the time of a long one.
@@ -527,8 +533,22 @@ impl KvfleetPolicy {
         // The budget's limit may be that of a faster worker, which has no room.
         let idle_limit_seconds =
             context.get_first_token_limit(context.predict_idle_step_seconds(decode.worker));
-        if work_seconds > limit_seconds {
+        let load = &context.fleet[decode.worker].decode;
+        let misses_deadline =
+            |step_seconds| work_seconds > options.work.get_first_token_limit(context, step_seconds);
+        // Admitted deadlines hold against other tenants, so shares are restored by admitting no more.
+        let withholds_share = (self.yielding_tenant)
+            .is_some_and(|(tenant, end_time)| tenant != request.tenant && now < end_time)
+            && misses_deadline(load.predict_step_seconds(load.get_capacity_tokens() / 2.0));
+        // The answer may be shorter than most, and on an idle worker it displaces nothing.
+        if work_seconds > limit_seconds
+            || !is_decode_idle
+                && misses_deadline(context.predict_idle_step_seconds(decode.worker))
+                && work_seconds <= idle_limit_seconds
+        {
             Err(RefusalReason::DeadlineTooShort)
+        } else if withholds_share {
+            Err(RefusalReason::OverFairShare)
         } else if is_too_slow && !is_decode_idle || work_seconds > idle_limit_seconds {
             Err(RefusalReason::DecodeOverload)
         } else {
@@ -599,6 +619,12 @@ impl KvfleetPolicy {
         let first_token_time = decode.start_time + decode.first_step_seconds;
         let predicted_seconds = first_token_time - context.now;
         explanation.predicted_first_token_seconds = predicted_seconds as f32;
+        if decode.yields_share {
+            self.yielding_tenant = Some((
+                context.request.tenant,
+                context.now + context.first_token_target,
+            ));
+        }
         let request = context.request;
         if let Some(bottleneck) = bottleneck.filter(|_| !context.is_stalled()) {
             if request.is_credited {
@@ -624,7 +650,15 @@ impl KvfleetPolicy {
             wait_seconds,
             workers,
         );
-        let slack_seconds = options.budget.get_slack_seconds(context, first_token_time);
+        let limit_seconds = options
+            .work
+            .get_first_token_limit(context, decode.step_seconds);
+        explanation.first_token_limit_seconds = Some(limit_seconds as f32);
+        let spare_seconds = (limit_seconds - context.margin_seconds - predicted_seconds).max(0.0);
+        let slack_seconds = options
+            .budget
+            .get_slack_seconds(context, first_token_time)
+            .min(spare_seconds);
         let times = [
             decode.start_time,
             compute_due_time(context, decode.start_time, slack_seconds),

@@ -1,7 +1,7 @@
 //! Divides a busy prefill pool between new requests and stalled ones, which have lost their workers.
 //! See journal/recovery-backlog.md.
 
-use kvfleet_protocol::RequestId;
+use kvfleet_protocol::{RequestId, Role};
 use rustc_hash::FxHashMap;
 
 use crate::planner::context::PlanContext;
@@ -41,6 +41,10 @@ pub struct StalledBudget {
     /// The first and the last time at which each urgent request has asked for the plan that it lacks.
     urgent_requests: FxHashMap<RequestId, (f64, f64)>,
     next_pruning_time: f64,
+    /// The most workers that the fleet has had recently, and when it last had them.
+    peak_workers: (f64, f64),
+    /// The fleet lacks some of those. It refuses new requests anyway, so the bucket would only prolong stalls.
+    is_degraded: bool,
 }
 
 impl StalledBudget {
@@ -53,6 +57,19 @@ impl StalledBudget {
             backlog_end_time: 0.0,
             urgent_requests: FxHashMap::default(),
             next_pruning_time: 0.0,
+            peak_workers: (0.0, 0.0),
+            is_degraded: false,
+        }
+    }
+
+    pub fn observe_fleet(&mut self, context: &PlanContext) {
+        let worker_count =
+            context.fleet.count_workers(Role::Prefill) + context.fleet.count_workers(Role::Decode);
+        let (peak_count, peak_time) = self.peak_workers;
+        self.is_degraded = worker_count < peak_count
+            && context.now - peak_time < 2.0 * MIN_SPARE_TARGETS * self.first_token_target;
+        if !self.is_degraded {
+            self.peak_workers = (worker_count, context.now);
         }
     }
 
@@ -101,7 +118,8 @@ impl StalledBudget {
     }
 
     pub fn has_balance(&self, now: f64) -> bool {
-        self.get_used_share(now) < BURST_SHARE && self.get_spent_seconds(now) < BURST_SECONDS
+        self.get_used_share(now) < BURST_SHARE
+            && (self.is_degraded || self.get_spent_seconds(now) < BURST_SECONDS)
     }
 
     fn get_spent_seconds(&self, now: f64) -> f64 {
@@ -114,7 +132,7 @@ impl StalledBudget {
             (BURST_SECONDS - self.get_spent_seconds(now)).clamp(0.0, pool_seconds);
         self.full_time = self.full_time.max(now)
             + covered_seconds / REFILL_SHARE
-            + (pool_seconds - covered_seconds) / SUSTAINED_SHARE;
+            + f64::from(!self.is_degraded) * (pool_seconds - covered_seconds) / SUSTAINED_SHARE;
     }
 
     /// Returns the share of the pool that new requests cannot have.
