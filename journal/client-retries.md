@@ -77,7 +77,7 @@ Both need repeating with at most four clusters.
 
 ## Fault seeds
 
-A quarter of the seeds retry: twice, 40 times, or 40 times at 100 ms. Seeds 0 to 399 passed, on a build that also had the unmerged
+A quarter of the seeds retry: twice, 40 times, or 40 times at 100 ms. Seeds 0 to 399 passed, on a build that also had the
 changes below. Seed 70 had missed the recovery check in an earlier trial with 40 forced retries, and was not traced.
 
 ## Stalls and the first-token budget
@@ -86,11 +86,11 @@ A scheduler cannot see how long a plan request waited for its own stall. With st
 requests were good on four seeds, and most others were late by under 0.15 s. A gateway now takes its longest recent wait out of the budget,
 which gives 99.5 to 99.7%.
 
-## Short deadlines: measured, not merged
+## Short deadlines
 
 1. A request's required length is the one that 10% of the answers exceed, once 32 have ended. Resumed requests keep their certain length.
    Admission refuses if it does not fit, unless the decode worker is idle, and later requests yield to it.
-2. Slack and lendable time use the first-token limit at the predicted step time. They use the idle one, so overtaking causes misses.
+2. Slack and lendable time use the first-token limit at the predicted step time. With the idle one, overtaking caused misses.
 3. A deadline within 15 TTFT targets holds against other tenants, and against interrupted answers that can wait. After a tenant within its
    share has yielded, other tenants' requests that need a batch under half full are refused for one target.
 

@@ -118,7 +118,7 @@ the dead gateway's 296 requests did not complete. Good input tokens were 90 to 9
 | With the bucket | 55 s | 16 s |
 | With 55% of prefill and no bucket | 24 s | 16 s |
 
-Not merged: ignore the bucket, and charge no overdraft, while the fleet has fewer workers than within the last minute. Such a fleet refuses
+Chosen: ignore the bucket, and charge no overdraft, while the fleet has fewer workers than within the last minute. Such a fleet refuses
 new requests anyway. It broke none of the frozen seeds in `outages.rs`.
 
 ## Requests that engines fail under
