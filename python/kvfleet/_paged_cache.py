@@ -3,11 +3,11 @@
 A page is one layer's part of a block. This module needs PyTorch, but no engine.
 """
 
-import itertools
 import math
 import queue
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from itertools import groupby, repeat
 from typing import Any
 
 import numpy as np
@@ -18,6 +18,10 @@ from kvfleet._threads import TransferExecutor, count_leading_successes, reset_af
 
 # The bytes of one block in host memory: arrays of shape (layer count, page bytes).
 BlockView = list[np.ndarray[Any, np.dtype[np.uint8]]]
+# A block's index in all tensors of a cache, or in each of them.
+BlockId = int | tuple[int, ...]
+# A tensor has no memory for a block with this index, so a load discards that part.
+ABSENT_ID = -1
 # Stores or fills the views of a transfer's blocks from an offset, and returns how many leading ones
 # succeeded. Calls for one transfer may run concurrently.
 MoveBlocks = Callable[[int, list[BlockView]], int]
@@ -50,6 +54,10 @@ def view_pages(
     )
 
 
+def is_complete(block_id: BlockId) -> bool:
+    return isinstance(block_id, int) or ABSENT_ID not in block_id
+
+
 class HostCache:
     """A cache in host memory, whose blocks are viewed in place. `tensors` come from `view_pages`."""
 
@@ -60,17 +68,30 @@ class HostCache:
     def record_event(self) -> None:
         """A forward pass on the CPU has ended when its call returns."""
 
-    def save_blocks(self, block_ids: list[int], _: None, store: MoveBlocks) -> int:
+    def save_blocks(
+        self, block_ids: Sequence[BlockId], _: None, store: MoveBlocks
+    ) -> int:
         return store(0, _view_blocks(self._tensors, block_ids))
 
-    def load_blocks(self, block_ids: list[int], _: None, fill: MoveBlocks) -> int:
-        views, valid_count = _view_blocks(self._tensors, block_ids), 0
+    def load_blocks(
+        self, block_ids: Sequence[BlockId], _: None, fill: MoveBlocks
+    ) -> int:
+        # Each absent part needs temporary memory.
+        batch_size = max(1, _BUFFER_COUNT * _BUFFER_BYTES // self.block_bytes)
+        if all(map(is_complete, block_ids)):
+            batch_size = len(block_ids)
+        valid_count = 0
         try:
-            valid_count = fill(0, views)
+            while ids := block_ids[valid_count : valid_count + batch_size]:
+                count = fill(valid_count, _view_blocks(self._tensors, ids))
+                valid_count += count
+                if count < len(ids):
+                    break
         finally:
             # Attention multiplies a block's unused positions by 0, so one NaN there spreads.
-            for array in itertools.chain.from_iterable(views[valid_count:]):
-                array.fill(0)
+            for block_id in block_ids[valid_count:]:
+                for array in _view_blocks(self._tensors, [block_id])[0]:
+                    array.fill(0)
         return valid_count
 
 
@@ -98,18 +119,22 @@ class GpuCache:
         return event
 
     def save_blocks(
-        self, block_ids: list[int], event: cuda.Event, store: MoveBlocks
+        self, block_ids: Sequence[BlockId], event: cuda.Event, store: MoveBlocks
     ) -> int:
-        def save_batch(buffer: _StagingBuffer, offset: int, ids: list[int]) -> int:
+        def save_batch(
+            buffer: _StagingBuffer, offset: int, ids: Sequence[BlockId]
+        ) -> int:
             buffer.gather_blocks(ids, event)
             return store(offset, buffer.views[: len(ids)])
 
         return self._saves.run_batches(block_ids, save_batch)
 
     def load_blocks(
-        self, block_ids: list[int], event: cuda.Event, fill: MoveBlocks
+        self, block_ids: Sequence[BlockId], event: cuda.Event, fill: MoveBlocks
     ) -> int:
-        def load_batch(buffer: _StagingBuffer, offset: int, ids: list[int]) -> int:
+        def load_batch(
+            buffer: _StagingBuffer, offset: int, ids: Sequence[BlockId]
+        ) -> int:
             valid_count = fill(offset, buffer.views[: len(ids)])
             buffer.scatter_blocks(ids[:valid_count], event)
             return valid_count
@@ -130,7 +155,10 @@ class _StagingBuffer:
         # A thread that waits for a blocking event sleeps instead of spinning.
         self._completion = cuda.Event(blocking=True)
         self._host_ids = torch.empty(
-            block_count, dtype=torch.int64, device="cpu", pin_memory=is_pinned
+            (len(tensors), block_count),
+            dtype=torch.int64,
+            device="cpu",
+            pin_memory=is_pinned,
         )
         self._device_ids = torch.empty_like(self._host_ids, device=device)
         # For each of `tensors`: the cache, its packed blocks on the GPU, and those in pinned memory.
@@ -143,33 +171,36 @@ class _StagingBuffer:
             [pinned.view(torch.uint8) for *_, pinned in self._parts], range(block_count)
         )
 
-    def gather_blocks(self, block_ids: list[int], event: cuda.Event) -> None:
+    def gather_blocks(self, block_ids: Sequence[BlockId], event: cuda.Event) -> None:
         """Copy blocks of the cache to the first `views`."""
         count = len(block_ids)
         with self._use_stream(block_ids, event) as ids:
-            for cache, packed, pinned in self._parts:
-                torch.index_select(cache, 0, ids, out=packed[:count])
+            for (cache, packed, pinned), part_ids in zip(self._parts, ids, strict=True):
+                torch.index_select(cache, 0, part_ids, out=packed[:count])
                 pinned[:count].copy_(packed[:count], non_blocking=True)
 
-    def scatter_blocks(self, block_ids: list[int], event: cuda.Event) -> None:
+    def scatter_blocks(self, block_ids: Sequence[BlockId], event: cuda.Event) -> None:
         """Copy the first `views` to blocks of the cache."""
         count = len(block_ids)
+        if count == 0:
+            return
         with self._use_stream(block_ids, event) as ids:
-            for cache, packed, pinned in self._parts:
-                packed[:count].copy_(pinned[:count], non_blocking=True)
-                cache.index_copy_(0, ids, packed[:count])
+            for index, (cache, packed, pinned) in enumerate(self._parts):
+                for run in _list_present_runs(self._host_ids[index, :count].tolist()):
+                    packed[run].copy_(pinned[run], non_blocking=True)
+                    cache.index_copy_(0, ids[index, run], packed[run])
 
     @contextmanager
     def _use_stream(
-        self, block_ids: list[int], event: cuda.Event
+        self, block_ids: Sequence[BlockId], event: cuda.Event
     ) -> Iterator[torch.Tensor]:
-        """Yield `block_ids` on the GPU. The body's work starts after `event`, and is awaited."""
-        self._host_ids.numpy()[: len(block_ids)] = block_ids
+        """Yield each tensor's indices on the GPU. The body's work starts after `event`, and is awaited."""
+        self._host_ids.numpy()[:, : len(block_ids)] = np.transpose(block_ids)
         # Tensors that an engine allocated in inference mode can be written only in that mode.
         with torch.inference_mode(), cuda.stream(self._stream):
             self._device_ids.copy_(self._host_ids, non_blocking=True)
             self._stream.wait_event(event)
-            yield self._device_ids[: len(block_ids)]
+            yield self._device_ids[:, : len(block_ids)]
             self._completion.record()
         self._completion.synchronize()
 
@@ -192,8 +223,8 @@ class _StagingBuffers:
 
     def run_batches(
         self,
-        block_ids: list[int],
-        move_batch: Callable[[_StagingBuffer, int, list[int]], int],
+        block_ids: Sequence[BlockId],
+        move_batch: Callable[[_StagingBuffer, int, Sequence[BlockId]], int],
     ) -> int:
         """Divide `block_ids` into batches that fit a buffer, and count the leading successes."""
         offsets = range(0, len(block_ids), self._buffer_blocks)
@@ -213,6 +244,15 @@ class _StagingBuffers:
         return sum(moved_counts[: count_leading_successes(results) + 1])
 
 
+def _list_present_runs(indices: list[int]) -> Iterator[slice]:
+    start = 0
+    for is_absent, run in groupby(indices, ABSENT_ID.__eq__):
+        stop = start + len(list(run))
+        if not is_absent:
+            yield slice(start, stop)
+        start = stop
+
+
 def _count_block_bytes(tensors: list[torch.Tensor]) -> int:
     return sum(tensor[0].numel() for tensor in tensors)
 
@@ -224,7 +264,17 @@ def _widen_elements(tensor: torch.Tensor) -> torch.Tensor:
 
 
 def _view_blocks(
-    tensors: list[torch.Tensor], block_ids: Sequence[int]
+    tensors: list[torch.Tensor], block_ids: Sequence[BlockId]
 ) -> list[BlockView]:
     arrays = [tensor.numpy() for tensor in tensors]
-    return [[array[block_id] for array in arrays] for block_id in block_ids]
+    return [
+        [
+            np.empty(array.shape[1:], np.uint8) if index == ABSENT_ID else array[index]
+            for array, index in zip(
+                arrays,
+                repeat(block_id) if isinstance(block_id, int) else block_id,
+                strict=False,
+            )
+        ]
+        for block_id in block_ids
+    ]

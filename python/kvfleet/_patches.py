@@ -61,6 +61,21 @@ class Patch(enum.Enum):
         "A priority preemption leaves uncomputed blocks in the prefix cache.",
         "vllm.v1.core.sched.scheduler.Scheduler._preempt_request",
     )
+    VLLM_WINDOW_FREES = (
+        _VLLM,
+        "A sliding window frees its blocks while a save may still read them.",
+        "vllm.v1.core.single_type_kv_cache_manager.SingleTypeKVCacheManager._remove_blocks_in_range",
+    )
+    VLLM_WINDOW_RESERVATIONS = (
+        _VLLM,
+        "A reservation counts the positions before a sliding window as blocks that its request has.",
+        "vllm.v1.core.single_type_kv_cache_manager.SingleTypeKVCacheManager.get_num_blocks_to_allocate",
+    )
+    VLLM_FAILED_LOADS = (
+        _VLLM,
+        "After a failed load, a request with sliding windows needs more blocks than its reservation.",
+        "vllm.v1.core.sched.scheduler.Scheduler._handle_blocked_waiting_request",
+    )
     VLLM_STEP_IDS = (
         _VLLM,
         "A deletion must cover the later beam steps and tool calls of a request.",
@@ -83,6 +98,11 @@ class Patch(enum.Enum):
         _VLLM,
         "The V1 model runner starts a continued answer without its tokens and its generator's offset.",
         "vllm.v1.worker.gpu_input_batch.CachedRequestState.__post_init__",
+    )
+    VLLM_LOCAL_HITS = (
+        _VLLM,
+        "With sliding windows, a hit in vLLM's own cache lacks blocks that the worker needs.",
+        "vllm.v1.core.kv_cache_manager.KVCacheManager.get_computed_blocks",
     )
     VLLM_STEP_FAILURES = (
         _VLLM,

@@ -5,11 +5,11 @@ is lost between the lookup and the read.
 """
 
 import os
+import time
 from concurrent import futures
 
 from kvfleet import _paged_cache
 from kvfleet.vllm import KvfleetPoolConnector
-from kvfleet.vllm.connector import view_cache
 from mock_cuda import MOCK_CUDA
 
 
@@ -20,13 +20,21 @@ class LossyConnector(KvfleetPoolConnector):
         return super().load_blocks(transfer, views)
 
 
+class SlowSavingConnector(LossyConnector):
+    """Reads each block after the engine has had time for further steps."""
+
+    def save_blocks(self, transfer, views):
+        time.sleep(0.3)
+        return super().save_blocks(transfer, views)
+
+
 class StagedConnector(LossyConnector):
     """Copies blocks one by one through staging buffers, as for a GPU."""
 
     def register_kv_caches(self, kv_caches):
         super().register_kv_caches(kv_caches)
         _paged_cache.cuda = MOCK_CUDA
-        tensors = view_cache(self._kv_cache_config, kv_caches)
+        tensors = self.geometry.view_cache(kv_caches)
         self.cache = _paged_cache.GpuCache(tensors, self.cache.block_bytes)
 
 

@@ -19,6 +19,7 @@ from kvfleet.vllm.lmcache import KvfleetLMCacheConnector
 from kvfleet.vllm.speculation import exclude_seeded_requests
 from kvfleet.vllm.steps import observe_steps
 from kvfleet.vllm.weights import observe_loads
+from kvfleet.vllm.windows import prevent_load_deadlocks
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from lmcache.v1.multiprocess import engine_context  # noqa: F401 (it marks an LMCache server)
 from patch_probe import find_patched_attributes
@@ -33,6 +34,9 @@ CONNECTOR = build_connector_config("KvfleetWorkerConnector")
 # These change single objects or a subclass, and not the engine's classes.
 LOCAL_PATCHES = {
     Patch.VLLM_RANK_CALLS,
+    Patch.VLLM_WINDOW_FREES,
+    Patch.VLLM_WINDOW_RESERVATIONS,
+    Patch.VLLM_LOCAL_HITS,
     Patch.VLLM_GRAMMAR_TOKENS,
     Patch.VLLM_DETOKENIZER,
     Patch.LMCACHE_TRACKERS,
@@ -111,6 +115,7 @@ def test_the_registry_lists_exactly_the_patched_attributes(
     observe_steps()
     observe_loads(SimpleNamespace(vllm_config=config))
     exclude_seeded_requests()
+    prevent_load_deadlocks(Mock(coordinator=Mock(single_type_managers=[])))
     executor = Mock(vllm_config=config, collective_rpc=Mock(return_value=[]))
     Executor.initialize_from_config(executor, [build_cache_config()])
     for role in KVConnectorRole:

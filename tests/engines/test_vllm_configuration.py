@@ -18,8 +18,9 @@ from kvfleet._patches import _ORIGINALS
 from kvfleet.vllm import KvfleetPoolConnector, KvfleetWorkerConnector
 from kvfleet.vllm import connector as connector_module
 from kvfleet.vllm.adapters import AdapterGuard, read_source
-from kvfleet.vllm.connector import StepTransfers, Transfer, view_cache
+from kvfleet.vllm.connector import StepTransfers, Transfer
 from kvfleet.vllm.fingerprint import compute_fingerprint
+from kvfleet.vllm.geometry import BlockGeometry
 from kvfleet.vllm.namespace import KeyNamespaces
 from transformers import Llama4TextConfig
 from vllm.config import KVTransferConfig, ModelConfig, VllmConfig, WeightTransferConfig
@@ -98,7 +99,9 @@ def test_a_layout_is_refused_or_copied_exactly(
     expected = torch.stack(layers)
     expected[:, [4, 0]] = expected[:, [1, 2]]
     cache = HostCache(
-        view_cache(cache_config, dict(zip(LAYER_NAMES, layers, strict=True)))
+        BlockGeometry(cache_config).view_cache(
+            dict(zip(LAYER_NAMES, layers, strict=True))
+        )
     )
     store = MemoryStore({})
     cache.save_blocks([1, 2], None, store.store_blocks)
@@ -119,6 +122,34 @@ def test_a_layout_is_refused_or_copied_exactly(
         (
             build_cache_config(specs.MLAAttentionSpec(**GEOMETRY, tokens_per_state=4)),
             "tokens_per_state=4",
+        ),
+        (
+            build_cache_config(
+                specs.ChunkedLocalAttentionSpec(**GEOMETRY, attention_chunk_size=32)
+            ),
+            "ChunkedLocalAttentionSpec",
+        ),
+        (
+            build_cache_config(
+                specs.SlidingWindowMLASpec(**GEOMETRY, sliding_window=32)
+            ),
+            "SlidingWindowMLASpec",
+        ),
+        (
+            specs.KVCacheConfig(
+                BLOCK_COUNT,
+                [],
+                [
+                    specs.KVCacheGroupSpec(["first"], FULL_ATTENTION),
+                    specs.KVCacheGroupSpec(
+                        ["second"],
+                        specs.MambaSpec(
+                            block_size=16, shapes=((4,),), dtypes=(torch.float32,)
+                        ),
+                    ),
+                ],
+            ),
+            "MambaSpec",
         ),
         (build_cache_config(hash_block_size=8), "--prefix-match-unit 8"),
     ],

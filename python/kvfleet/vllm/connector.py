@@ -2,16 +2,19 @@
 
 A forward pass over a block that failed to load computes wrong blocks, which no checksum detects.
 Every load is therefore asynchronous: vLLM neither runs the request nor shares its blocks until it
-has the load's result, and then recomputes from the first block that failed.
+has the load's result, and then recomputes from the first block that failed. With sliding windows it
+recomputes the whole load, because an earlier position has another window.
 """
 
 import threading
 import time
 from abc import abstractmethod
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Sequence
 from concurrent import futures
 from dataclasses import dataclass, field, replace
-from typing import Any
+from itertools import takewhile
+from typing import Any, cast
 
 import torch
 from vllm.config import VllmConfig
@@ -20,15 +23,25 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorHandshakeMetadata,
     KVConnectorMetadata,
     KVConnectorRole,
+    KVConnectorTransferResults,
+    SupportsHMA,
 )
 from vllm.logger import init_logger
-from vllm.v1.core.kv_cache_manager import KVCacheBlocks
+from vllm.v1.core.kv_cache_manager import KVCacheBlocks, KVCacheManager
 from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.kv_cache_interface import KVCacheConfig
+from vllm.v1.outputs import KVConnectorOutput
 from vllm.v1.request import Request
 
 from kvfleet import PoolError
-from kvfleet._paged_cache import BlockView, GpuCache, HostCache, MoveBlocks, view_pages
+from kvfleet._paged_cache import (
+    BlockId,
+    BlockView,
+    GpuCache,
+    HostCache,
+    MoveBlocks,
+    is_complete,
+)
 from kvfleet._threads import TransferExecutor, reset_affinity
 from kvfleet.vllm.delay import RequestDelayer
 from kvfleet.vllm.fingerprint import (
@@ -37,8 +50,15 @@ from kvfleet.vllm.fingerprint import (
     describe_platform,
     extend_weights_digest,
 )
+from kvfleet.vllm.geometry import BlockGeometry
 from kvfleet.vllm.support import require_supported
 from kvfleet.vllm.weights import get_weights_digest
+from kvfleet.vllm.windows import (
+    EndedSaves,
+    SaveProgress,
+    prevent_load_deadlocks,
+    retain_unsaved_blocks,
+)
 
 # vLLM configures only the loggers below its own.
 logger = init_logger("vllm.kvfleet")
@@ -57,7 +77,9 @@ class Transfer:
     # Names the request's blocks in the store.
     locator: Any
     first_index: int
-    block_ids: list[int]
+    block_ids: Sequence[BlockId]
+    # A rank reports the end of a save that has an id.
+    save_id: int | None = None
     # A rank sets this when a step needs the blocks of a running save.
     cancellation: threading.Event | None = None
 
@@ -100,11 +122,12 @@ class _RequestState:
     next_save_index: int
     has_loaded: bool = False
     has_saved: bool = False
+    saves: SaveProgress = field(default_factory=SaveProgress)
 
 
 @dataclass
 class _Load:
-    block_ids: list[int]
+    block_ids: Sequence[BlockId]
     loaded_count: futures.Future[int]
 
 
@@ -114,7 +137,7 @@ def create_executor(
     return TransferExecutor(name, thread_count, reset_affinity)
 
 
-class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
+class BlockConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
     """vLLM creates one instance in its scheduler and one in each rank."""
 
     def __init__(
@@ -125,9 +148,8 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
     ) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
         require_supported(vllm_config, kv_cache_config)
-        self.block_tokens: int = kv_cache_config.kv_cache_groups[
-            0
-        ].kv_cache_spec.block_size
+        self.geometry = BlockGeometry(kv_cache_config)
+        self.block_tokens = self.geometry.block_tokens
         self.fingerprint = ""
         self.weights_digest = get_weights_digest(vllm_config)
         self._states: dict[str, _RequestState] = {}
@@ -137,6 +159,7 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
         self._save_executor = create_executor("save")
         self._loads: dict[str, _Load] = {}
         self._saves: dict[str, list[futures.Future[None]]] = {}
+        self._unreported_saves: dict[tuple[str, int], futures.Future[None]] = {}
         self._finished_saver_ids: set[str] = set()
         self._has_last_save_failed = False
         self._has_last_load_failed = False
@@ -168,6 +191,14 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
     def requires_kv_delivery(self) -> bool:
         return False
 
+    def bind_kv_cache_manager(self, kv_cache_manager: KVCacheManager) -> None:
+        super().bind_kv_cache_manager(kv_cache_manager)
+        if self.geometry.has_windows:
+            prevent_load_deadlocks(kv_cache_manager)
+            retain_unsaved_blocks(
+                kv_cache_manager, self.block_tokens, self._get_save_progress
+            )
+
     def set_xfer_handshake_metadata(self, metadata: dict[int, RankLayout]) -> None:
         # vLLM calls this again after sleep mode, when the files may differ from the loaded weights.
         if self.fingerprint:
@@ -198,7 +229,10 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
         self._states[request.request_id] = _RequestState(
             request, request.num_preemptions, local_count, stored_count
         )
-        token_count = max(0, stored_count - local_count) * self.block_tokens
+        end_index = self.geometry.count_loadable_blocks(
+            stored_count, request.num_tokens
+        )
+        token_count = max(0, end_index - local_count) * self.block_tokens
         return token_count, token_count > 0
 
     def update_state_after_alloc(
@@ -218,10 +252,21 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
         for request_id, token_count in scheduler_output.num_scheduled_tokens.items():
             if state := self._get_state(request_id):
                 indices = self._take_blocks_to_save(state, token_count)
-                if indices:
+                if indices and (save := self._build_save(state, indices)):
                     state.has_saved = True
-                    step.saves.append(self._build_transfer(state.request, indices))
+                    step.saves.append(save)
         return step
+
+    def update_connector_output(self, connector_output: KVConnectorOutput) -> None:
+        if report := connector_output.kv_connector_worker_meta:
+            for (request_id, save_id), rank_count in report.rank_counts.items():
+                if progress := self._get_save_progress(request_id):
+                    progress.end_save(save_id, rank_count)
+
+    def has_pending_block_frees(self) -> bool:
+        """While this is true, a request that lacks memory waits instead of causing a preemption."""
+        states = filter(None, map(self._get_state, self._states))
+        return any(state.saves.is_delaying_free for state in states)
 
     def request_finished(
         self, request: Request, block_ids: list[int]
@@ -230,6 +275,15 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
         state = self._get_state(request.request_id)
         self._states.pop(request.request_id, None)
         return state is not None and state.has_saved, None
+
+    def request_finished_all_groups(
+        self, request: Request, block_ids: tuple[list[int], ...]
+    ) -> tuple[bool, dict[str, Any] | None]:
+        return self.request_finished(request, block_ids[0])
+
+    def _get_save_progress(self, request_id: str) -> SaveProgress | None:
+        state = self._get_state(request_id)
+        return state.saves if state else None
 
     def _get_state(self, request_id: str) -> _RequestState | None:
         """A reset of the cache preempts a request and resumes it within one step."""
@@ -251,30 +305,42 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
         token_count = min(
             request.num_computed_tokens + scheduled_token_count, request.num_tokens
         )
+        state.saves.complete_count = token_count // self.block_tokens
         indices = range(
-            max(start, savable.start),
-            min(token_count // self.block_tokens, savable.stop),
+            max(start, savable.start), min(state.saves.complete_count, savable.stop)
         )
         state.next_save_index = max(start, indices.stop)
         return indices
 
+    def _build_save(self, state: _RequestState, indices: range) -> Transfer | None:
+        save = self._build_transfer(state.request, indices)
+        if not self.geometry.has_windows:
+            return save
+        # A hit in vLLM's own cache has only the blocks of its last window.
+        save.block_ids = [*takewhile(is_complete, reversed(save.block_ids))][::-1]
+        if not save.block_ids:
+            return None
+        save.first_index = indices.stop - len(save.block_ids)
+        save.save_id = state.saves.start_save(save.first_index, len(self.rank_layouts))
+        return save
+
     def _build_transfer(self, request: Request, indices: range) -> Transfer:
-        (block_ids,) = self._kv_cache_manager.get_block_ids(request.request_id)
-        locator = self.build_locator(request, indices.stop)
+        tables = self._kv_cache_manager.get_block_ids(request.request_id)
         return Transfer(
             request.request_id,
-            locator,
+            self.build_locator(request, indices.stop),
             indices.start,
-            block_ids[indices.start : indices.stop],
+            self.geometry.select_blocks(tables, indices),
         )
 
     # A rank's instance.
 
     def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
-        tensors = view_cache(self._kv_cache_config, kv_caches)
+        tensors = self.geometry.view_cache(kv_caches)
         self.cache = HostCache(tensors) if tensors[0].is_cpu else GpuCache(tensors)
         self.rank: int = self._vllm_config.parallel_config.rank
         self._layout = describe_layout(self._vllm_config, kv_caches)
+        self._layout += self.geometry.describe_groups()
 
     def get_handshake_metadata(self) -> RankLayout:
         return RankLayout(self._layout, self.cache.block_bytes, describe_platform())
@@ -316,6 +382,21 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
             )
             save = self._save_executor.submit(self._run_save, transfer, event, deadline)
             self._saves.setdefault(transfer.request_id, []).append(save)
+            if transfer.save_id is not None:
+                self._unreported_saves[transfer.request_id, transfer.save_id] = save
+
+    def build_connector_worker_meta(self) -> EndedSaves | None:
+        keys = [key for key, save in self._unreported_saves.items() if save.done()]
+        for key in keys:
+            del self._unreported_saves[key]
+        return EndedSaves(Counter(keys)) if keys else None
+
+    def get_transfer_results(
+        self, finished_req_ids: set[str]
+    ) -> KVConnectorTransferResults:
+        results = super().get_transfer_results(finished_req_ids)
+        results.failed_recving = self._failed_load_ids
+        return results
 
     def get_finished(self, finished_req_ids: set[str]) -> tuple[set[str], set[str]]:
         self._finished_saver_ids |= finished_req_ids & self._saves.keys()
@@ -331,8 +412,14 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
             key for key, load in self._loads.items() if load.loaded_count.done()
         }
         self._invalid_block_ids: set[int] = set()
-        for load in map(self._loads.pop, loaded_ids):
-            self._invalid_block_ids.update(load.block_ids[load.loaded_count.result() :])
+        self._failed_load_ids: set[str] = set()
+        for request_id in loaded_ids:
+            load = self._loads.pop(request_id)
+            invalid_ids = load.block_ids[load.loaded_count.result() :]
+            if self.geometry.has_one_dense_table:
+                self._invalid_block_ids.update(cast(list[int], invalid_ids))
+            elif invalid_ids:
+                self._failed_load_ids.add(request_id)
         return saved_ids, loaded_ids
 
     def get_block_ids_with_load_errors(self) -> set[int]:
@@ -386,18 +473,3 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
     def shutdown(self) -> None:
         for executor in (self._load_executor, self._save_executor):
             executor.shutdown(cancel_futures=True)
-
-
-def view_cache(
-    config: KVCacheConfig, layers: dict[str, torch.Tensor]
-) -> list[torch.Tensor]:
-    return [
-        view_pages(
-            [layers[name] for name in placement.layers],
-            config.num_blocks,
-            config.kv_cache_groups[0].kv_cache_spec.page_size_bytes,
-            placement.block_stride,
-            placement.layer_stride,
-        )
-        for placement in config.kv_cache_tensors
-    ]

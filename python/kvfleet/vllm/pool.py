@@ -81,6 +81,9 @@ class KvfleetPoolConnector(BlockConnector):
         self._lookup_executor = create_executor("lookup")
         self._requests: dict[str, _PoolRequest] = {}
         self._epoch_binder = EpochBinder()
+        # vLLM hashes the smallest blocks of its groups. Each hash covers all earlier tokens.
+        hash_tokens: int = kv_cache_config.hash_block_size or self.block_tokens
+        self._hashes_per_block = self.block_tokens // hash_tokens
         if role == KVConnectorRole.WORKER:
             self._adapter_guard = AdapterGuard()
         else:
@@ -164,9 +167,8 @@ class KvfleetPoolConnector(BlockConnector):
 
     def _count_keyed_blocks(self, request: Request) -> int:
         token_count = count_identified_tokens(self._vllm_config, request)
-        return min(
-            token_count // self.block_tokens, len(request.block_hashes), MAX_KEYS
-        )
+        hashed_count = len(request.block_hashes) // self._hashes_per_block
+        return min(token_count // self.block_tokens, hashed_count, MAX_KEYS)
 
     def get_savable_blocks(self, request: Request) -> range:
         state = self._requests[request.request_id]
@@ -187,7 +189,10 @@ class KvfleetPoolConnector(BlockConnector):
             return None
         prefix = self.fingerprint + (self.weights_digest or "")
         prefix += self._namespaces.get_namespace(state.adapter)
-        hashes: list[bytes] = state.key_source.block_hashes[:block_count]
+        step = self._hashes_per_block
+        hashes: list[bytes] = state.key_source.block_hashes[
+            step - 1 : block_count * step : step
+        ]
         keys = [f"{prefix}:".encode() + first for first in hashes[:1]] + hashes[1:]
         return _Locator(keys, scope, state.adapter)
 

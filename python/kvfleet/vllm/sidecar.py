@@ -22,10 +22,12 @@ import numpy as np
 from vllm.config import VllmConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.sampling_params import SamplingParams
+from vllm.v1.core.kv_cache_manager import KVCacheManager
 from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.request import Request
 
 from kvfleet._paged_cache import BlockView
+from kvfleet._patches import Patch
 from kvfleet.vllm.connector import BlockConnector, Transfer, create_executor, logger
 from kvfleet.vllm.continuation import extend_model_runner, restore_answer
 from kvfleet.vllm.crashes import observe_crashes
@@ -121,6 +123,22 @@ class KvfleetWorkerConnector(BlockConnector):
             if vllm_config.speculative_config:
                 exclude_seeded_requests()
 
+    def bind_kv_cache_manager(self, kv_cache_manager: KVCacheManager) -> None:
+        super().bind_kv_cache_manager(kv_cache_manager)
+        if self.geometry.has_windows:
+            Patch.VLLM_LOCAL_HITS.install_on(kv_cache_manager, self._limit_local_hit)
+
+    def _limit_local_hit(
+        self, original: Any, request: Request, token_limit: int | None = None
+    ) -> Any:
+        """The worker waits for every savable block, and a hit has only those of its last window."""
+        if savable := self.get_savable_blocks(request):
+            token_limit = min(
+                savable.start * self.block_tokens,
+                request.num_tokens - 1 if token_limit is None else token_limit,
+            )
+        return original(request, token_limit)
+
     def on_new_request(self, request: Request) -> None:
         restore_answer(request, self._vllm_config)
         super().on_new_request(request)
@@ -179,8 +197,7 @@ class KvfleetWorkerConnector(BlockConnector):
             "block_tokens": self.block_tokens,
             "rank_count": len(self.rank_layouts),
             "rank_block_bytes": self.rank_layouts[0].block_bytes,
-            # vLLM reserves one block.
-            "block_count": self._kv_cache_config.num_blocks - 1,
+            "block_count": self.geometry.count_resident_blocks(self._vllm_config),
             "vocab_size": model.get_vocab_size(),
             "context_limit": model.max_model_len,
             "tokenizer": model.tokenizer,

@@ -47,6 +47,14 @@ def _create_config(original: Any, arguments: Any, *args: Any, **kwargs: Any) -> 
     config.model_config.kvfleet_settings_hashes = (
         file_hashes if config.model_config.model == arguments.model else None
     )
+    # The connectors have no groups for chunked attention or for windows of latent attention.
+    # With this setting, vLLM gives those layers the blocks of full attention.
+    if (
+        arguments.disable_hybrid_kv_cache_manager is None
+        and _select_classes(classes, {"BlockConnector"})
+        and (config.model_config.attention_chunk_size or config.model_config.use_mla)
+    ):
+        config.scheduler_config.disable_hybrid_kv_cache_manager = True
     # vLLM ignores the policies of a `MultiConnector`'s parts.
     if "connectors" in config.kv_transfer_config.kv_connector_extra_config:
         config.kv_transfer_config.kv_load_failure_policy = "recompute"

@@ -1,5 +1,6 @@
 """Refuses at start the engines whose blocks the connectors are not known to move correctly."""
 
+import math
 from collections.abc import Iterator
 
 from vllm.config import VllmConfig
@@ -7,7 +8,10 @@ from vllm.v1.kv_cache_interface import (
     FullAttentionSpec,
     KVCacheConfig,
     MLAAttentionSpec,
+    SlidingWindowSpec,
 )
+
+from kvfleet.vllm.geometry import get_layer_specs
 
 # In these, one layer's part of a block is contiguous. LHBNC and BHLNC divide it by head.
 _LAYOUTS = ("LBHNC", "LBNHC", "BLHNC", "BLNHC")
@@ -45,23 +49,30 @@ def _list_cache_conflicts(cache: KVCacheConfig) -> Iterator[str]:
             f"the KV cache layout {cache.kv_cache_layout} (set VLLM_KV_CACHE_LAYOUT to one of "
             f"{', '.join(_LAYOUTS)})"
         )
-    specs = [group.kv_cache_spec for group in cache.kv_cache_groups]
-    # Subclasses differ in what a block holds. RSWASpec, for one, frees blocks of a running request.
-    if [type(spec) for spec in specs] not in ([FullAttentionSpec], [MLAAttentionSpec]):
+    specs = get_layer_specs(cache).values()
+    # Subclasses differ in what a block holds, and in which blocks a request needs.
+    types = {type(spec) for spec in specs}
+    is_latent = types == {MLAAttentionSpec} and len(cache.kv_cache_tensors) == 1
+    if not (is_latent or types and types <= {FullAttentionSpec, SlidingWindowSpec}):
         yield (
-            f"the KV cache groups {[type(spec).__name__ for spec in specs]} (it needs one "
-            "FullAttentionSpec or one MLAAttentionSpec)"
+            f"the KV cache kinds {sorted(kind.__name__ for kind in types)} (it needs "
+            "FullAttentionSpec and SlidingWindowSpec, or equal layers of MLAAttentionSpec)"
         )
         return
-    (spec,) = specs
-    if spec.non_causal:
+    if any(getattr(spec, "non_causal", False) for spec in specs):
         yield "non-causal attention, where a block depends on later tokens"
-    if spec.tokens_per_state != 1:
-        yield f"a KV cache with tokens_per_state={spec.tokens_per_state}"
-    if cache.hash_block_size not in (None, spec.block_size):
+    for token_count in {spec.tokens_per_state for spec in specs} - {1}:
+        yield f"a KV cache with tokens_per_state={token_count}"
+    if any(
+        group.host_resident or not group.enable_kv_transfer
+        for group in cache.kv_cache_groups
+    ):
+        yield "a KV cache group in host memory, or one that vLLM excludes from transfers"
+    block_tokens = math.gcd(*(spec.block_size for spec in specs))
+    if cache.hash_block_size not in (None, block_tokens):
         yield (
             f"--prefix-match-unit {cache.hash_block_size} with blocks of "
-            f"{spec.block_size} tokens"
+            f"{block_tokens} tokens"
         )
 
 
