@@ -106,6 +106,7 @@ the code of their time, and [the docs](../docs/architecture.md) describe the pre
 - [vllm-prefill](vllm-prefill.md): Sending a prompt in chunks left the engine idle. It is sent once.
 - [first-token-on-vllm](first-token-on-vllm.md): A first token's time depends on the prompt's tail and on a busy engine. The prediction is still about 21% off.
 - [capacity-on-vllm](capacity-on-vllm.md): The pool beats a cache-aware router only when the engines' own caches are too small.
+- [hybrid-attention](hybrid-attention.md): A block holds every layer, and a sliding window must not free what a save has yet to read.
 - [gpu-copies](gpu-copies.md): Copies must leave the model's thread, and saves are skipped only while the pool fails.
 
 ## Workloads and measurement

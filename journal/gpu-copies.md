@@ -5,7 +5,7 @@ memory for a whole transfer at once. It also dropped saves without a message onc
 
 No GPU was available, so the options below were compared by reasoning, and the buffer sizes are not tuned.
 `benchmarks/engines/gpu_copy.py` is the measurement to run. It covers the pages of Llama 3 and those of
-DeepSeek-V3's latent attention. A second attempt to get a GPU failed too, so the script itself has never run.
+DeepSeek-V3's latent attention. Three later attempts to get a GPU failed too ("no device machine could be started right now"), so the script itself has never run.
 
 | Option | Assessment |
 | --- | --- |
