@@ -41,6 +41,7 @@ the code of their time, and [the docs](../docs/architecture.md) describe the pre
 
 - [request-state-machine](request-state-machine.md): One state machine gives each request one outcome, whichever node fails.
 - [seeded-faults](seeded-faults.md): The check of recovery found more bugs than the checks of safety.
+- [rate-limits](rate-limits.md): A replicated ledger lets each gateway refuse alone, and output needs a prediction that follows the answer.
 - [recovery-backlog](recovery-backlog.md): Requests that lost their workers need a limited share of prefill, or new ones are refused long after a fault.
 - [recovery-under-partitions](recovery-under-partitions.md): An admitted request should wait for a partition to heal instead of failing or joining a long queue.
 - [resume-latency](resume-latency.md): A moved stream stalls for detection and for its prompt's blocks, not for decode memory.

@@ -38,9 +38,11 @@ class Cluster:
 
 
 @contextmanager
-def start_cluster(state_directory: Path, *extra_flags: str) -> Iterator[Cluster]:
-    flags = ["--prefill", "1", "--decode", "1", "--schedulers", "1", "--port", "0"]
-    flags += extra_flags
+def start_cluster(
+    state_directory: Path, *extra_flags: str, scheduler_count: int = 1
+) -> Iterator[Cluster]:
+    flags = ["--prefill", "1", "--decode", "1", "--port", "0", *extra_flags]
+    flags += ["--schedulers", str(scheduler_count)]
     manifest_path = state_directory / "cluster.json"
     with subprocess.Popen([BINARY, "up", *flags, "--state-dir", state_directory]) as up:
         try:

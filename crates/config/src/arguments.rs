@@ -198,10 +198,16 @@ fn apply_assignment(config: &Config, assignment: &str) -> anyhow::Result<Config>
     let mut document = toml::Table::try_from(config)?;
     let table = document
         .get_mut(section)
-        .and_then(toml::Value::as_table_mut);
-    table
-        .context("unknown section")?
-        .insert(key.to_owned(), value);
+        .and_then(toml::Value::as_table_mut)
+        .context("unknown section")?;
+    match key.rsplit_once('.').filter(|_| section == "tenants") {
+        Some((tenant, key)) => {
+            let settings = table.entry(tenant).or_insert(toml::Table::new().into());
+            let settings = settings.as_table_mut().context(EXPECTED_FORM)?;
+            settings.insert(key.to_owned(), value)
+        }
+        None => table.insert(key.to_owned(), value),
+    };
     (document.try_into()).map_err(|error| anyhow!(describe_error(error)))
 }
 

@@ -14,8 +14,11 @@ mod roles;
 mod scheduler;
 mod secrets;
 mod security;
+mod tenants;
 mod transport;
 mod worker;
+
+use std::collections::BTreeMap;
 
 use kvfleet_model::{HardwareProfile, ModelConfig};
 use serde::{Deserialize, Serialize};
@@ -32,6 +35,7 @@ pub use roles::*;
 pub use scheduler::*;
 pub use secrets::find_secret_names;
 pub use security::*;
+pub use tenants::*;
 pub use transport::*;
 pub use worker::*;
 
@@ -51,6 +55,8 @@ pub struct Config {
     pub worker: WorkerConfig,
     pub transport: TransportConfig,
     pub security: SecurityConfig,
+    /// By the name that `security.api_keys` gives the tenant.
+    pub tenants: BTreeMap<String, TenantConfig>,
 }
 
 /// Returns an error that names `key`, its `value` and the `requirement` unless `is_valid`.

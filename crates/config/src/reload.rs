@@ -106,6 +106,7 @@ fn check_security_mode(old: &Config, new: &Config) -> Result<()> {
 fn find_ignored_keys(initial: &Config, new: &Config) -> Result<Vec<String>> {
     let mut new = new.clone();
     new.security = initial.security.clone();
+    new.tenants = initial.tenants.clone();
     new.scheduler.addresses = initial.scheduler.addresses.clone();
     let [old, new] = [toml::Table::try_from(initial)?, toml::Table::try_from(new)?];
     let mut keys = Vec::new();

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::path::Path;
 
-use kvfleet_config::Config;
+use kvfleet_config::{Config, TenantConfig};
 
 const MARKER: &str = "<!-- The rest is generated from the doc comments in crates/config. -->\n";
 
@@ -31,7 +31,8 @@ fn read_documented_keys(source: &str) -> Vec<(String, String)> {
 }
 
 fn render_tables(crate_directory: &Path) -> String {
-    let defaults: toml::Table = Config::default().to_toml().unwrap().parse().unwrap();
+    let mut defaults: toml::Table = Config::default().to_toml().unwrap().parse().unwrap();
+    defaults["tenants"] = toml::Value::try_from(TenantConfig::default()).unwrap();
     let mut text = String::new();
     for (section, values) in &defaults {
         let path = match section.as_str() {
@@ -47,9 +48,10 @@ fn render_tables(crate_directory: &Path) -> String {
                 "{section}.{key} is undocumented"
             );
         }
+        let suffix = if section == "tenants" { ".NAME" } else { "" };
         writeln!(
             text,
-            "\n## `[{section}]`\n\n| Key | Default | Meaning |\n| --- | --- | --- |"
+            "\n## `[{section}{suffix}]`\n\n| Key | Default | Meaning |\n| --- | --- | --- |"
         )
         .unwrap();
         for (key, comment) in keys {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use kvfleet_config::{ApiKey, Reloader, SecurityConfig};
-use kvfleet_transport::load_https_config;
+use kvfleet_config::{ApiKey, Config, Reloader, SecurityConfig};
+use kvfleet_transport::{authenticate_key, load_https_config};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
@@ -42,4 +42,15 @@ pub(crate) fn watch_credentials(
         Ok(Box::new(move || drop(sender.send_replace(credentials))))
     })?;
     Ok(receiver)
+}
+
+/// It is no error, since that would reject the reload that revokes a tenant's last key.
+pub(crate) fn warn_of_unknown_tenants(config: &Config) {
+    let api_keys = &config.security.api_keys;
+    let keyless_tenant = authenticate_key(api_keys, None).map(|(tenant, _)| tenant);
+    for tenant in config.tenants.keys() {
+        if keyless_tenant != Some(tenant) && !api_keys.iter().any(|key| key.tenant == *tenant) {
+            tracing::warn!(tenant, "[tenants] names a tenant that has no API key");
+        }
+    }
 }

@@ -1,11 +1,12 @@
 //! Runs the request state machine on the control network, and connects it to the HTTP tasks.
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
-use kvfleet_config::Config;
+use kvfleet_config::{Config, Reloader, TenantConfig};
 use kvfleet_protocol::{
     AttachCondition, Clock, DeletionRequest, DeploymentId, FinishReason, LeaseMessage, LeaseTerms,
     Message, NetworkCommand, NetworkEvent, NodeId, OutputLimits, Prompt, RequestId, StreamKey,
@@ -17,13 +18,14 @@ use slab::Slab;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::answer::{AnswerText, Completion, DeltaQueue};
+use crate::credentials::warn_of_unknown_tenants;
 use crate::error::ApiError;
 use crate::mailbox::MailboxAddress;
 use crate::models::{ModelCatalog, ModelDiscovery, Tokenizers};
 use crate::monitoring::{GatewayStatus, REPORT_INTERVAL, Reporter};
 use crate::requests::{
-    CachedPrefix, DeletedScopes, DeletionOutcome, Failure, LeaseTask, Output, RequestEvent,
-    RequestManager, Submission,
+    CachedPrefix, DeletedScopes, DeletionOutcome, Failure, LeaseTask, Output, RateStatus,
+    RequestEvent, RequestManager, Submission,
 };
 
 /// The most inputs of one kind that are handled before the other kinds get a turn.
@@ -44,6 +46,8 @@ pub(crate) struct Progress {
     pub fencing_token: Option<u64>,
     /// The fencing token of the last claim of a background response.
     pub claimed_token: u32,
+    /// The tenant's limits at the admission or the refusal.
+    pub rate_statuses: Option<Box<[RateStatus]>>,
     pub first_token_at: Option<Timestamp>,
     pub tokens: Vec<u32>,
     pub outcome: Option<Outcome>,
@@ -125,6 +129,7 @@ enum Command {
         Option<Arc<DeltaQueue>>,
     ),
     Cancel(RequestId),
+    SetRateLimits(BTreeMap<String, TenantConfig>),
     Delete(TenantId, DeletionRequest, oneshot::Sender<DeletionOutcome>),
 }
 
@@ -139,6 +144,20 @@ pub(crate) struct Submitter {
 }
 
 impl Submitter {
+    /// Makes the rate limits follow each reloaded configuration.
+    pub fn add_reload_hook(&self, reloader: &Reloader) -> anyhow::Result<()> {
+        // A strong sender would keep the driver from ending.
+        let commands = self.commands.downgrade();
+        reloader.add_hook(move |config| {
+            warn_of_unknown_tenants(config);
+            let command = Command::SetRateLimits(config.tenants.clone());
+            let commands = commands.upgrade();
+            Ok(Box::new(move || {
+                _ = commands.map(|commands| commands.send(command).is_ok())
+            }))
+        })
+    }
+
     pub async fn request_deletion(
         &self,
         tenant: TenantId,
@@ -456,6 +475,7 @@ impl Driver {
         ));
         let (sender, commands) = mpsc::unbounded_channel();
         let clock = Clock::start();
+        warn_of_unknown_tenants(config);
         let manager = RequestManager::new(config, rand::random());
         (
             Self {
@@ -646,6 +666,7 @@ impl Driver {
             Command::RevokeStream(stream, duration) => {
                 self.manager.revoke_stream(now, stream, duration)
             }
+            Command::SetRateLimits(tenants) => self.manager.set_rate_limits(&tenants),
             Command::Cancel(id) => self.manager.cancel(now, id),
             Command::Delete(tenant, request, sender) => {
                 let id = self.deletions.insert(sender) as u64;
@@ -679,7 +700,13 @@ impl Driver {
                     event,
                     received_tokens,
                     cached_tokens,
+                    rate_statuses,
                 } => {
+                    if rate_statuses.is_some()
+                        && let Destination::Progress(progress) = &context.destination
+                    {
+                        progress.lock().rate_statuses = rate_statuses;
+                    }
                     if context.deliver_event(now, id, event, received_tokens, cached_tokens) {
                         self.manager.complete_early(now, id);
                     }

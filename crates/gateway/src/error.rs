@@ -126,7 +126,13 @@ impl From<Refusal> for ApiError {
             ),
         };
         let code = refusal.as_str();
-        let message = format!("the request was refused: {cause} ({code})");
+        let message = match refusal {
+            Refusal::RateLimit(kind) => format!(
+                "the request was refused: it needs more than remains of the tenant's {} ({code})",
+                kind.as_str()
+            ),
+            _ => format!("the request was refused: {cause} ({code})"),
+        };
         Self {
             status,
             kind: ErrorKind::Refused(None),

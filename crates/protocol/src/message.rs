@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AbortReason, AdmissionCredit, AnswerDeltas, AttemptId, DeletionMessage, DeploymentState,
     DescriptionPart, GatewayReport, HandoverMessage, LeaseMessage, LookupMessage, MembershipUpdate,
-    NodeId, Plan, PlanReply, PlanRequest, PoolOrder, RejectionReason, Reservation, RoleAuthority,
-    RoleProposal, SchedulerHeartbeat, TokenBatch, TrafficRules, TrafficSummary, WorkerReport,
+    NodeId, Plan, PlanReply, PlanRequest, PoolOrder, RateUpdate, RejectionReason, Reservation,
+    RoleAuthority, RoleProposal, SchedulerHeartbeat, TokenBatch, TrafficRules, TrafficSummary,
+    WorkerReport,
 };
 
 /// The blocks of a snapshot that the first report of a stream carries.
@@ -52,6 +53,8 @@ pub enum Message {
     Lookup(Box<LookupMessage>),
     /// The same. Gateways relay the newest rules between the schedulers.
     TrafficRules(Box<TrafficRules>),
+    /// The same. Schedulers relay what is new to them to the gateways.
+    RateUpdates(Arc<[RateUpdate]>),
 
     // Gateway to worker.
     Reserve(Box<Reservation>),

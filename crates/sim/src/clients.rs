@@ -25,6 +25,7 @@ use crate::cache_policies::CachePolicies;
 use crate::domain_router::DomainRouter;
 use crate::event::ClientInput;
 use crate::pipeline::{AnswerChecker, Arrivals, EndedRequest};
+use crate::rate_limits::RateChecker;
 use crate::streams::Streams;
 use crate::topology::NodeIndex;
 use crate::{PlantedBug, Scenario};
@@ -86,6 +87,8 @@ struct Client {
     /// The plan of the latest attempt.
     plan: Option<Arc<Plan>>,
     lease: Option<LeaseTerms>,
+    /// The request that began the answer.
+    first_id: RequestId,
     /// The tokens of the attempt's stream that the client already has, until an attachment repeats them.
     replayed_count: usize,
     /// The tokenizing time, limits and timeout of a prompt that waits for the choice of its version.
@@ -104,6 +107,8 @@ pub(crate) struct Clients {
     completed_requests: Vec<RequestId>,
     pub cache_policies: CachePolicies,
     pub streams: Streams,
+    /// Present if the first tenant has rate limits.
+    pub rate_checker: Option<RateChecker>,
     cache_hints: HintChecker,
     clients: Slab<Client>,
     /// By slot: the request that is open on a gateway. It is apart from `clients` so that it stays
@@ -152,6 +157,7 @@ impl Clients {
             completed_requests: Vec::new(),
             cache_policies: CachePolicies::new(plan.seed, plan.model.block_tokens),
             streams: Streams::default(),
+            rate_checker: RateChecker::new(scenario.config.tenants.get(&plan.tenants[0].name)),
             cache_hints: HintChecker::new(plan.seed),
             clients: Slab::new(),
             request_ids: Vec::new(),
@@ -392,6 +398,23 @@ impl Clients {
         !matches!(event, RequestEvent::Tokens([]))
     }
 
+    #[inline]
+    pub fn check_rate_limits(
+        &mut self,
+        now: Timestamp,
+        id: RequestId,
+        event: &RequestEvent,
+        output_tokens: usize,
+    ) {
+        if let Some(checker) = &mut self.rate_checker
+            && self.request_ids[get_slot(id)] == Some(id)
+        {
+            let prompt_tokens = self.clients[get_slot(id)].record.prompt_tokens;
+            let token_counts = [prompt_tokens.into(), output_tokens as u64];
+            checker.record_event(now - self.origin, id, event, token_counts);
+        }
+    }
+
     pub fn check_start(&mut self, id: RequestId) {
         if self.streams.is_superseded(id) {
             let describe = || {
@@ -590,6 +613,7 @@ impl Clients {
             is_scored,
             plan: None,
             lease: None,
+            first_id: RequestId(0),
             replayed_count: 0,
             pending_prompt: None,
             opened_at: now,
@@ -629,6 +653,16 @@ impl Clients {
         self.serial_number += 1;
         let id = RequestId(self.serial_number << SLOT_BITS | slot as u64);
         (self.request_ids[slot], client.plan, client.pending_prompt) = (Some(id), None, None);
+        if let Some(checker) = &mut self.rate_checker
+            && client.record.tenant_index == 0
+        {
+            if attempt.is_attaching {
+                checker.record_attachment(id, client.first_id);
+            } else {
+                client.first_id = id;
+                checker.record_submission(id);
+            }
+        }
         client.state.handle_sent(now);
         client.record.record_sent(now - self.origin);
         let (continued_tokens, replayed_tokens) =
@@ -651,6 +685,7 @@ impl Clients {
         let tenant = &self.plan.tenants[usize::from(client.record.tenant_index)];
         let submission = Box::new(Submission {
             id,
+            choice_index: 0,
             arrived_at: now,
             deployment: version.deployment,
             block_tokens: version.block_tokens,

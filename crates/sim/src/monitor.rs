@@ -127,7 +127,16 @@ impl<E: PayloadMode> Simulation<E> {
             });
         }
         let shard_violations = self.shards.into_iter().flat_map(|shard| shard.violations.0);
-        for (kind, summary) in shard_violations.chain(clients.violations.0) {
+        let (rate_violations, rate_figures) = (clients.rate_checker)
+            .map(|checker| {
+                checker.finish_check(&self.setup.scenario, self.setup.plan.scored_time.end)
+            })
+            .unwrap_or_default();
+        figures.extend(rate_figures);
+        for (kind, summary) in shard_violations
+            .chain(clients.violations.0)
+            .chain(rate_violations.0)
+        {
             let total = violations.0.entry(kind).or_default();
             total.count += summary.count;
             total.examples.extend(summary.examples);

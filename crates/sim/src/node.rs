@@ -346,6 +346,9 @@ impl<E: PayloadMode> Shard<E> {
         input: Input<E::Payload>,
     ) {
         let now = self.now;
+        if (self.setup.scenario.rate_limits_end).is_some_and(|end| now - self.setup.origin >= end) {
+            gateway.set_rate_limits(&BTreeMap::new());
+        }
         match input {
             Input::Network(event) => {
                 self.frame_count += u64::from(
@@ -402,8 +405,18 @@ impl<E: PayloadMode> Shard<E> {
         self.set_gateway_status(node, status);
         while let Some(output) = gateway.poll_output() {
             match output {
-                Output::Request { id, event, .. } => match &mut self.clients {
-                    Some(clients) => clients.handle_request_event(now, id, event),
+                Output::Network(NetworkCommand::Send(_, Message::RateUpdates(_)))
+                    if self.setup.scenario.planted_bug == Some(PlantedBug::DropRateUpdates) => {}
+                Output::Request {
+                    id,
+                    event,
+                    received_tokens,
+                    ..
+                } => match &mut self.clients {
+                    Some(clients) => {
+                        clients.check_rate_limits(now, id, &event, received_tokens.len());
+                        clients.handle_request_event(now, id, event)
+                    }
                     None => self.responses[id.0 as usize].record_event(&event),
                 },
                 Output::Network(NetworkCommand::Send(peer, Message::Reserve(reservation))) => {

@@ -48,6 +48,8 @@ pub struct Scenario {
     pub has_cache_hints: bool,
     /// A miss of a granted prefix is a violation. Worker faults and slow links cause such misses.
     pub requires_granted_hits: bool,
+    /// At this time of the run, the gateways reload a configuration without rate limits.
+    pub rate_limits_end: Option<Duration>,
     pub planted_bug: Option<PlantedBug>,
     /// The threads that run the nodes. It changes the speed, never the history.
     pub thread_count: usize,
@@ -73,6 +75,8 @@ pub enum PlantedBug {
     DropCachePolicy,
     /// Clients take a lifetime as granted without asking for it.
     DropLifetime,
+    /// Breaks rate limits: a gateway tells no other node of its charges.
+    DropRateUpdates,
     /// Breaks deletion: a disk reports an erasure that it has not executed.
     SkipErasure,
     /// Breaks deletion: a worker that starts after a torn write does not scrub its slots.
@@ -117,6 +121,7 @@ impl Scenario {
             has_stream_leases: false,
             has_cache_hints: false,
             requires_granted_hits: false,
+            rate_limits_end: None,
             planted_bug: None,
             thread_count: 1,
         }
@@ -168,6 +173,9 @@ impl fmt::Display for Scenario {
             "shares: stragglers {}, estimates {}, disconnects {}; burst of {}",
             self.straggler_share, self.estimate_share, self.disconnect_share, self.workload.burst
         )?;
+        if !self.config.tenants.is_empty() {
+            writeln!(formatter, "{:?}", self.config.tenants)?;
+        }
         if self.topology.elastic_workers > 0 {
             writeln!(
                 formatter,

@@ -2,6 +2,7 @@
 
 mod deployments;
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -33,6 +34,8 @@ const MULTI_DRIVE_SHARE: f64 = 0.15;
 const FAULTS_PER_AREA_FAULT: usize = 10;
 /// The share of the seeds in which some engines are slow for a time.
 const SLOW_ENGINE_SHARE: f64 = 0.15;
+/// The share of the seeds with rate limits.
+const RATE_LIMIT_SHARE: f64 = 0.1;
 /// The longest fault of a seeded scenario.
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(4);
 /// The report allows 10 s for recovery, and scores the arrivals after that.
@@ -99,6 +102,10 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         &mut Xoshiro256PlusPlus::seed_from_u64(mix(mix(!seed) ^ seed)),
         &mut scenario,
     );
+    add_rate_limits(
+        &mut Xoshiro256PlusPlus::seed_from_u64(mix(mix(seed) ^ 60)),
+        &mut scenario,
+    );
     if seed >= FIRST_DEPLOYMENT_SEED {
         deployments::add_deployments(
             &mut Xoshiro256PlusPlus::seed_from_u64(mix(mix(seed) ^ 3)),
@@ -116,6 +123,21 @@ fn add_retries(random: &mut impl Rng, workload: &mut WorkloadOptions) {
         2 => (workload.retries, workload.retry_interval) = (40, Some(Duration::from_millis(100))),
         _ => {}
     }
+}
+
+/// Gives the first tenant limits that it can reach during the faults. They end before the healed phase.
+fn add_rate_limits(random: &mut impl Rng, scenario: &mut Scenario) {
+    if !random.random_bool(RATE_LIMIT_SHARE) {
+        return;
+    }
+    let request_count = u64::from(scenario.topology.prefill_workers) * pick(random, &[10, 25, 60]);
+    let mut draw_limit = |amounts: &[u64]| NonZeroU64::new(request_count * pick(random, amounts));
+    let config = scenario.config.tenants.entry("default".into()).or_default();
+    config.requests_per_minute = draw_limit(&[1]);
+    config.uncached_tokens_per_minute = draw_limit(&[0, 0, 0, 20_000]);
+    config.cached_tokens_per_minute = draw_limit(&[0, 0, 0, 20_000]);
+    config.output_tokens_per_minute = draw_limit(&[0, 0, 0, 200]);
+    scenario.rate_limits_end = Some(FAULT_PHASE + MAX_FAULT_DURATION);
 }
 
 fn add_slow_engines(random: &mut impl Rng, scenario: &mut Scenario) {

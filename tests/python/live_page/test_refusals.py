@@ -108,6 +108,12 @@ def exceed_tenant_memory(start_cluster, reason):
     return cluster
 
 
+def exceed_rate_limit(start_cluster, reason):
+    cluster = start_cluster("--set=tenants.default.requests_per_minute=1")
+    send_until_refused(reason, cluster.send_prompt)
+    return cluster
+
+
 def tighten_worker_target(start_cluster, reason):
     """Busy decode workers reject a gateway's four plans, by a target of their own."""
     cluster = start_cluster("--decode=4", MANY_CONNECTIONS)
@@ -190,6 +196,7 @@ SCENARIOS = {
     "prefill_overload": fill_prefill_queue,
     "decode_overload": fill_decode_memory,
     "over_fair_share": exceed_tenant_memory,
+    "rate_limit_exceeded": exceed_rate_limit,
     "workers_busy": tighten_worker_target,
     "scheduler_overload": rewrite_scheduler_refusals,
 }

@@ -39,6 +39,8 @@ pub enum ViolationKind {
     PinViolation,
     Leak,
     IndexMismatch,
+    /// A tenant was served beyond its rate limit, or refused below it.
+    RateLimit,
 }
 
 impl ViolationKind {
@@ -55,6 +57,7 @@ impl ViolationKind {
             | PrefillForRefusedRequest => "P3",
             PinViolation => "P4",
             Leak | IndexMismatch => "cleanup",
+            RateLimit => "accounting",
         }
     }
 }
@@ -96,6 +99,9 @@ pub struct CheckReport {
     pub is_prefill_audited: bool,
     /// Pins, leaks and the index were checked after the run.
     pub is_state_checked: bool,
+    /// What the comparison with the usage records found. Empty if there was none.
+    #[serde(default)]
+    pub accounting_note: String,
 }
 
 pub(crate) struct Checker {

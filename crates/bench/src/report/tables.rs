@@ -461,7 +461,8 @@ fn create_check_table(report: &Report) -> Table {
             .to_owned(),
         ),
     ];
-    for (promise, subject, result) in results {
+    let accounting = ("accounting", "of tenants", check.accounting_note.clone());
+    for (promise, subject, result) in results.into_iter().chain([accounting]) {
         let name = format!("{promise} {subject}");
         let violations = check
             .violations
@@ -469,7 +470,7 @@ fn create_check_table(report: &Report) -> Table {
             .iter()
             .filter(|(kind, _)| kind.get_promise() == promise)
             .collect_vec();
-        if violations.is_empty() {
+        if violations.is_empty() && !result.is_empty() {
             add_row(&name, result);
         }
         for (kind, summary) in violations {

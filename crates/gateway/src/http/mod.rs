@@ -11,6 +11,7 @@ mod deletion;
 mod descriptor_limit;
 mod gzip;
 mod pace;
+mod rate_headers;
 mod read_share;
 mod record;
 mod response;

@@ -97,10 +97,11 @@ impl Router {
         }
     }
 
-    /// Makes the tenants' shares follow the API keys of each reloaded configuration.
+    /// Makes the tenants' shares and limits follow each reloaded configuration.
     pub fn add_reload_hooks(&self, reloader: &Reloader) -> anyhow::Result<()> {
         self.connection_quota.add_reload_hook(reloader)?;
         self.request_quota.add_reload_hook(reloader)?;
+        self.completions.submitter.add_reload_hook(reloader)?;
         self.completions.body_memory.quota.add_reload_hook(reloader)
     }
 

@@ -47,6 +47,7 @@ impl<C> RequestManager<C> {
                 slot,
                 Refusal::Scheduler(RefusalReason::DeadlineTooShort),
             );
+        } else if self.refuse_before_plan(now, slot) {
         } else if let Some(delay) = remaining_delay {
             let refusal = Refusal::Scheduler(RefusalReason::OverFairShare);
             self.finish_request(now, slot, QueuedEvent::Refused(refusal, delay));
@@ -68,6 +69,9 @@ impl<C> RequestManager<C> {
             && self.is_ready();
         if !is_booked && !self.can_use_credit(now, slot) {
             return self.refuse_request(now, slot, self.requests[slot].get_refusal());
+        }
+        if !is_booked && !self.charge_rate_limits(now, slot, None) {
+            return;
         }
         let charged_tokens = match is_booked {
             true => 0,
@@ -136,6 +140,7 @@ impl<C> RequestManager<C> {
                 self.client_retries.record_admission(fingerprint);
             }
             let after = now - request.submission.arrived_at;
+            self.record_rate_statuses(now, slot);
             self.requests.push_event(slot, QueuedEvent::Admitted(after));
         }
     }

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use kvfleet_protocol::{
     BlockKey, CacheScope, DeploymentId, FinishReason, GatewayState, LeaseTerms, NetworkCommand,
-    OutputLimits, Prompt, RefusalReason, RequestId, ServiceTier, Timestamp,
+    OutputLimits, Prompt, RateKind, RefusalReason, RequestId, ServiceTier, Timestamp,
 };
 use strum::IntoEnumIterator;
+
+use super::RateStatus;
 
 /// The time from a request's arrival until it is admitted or refused, wherever in the gateway it then
 /// waits. It leaves 20 of a refusal's 50 ms for being scheduled and for delivery.
@@ -27,6 +29,8 @@ pub(crate) fn subtract_delivery_margin(timeout: Duration) -> Duration {
 #[derive(Clone, Debug)]
 pub struct Submission {
     pub id: RequestId,
+    /// Among the choices of one response. Only the first is charged for the request and its prompt.
+    pub choice_index: u32,
     /// When the request's last byte arrived. The refusal cutoff and the deadline start here.
     pub arrived_at: Timestamp,
     /// The version for which `prompt` is hashed, and its block size.
@@ -99,6 +103,8 @@ pub enum Refusal {
     /// A scheduler refused it. Never [`RefusalReason::Unavailable`].
     #[strum(disabled)]
     Scheduler(RefusalReason),
+    /// It does not fit into this limit of its tenant.
+    RateLimit(RateKind),
     /// The planned workers rejected their reservations.
     WorkersBusy,
     /// It was submitted too long after its arrival to be admitted in time.
@@ -126,6 +132,7 @@ impl Refusal {
         match self {
             Self::Scheduler(reason) => reason.as_str(),
             Self::Unavailable => "unavailable",
+            Self::RateLimit(_) => kvfleet_protocol::RATE_LIMIT_CODE,
             Self::WorkersBusy => "workers_busy",
             Self::GatewayOverload => "gateway_overload",
             Self::Draining => "draining",
@@ -225,6 +232,8 @@ pub enum Output<'a, C> {
         received_tokens: &'a [u32],
         /// Present with a terminal event, also a failure.
         cached_tokens: Option<u32>,
+        /// Present with an admission or a refusal, if the tenant has limits.
+        rate_statuses: Option<Box<[RateStatus]>>,
     },
 }
 

@@ -356,6 +356,7 @@ impl<C> RequestManager<C> {
         request.history.started_attempt_count = 1;
         request.history.leased_cached_tokens = Some(lease.cached_tokens);
         let tokens = request.delivery.advance(now, request.output.len());
+        self.resume_rate_charge(now, slot);
         self.requests
             .push_event(slot, QueuedEvent::Admitted(elapsed));
         if let AnswerState::Finished(reason) = state {

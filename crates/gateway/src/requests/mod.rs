@@ -8,6 +8,7 @@
 //! modules are parts with private state.
 
 mod admission;
+mod answer_lengths;
 mod attempt;
 mod client_retries;
 mod credit;
@@ -20,6 +21,7 @@ mod lease_search;
 mod leases;
 mod placement;
 mod playout;
+mod rate_limits;
 mod readiness;
 mod recovery;
 mod request;
@@ -55,6 +57,8 @@ pub use interface::*;
 use lease_search::LeaseSearch;
 pub use leases::{Claim, LeaseTask};
 use playout::Playout;
+use rate_limits::RateLimiter;
+pub use rate_limits::RateStatus;
 use readiness::Readiness;
 use request::{Phase, PromptState};
 use retry::RetryBudget;
@@ -89,6 +93,7 @@ pub struct RequestManager<C> {
     readiness: Readiness,
     round_trip: RoundTripEstimate,
     credits: BTreeMap<DeploymentId, CreditAccount>,
+    rate_limiter: RateLimiter,
     deletions: Deletions,
     retry_budget: RetryBudget,
     client_retries: ClientRetries,
@@ -122,6 +127,7 @@ impl<C> RequestManager<C> {
             readiness: Readiness::default(),
             round_trip: RoundTripEstimate::default(),
             credits: BTreeMap::new(),
+            rate_limiter: RateLimiter::new(seed, &config.tenants),
             deletions: Deletions::default(),
             retry_budget: RetryBudget::default(),
             client_retries: ClientRetries::new(!seed),
@@ -330,6 +336,7 @@ impl<C> RequestManager<C> {
                         self.commands
                             .push_back(NetworkCommand::Send(peer.id, message));
                     }
+                    (self.commands).extend(self.rate_limiter.create_snapshot(now, peer.id));
                     self.deletions.add_scheduler(peer.id);
                 }
                 None => {
@@ -373,6 +380,7 @@ impl<C> RequestManager<C> {
             (self.schedulers).broadcast_message(now, message, &mut self.commands);
         }
         self.schedulers.handle_timeout(now, &mut self.commands);
+        self.send_due_rate_report(now);
         self.advance_lease_search(now);
         self.deletions.handle_timeout(now);
         (self.deletions).announce_new_records(now, self.workers.iter_connected_workers());
@@ -389,6 +397,7 @@ impl<C> RequestManager<C> {
             self.lease_search.poll_timeout(),
             self.playout.poll_timeout(),
             self.summary.poll_timeout(),
+            self.rate_limiter.poll_timeout(),
             self.schedulers.poll_timeout(),
             self.deletions.poll_timeout(),
         ];
@@ -446,6 +455,7 @@ impl<C> RequestManager<C> {
             Message::ObsoleteEpoch(attempt) => self.handle_obsolete_epoch(now, attempt),
             Message::Deployments(_) | Message::SchedulerHeartbeat(_) => self.update_deployments(),
             Message::TrafficRules(rules) => self.relay_traffic_rules(&rules),
+            Message::RateUpdates(updates) => self.rate_limiter.merge_updates(now, &updates),
             Message::PoolRefilling => self.last_refill_notice_at = now,
             Message::Credit(credit) if self.schedulers.can_grant_credit(now, scheduler) => {
                 self.credits
@@ -537,6 +547,7 @@ impl<C> RequestManager<C> {
                 .record_failure(now, self.requests[slot].submission.deployment);
         }
         self.settle_credit(slot);
+        self.settle_rate_charge(now, slot, &event);
         self.abandon_attempt(now, slot);
         self.requests.close_request(slot, event);
     }

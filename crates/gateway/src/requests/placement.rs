@@ -206,7 +206,9 @@ impl<C> RequestManager<C> {
                     return self.retry_placement(now, slot);
                 }
                 self.settle_credit(slot);
-                self.reserve_workers(now, slot, plan);
+                if self.charge_rate_limits(now, slot, Some(plan.cached_blocks)) {
+                    self.reserve_workers(now, slot, plan);
+                }
             }
             Err(RefusalReason::Unavailable) => {
                 let is_reply_expected = !placement.booking_schedulers.is_empty();

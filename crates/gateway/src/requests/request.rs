@@ -7,7 +7,9 @@ use super::attempt::Attempt;
 use super::client_retries::compute_fingerprint;
 use super::leases::LeaseState;
 use super::playout::Delivery;
-use super::{CachedPrefix, GrantedLifetime, Refusal, Submission, subtract_delivery_margin};
+use super::{
+    CachedPrefix, GrantedLifetime, RateStatus, Refusal, Submission, subtract_delivery_margin,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
@@ -98,6 +100,8 @@ pub(super) struct Request<C> {
     pub output: Vec<u32>,
     pub delivery: Delivery,
     pub lease: LeaseState,
+    /// For its next event.
+    pub rate_statuses: Option<Box<[RateStatus]>>,
 }
 
 impl<C> Request<C> {
@@ -135,6 +139,7 @@ impl<C> Request<C> {
             output: Vec::new(),
             delivery: Delivery::default(),
             lease: LeaseState::default(),
+            rate_statuses: None,
             submission,
         }
     }

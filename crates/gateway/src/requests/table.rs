@@ -150,6 +150,10 @@ impl<C> RequestTable<C> {
             }
         };
         let request = &mut self.requests[slot];
+        let rate_statuses = match event {
+            QueuedEvent::Admitted(_) | QueuedEvent::Refused(..) => request.rate_statuses.take(),
+            _ => None,
+        };
         let event = match event {
             QueuedEvent::Admitted(after) => RequestEvent::Admitted {
                 after,
@@ -175,6 +179,7 @@ impl<C> RequestTable<C> {
             id: request.attempt.id.request,
             received_tokens: &request.output,
             cached_tokens: (event.is_terminal()).then(|| request.get_cached_tokens()),
+            rate_statuses,
             context: &mut request.context,
             event,
         })

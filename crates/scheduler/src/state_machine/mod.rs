@@ -29,8 +29,8 @@ use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
     CacheScope, DeploymentId, DeploymentState, MembershipUpdate, Message, NetworkCommand,
     NetworkEvent, NodeId, NodeInfo, Plan, PlanReply, PlanRequest, PoolAnswer, PoolQuery, PoolScope,
-    RefusalReason, Role, RoleAuthority, ScopeAnswer, TenantId, Timestamp, TrafficRules,
-    WorkerReport,
+    RateLedger, RefusalReason, Role, RoleAuthority, ScopeAnswer, TenantId, Timestamp, TrafficRules,
+    WorkerReport, pack_rate_updates,
 };
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -77,6 +77,8 @@ pub struct Scheduler {
     /// As last sent to the gateways.
     deployment_states: Arc<[DeploymentState]>,
     traffic_rules: TrafficRules,
+    /// A copy for the gateways that connect later. No decision of the scheduler reads it.
+    rate_ledger: RateLedger,
     estimates: EstimateHistory,
     readiness: Readiness,
     stream_settings: StreamSettings,
@@ -105,6 +107,7 @@ impl Scheduler {
             controls: BTreeMap::new(),
             deployment_states: Arc::default(),
             traffic_rules: TrafficRules::default(),
+            rate_ledger: RateLedger::default(),
             readiness: Readiness::default(),
             stream_settings: StreamSettings::default(),
             telemetry: Telemetry::new(config, now),
@@ -463,7 +466,7 @@ impl Scheduler {
             None => {}
         }
         match peer.role {
-            Role::Gateway => self.add_gateway(peer),
+            Role::Gateway => self.add_gateway(now, peer),
             Role::Prefill | Role::Decode | Role::Auto => self.add_worker(now, peer, first_seen_at),
             Role::Scheduler => {}
         }
@@ -514,7 +517,7 @@ impl Scheduler {
         }
     }
 
-    fn add_gateway(&mut self, peer: &NodeInfo) {
+    fn add_gateway(&mut self, now: Timestamp, peer: &NodeInfo) {
         self.gateways.insert(peer.id);
         self.fleet
             .get_gateway_exclusions_mut()
@@ -538,6 +541,9 @@ impl Scheduler {
                 peer.id,
                 Message::TrafficRules(self.traffic_rules.clone().into()),
             );
+        }
+        for message in self.rate_ledger.create_snapshot(now) {
+            self.send(peer.id, message);
         }
         let heartbeat = self.readiness.heartbeat;
         self.send(peer.id, Message::SchedulerHeartbeat(heartbeat));
@@ -623,6 +629,10 @@ impl Scheduler {
             }
             Message::TrafficSummary(summary) => self.record_summary(&summary),
             Message::TrafficRules(rules) => self.merge_traffic_rules(&rules),
+            Message::RateUpdates(updates) => {
+                let new_updates = self.rate_ledger.merge_updates(now, &updates);
+                pack_rate_updates(&new_updates).for_each(|message| self.send_to_gateways(message));
+            }
             Message::PlanCancelled(attempt) => {
                 self.plan_queue.cancel_attempt(attempt);
                 fleet.queue_task(PlannerTask::Cancel(attempt));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use kvfleet_protocol::{OutcomeTotals, RefusalReason, Timestamp, TrafficSummary};
+use kvfleet_protocol::{OutcomeTotals, RATE_LIMIT_CODE, RefusalReason, Timestamp, TrafficSummary};
 
 use crate::status::TrafficSample;
 
@@ -133,10 +133,9 @@ impl TrafficInterval {
 
     fn to_sample(&self) -> TrafficSample {
         let summary = self.summary;
-        let refused_count = self
-            .refused_counts
-            .values()
-            .copied()
+        // A tenant that exceeds its limits is no fault of the fleet.
+        let refused_count = (self.refused_counts.iter())
+            .filter_map(|(reason, &count)| (reason != RATE_LIMIT_CODE).then_some(count))
             .fold(0, u64::saturating_add);
         let ended_count = (summary.completed_count.saturating_add(refused_count))
             .saturating_add(self.failed_count);

@@ -17,7 +17,7 @@ spec:
     - name: {{ .Release.Name }}
       rules:
         - alert: KvfleetRequestsNotServed
-          expr: sum(rate(kvfleet_gateway_requests_total{ {{- $fleet }},outcome=~"failed|refused"}[5m])) / sum(rate(kvfleet_gateway_requests_total{ {{- $fleet }}}[5m])) > 0.01
+          expr: sum(rate(kvfleet_gateway_requests_total{ {{- $fleet }},outcome=~"failed|refused",reason!="rate_limit_exceeded"}[5m])) / sum(rate(kvfleet_gateway_requests_total{ {{- $fleet }}}[5m])) > 0.01
           for: 5m
           labels: {severity: critical}
           annotations: {summary: Over 1% of the requests fail or are refused.}

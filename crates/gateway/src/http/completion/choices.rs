@@ -348,6 +348,7 @@ impl ChoiceSubmitter<'_> {
         };
         let submission = Submission {
             id: RequestId((self.id.0).wrapping_add(u64::from(choice_index) << CHOICE_INDEX_SHIFT)),
+            choice_index,
             arrived_at: submitter.clock.to_timestamp(self.arrived_at),
             deployment: model.deployment,
             block_tokens: model.config.model.block_tokens,

@@ -33,6 +33,7 @@ use self::stream::build_stream_response;
 pub(super) use self::upload::check_body_size;
 use self::versions::{PerVersion, PreparedVersions, select_valid_versions};
 use super::body::RequestBody;
+use super::rate_headers::insert_rate_headers;
 use super::record::RequestRecord;
 use super::response::{ADMITTED_AFTER_HEADER, build_json_response, insert_duration_header};
 use super::resumption::{Reattachment, ResumedVersion, insert_resumption_headers};
@@ -152,12 +153,15 @@ impl CompletionHandler {
                 .first_token_seconds
                 .observe(latency.as_secs_f64());
         }
+        let rate_statuses = (choices.requests.iter().rev())
+            .find_map(|request| request.read_progress(|progress| progress.rate_statuses.take()));
         let mut response = match result {
             Ok(answer) => self.build_response(&head, choices, answer, record).await,
             Err(error) => record
                 .respond_with_error(head.api, &error)
                 .map(Either::Left),
         };
+        insert_rate_headers(response.headers_mut(), &rate_statuses.unwrap_or_default());
         if let Some(admitted_after) = admitted_after {
             insert_duration_header(
                 response.headers_mut(),

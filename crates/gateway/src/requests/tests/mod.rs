@@ -8,6 +8,7 @@ mod epochs;
 mod estimates;
 mod migration;
 mod playout;
+mod rate_limits;
 mod silence;
 mod slow_peers;
 mod versions;
@@ -275,6 +276,7 @@ impl Harness {
             lease: None,
             retry_count: Some(0),
             id,
+            choice_index: 0,
             arrived_at: self.now,
             prompt: Arc::new(create_prompt(&[])),
             limits: OutputLimits {

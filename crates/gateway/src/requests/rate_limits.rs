@@ -1,0 +1,468 @@
+//! The tenants' limits for each minute, as one more step of admission. See `journal/rate-limits.md`.
+//!
+//! Each gateway decides from its own replica of the ledger, so a refusal waits for no other node. A
+//! request is charged when its plan says what is cached, which precedes its reservations. Its output
+//! is charged as a prediction for the next window, which follows the answer until that ends.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use kvfleet_config::TenantConfig;
+use kvfleet_protocol::{
+    Message, NetworkCommand, NodeId, RATE_WINDOW, RateAmounts, RateEntryKey, RateKind, RateLedger,
+    RateUpdate, RequestId, TenantId, Timestamp, pack_rate_updates,
+};
+
+use super::answer_lengths::AnswerLengths;
+use super::request::Request;
+use super::table::QueuedEvent;
+use super::{Failure, Refusal, RequestManager};
+
+/// The longest time until the other gateways learn of a charge, and between two predictions.
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// A gateway reports at once when it has charged this fraction of what remains. So this many gateways
+/// together cannot exceed a limit by charges that they hold back.
+const UNREPORTED_DIVISOR: u64 = 32;
+/// The prediction of an answer's length is repeated after this many tokens.
+const PREDICTION_STEP_TOKENS: u32 = 16;
+/// How long a prompt that did not fit keeps similar ones from asking for a plan.
+const PROMPT_REFUSAL_LIFETIME: Duration = Duration::from_secs(1);
+const OUTPUT: usize = RateKind::OutputTokens as usize;
+
+/// One limit of a tenant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RateStatus {
+    pub kind: RateKind,
+    pub limit: u64,
+    pub remaining: u64,
+    /// The time until the whole limit is available.
+    pub reset_after: Duration,
+}
+
+#[derive(Default)]
+struct TenantState {
+    limits: [Option<NonZeroU64>; RateKind::ALL.len()],
+    unreported: RateAmounts,
+    answer_lengths: AnswerLengths,
+    /// That of the answer that was measured last.
+    tokens_per_second: Option<f64>,
+    /// The limit and the tokens of the last prompt that did not fit, and the time of its refusal.
+    refused_prompt: Option<(RateKind, u64, Timestamp)>,
+}
+
+impl TenantState {
+    fn iter_limits(&self) -> impl Iterator<Item = (RateKind, u64)> + use<> {
+        (RateKind::ALL.into_iter().zip(self.limits))
+            .filter_map(|(kind, limit)| Some((kind, limit?.get())))
+    }
+
+    /// Returns the predicted length of the answer of `request` after `horizon`.
+    fn predict_length<C>(&self, request: &Request<C>, horizon: Duration) -> u32 {
+        let (limits, token_count) = (request.submission.limits, request.output.len() as u32);
+        let Some(limit) = self.limits[OUTPUT] else {
+            return token_count;
+        };
+        let speed = self.tokens_per_second.unwrap_or(f64::MAX);
+        let reachable_count = (speed * horizon.as_secs_f64())
+            .ceil()
+            .min(limit.get() as f64) as u32;
+        let end = (limits.max_tokens).min(token_count.saturating_add(reachable_count));
+        match limits.ignore_eos {
+            true => end,
+            false => (self.answer_lengths)
+                .predict_length(token_count.max(limits.min_tokens).min(end), end),
+        }
+    }
+}
+
+/// What an open request has been charged.
+#[derive(Clone, Copy)]
+struct Charge {
+    key: RateEntryKey,
+    charged_at: Timestamp,
+    /// What it has added to the entry `key`.
+    amounts: RateAmounts,
+    /// The output tokens that earlier entries have paid for.
+    paid_tokens: u32,
+    /// The output tokens that the tenant's `answer_lengths` includes.
+    counted_tokens: u32,
+}
+
+#[derive(Default)]
+pub(super) struct RateLimiter {
+    writer_id: u64,
+    ledger: RateLedger,
+    /// Those that have a limit.
+    tenants: BTreeMap<TenantId, TenantState>,
+    charges: BTreeMap<(TenantId, RequestId), Charge>,
+    unreported_entries: BTreeSet<(TenantId, RateEntryKey)>,
+    is_report_urgent: bool,
+    /// Present while there are charges or unreported entries.
+    next_report_at: Option<Timestamp>,
+}
+
+impl RateLimiter {
+    pub fn new(writer_id: u64, tenants: &BTreeMap<String, TenantConfig>) -> Self {
+        let mut limiter = Self {
+            writer_id,
+            ..Self::default()
+        };
+        limiter.set_limits(tenants);
+        limiter
+    }
+
+    fn set_limits(&mut self, tenants: &BTreeMap<String, TenantConfig>) {
+        let mut old_states = std::mem::take(&mut self.tenants);
+        for (name, config) in tenants {
+            let tenant = TenantId::from_name(name);
+            let state = TenantState {
+                limits: config.get_rate_limits(),
+                ..old_states.remove(&tenant).unwrap_or_default()
+            };
+            if state.iter_limits().next().is_some() {
+                self.tenants.insert(tenant, state);
+            }
+        }
+    }
+
+    pub fn merge_updates(&mut self, now: Timestamp, updates: &[RateUpdate]) {
+        self.ledger.merge_updates(now, updates);
+    }
+
+    pub fn create_snapshot(
+        &self,
+        now: Timestamp,
+        scheduler: NodeId,
+    ) -> impl Iterator<Item = NetworkCommand> + use<> {
+        (self.ledger.create_snapshot(now).into_iter())
+            .map(move |message| NetworkCommand::Send(scheduler, message))
+    }
+
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        self.next_report_at
+    }
+
+    /// Returns the limit that keeps `amounts` waiting longest, and that wait.
+    fn find_exceeded_limit(
+        &mut self,
+        now: Timestamp,
+        tenant: TenantId,
+        amounts: RateAmounts,
+    ) -> Option<(RateKind, Duration)> {
+        let state = self.tenants.get(&tenant)?;
+        let totals = self.ledger.get_totals(now, tenant);
+        let waits = state.iter_limits().filter_map(|(kind, limit)| {
+            let amount = amounts[kind as usize];
+            let wait = match limit.checked_sub(amount) {
+                _ if amount == 0 => return None,
+                Some(target) if totals[kind as usize] <= target => return None,
+                // The open answers are charged `max_tokens`, and may return most of that soon.
+                Some(_)
+                    if kind == RateKind::OutputTokens
+                        && !state.answer_lengths.has_seen_end()
+                        && (self.charges.range((tenant, RequestId(0))..).next())
+                            .is_some_and(|(key, _)| key.0 == tenant) =>
+                {
+                    Duration::ZERO
+                }
+                Some(target) => self.ledger.find_wait(now, tenant, kind, target),
+                None => RATE_WINDOW,
+            };
+            Some((kind, wait))
+        });
+        waits.max_by_key(|&(_, wait)| wait)
+    }
+
+    fn create_charge(&mut self, now: Timestamp, tenant: TenantId, amounts: RateAmounts) -> Charge {
+        let key = RateEntryKey(self.writer_id, (now - Timestamp::ZERO).as_secs() as u32);
+        self.ledger.add_amounts(now, tenant, key, amounts);
+        self.mark_unreported(now, tenant, key, amounts);
+        Charge {
+            key,
+            charged_at: now,
+            amounts,
+            paid_tokens: 0,
+            counted_tokens: 0,
+        }
+    }
+
+    fn correct_charge(
+        &mut self,
+        now: Timestamp,
+        tenant: TenantId,
+        charge: &mut Charge,
+        amounts: RateAmounts,
+    ) {
+        let old = std::mem::replace(&mut charge.amounts, amounts);
+        if old != amounts {
+            self.ledger
+                .replace_amounts(now, tenant, charge.key, [old, amounts]);
+            let changes = std::array::from_fn(|index| old[index].abs_diff(amounts[index]));
+            self.mark_unreported(now, tenant, charge.key, changes);
+        }
+    }
+
+    /// Makes `charge` cover the answer up to `length` tokens.
+    fn correct_output(
+        &mut self,
+        now: Timestamp,
+        tenant: TenantId,
+        charge: &mut Charge,
+        length: u32,
+    ) {
+        let mut amounts = charge.amounts;
+        amounts[OUTPUT] = length.saturating_sub(charge.paid_tokens).into();
+        self.correct_charge(now, tenant, charge, amounts);
+    }
+
+    fn mark_unreported(
+        &mut self,
+        now: Timestamp,
+        tenant: TenantId,
+        key: RateEntryKey,
+        amounts: RateAmounts,
+    ) {
+        self.unreported_entries.insert((tenant, key));
+        self.next_report_at.get_or_insert(now + REPORT_INTERVAL);
+        let Some(state) = self.tenants.get_mut(&tenant) else {
+            return;
+        };
+        let totals = self.ledger.get_totals(now, tenant);
+        for (kind, limit) in state.iter_limits() {
+            let index = kind as usize;
+            state.unreported[index] += amounts[index];
+            self.is_report_urgent |=
+                state.unreported[index] > limit.saturating_sub(totals[index]) / UNREPORTED_DIVISOR;
+        }
+    }
+
+    /// Repeats the prediction for an open answer, and moves it to a new entry when its own expires.
+    fn follow_answer<C>(&mut self, now: Timestamp, request: &Request<C>) {
+        let (tenant, id) = (request.submission.scope.tenant, request.submission.id);
+        let Some((state, &(mut charge))) = self
+            .tenants
+            .get_mut(&tenant)
+            .zip(self.charges.get(&(tenant, id)))
+        else {
+            return;
+        };
+        let token_count = request.output.len() as u32;
+        let horizon = charge.charged_at + RATE_WINDOW - now;
+        if token_count < charge.counted_tokens + PREDICTION_STEP_TOKENS && !horizon.is_zero() {
+            return;
+        }
+        let counted_tokens = std::mem::replace(&mut charge.counted_tokens, token_count);
+        state
+            .answer_lengths
+            .record_tokens(counted_tokens, token_count);
+        if request.delivery.token_count >= PREDICTION_STEP_TOKENS as usize
+            && request.history.leased_cached_tokens.is_none()
+        {
+            state.tokens_per_second =
+                Some(f64::from(token_count) / (now - request.delivery.first_at).as_secs_f64());
+        }
+        if horizon.is_zero() {
+            let amount = state.predict_length(request, RATE_WINDOW) - token_count;
+            charge = Charge {
+                paid_tokens: token_count,
+                counted_tokens: token_count,
+                ..self.create_charge(now, tenant, [0, 0, 0, amount.into()])
+            };
+        } else {
+            let length = state.predict_length(request, horizon);
+            self.correct_output(now, tenant, &mut charge, length);
+        }
+        self.charges.insert((tenant, id), charge);
+    }
+
+    fn take_report(&mut self, now: Timestamp) -> Vec<Message> {
+        self.is_report_urgent = false;
+        let mut updates = Vec::new();
+        for (tenant, key) in std::mem::take(&mut self.unreported_entries) {
+            updates.extend(self.ledger.find_update(now, tenant, key));
+            if let Some(state) = self.tenants.get_mut(&tenant) {
+                state.unreported = RateAmounts::default();
+            }
+        }
+        pack_rate_updates(&updates).collect()
+    }
+}
+
+impl<C> RequestManager<C> {
+    /// Applies reloaded limits. What the tenants have used still counts.
+    pub fn set_rate_limits(&mut self, tenants: &BTreeMap<String, TenantConfig>) {
+        self.rate_limiter.set_limits(tenants);
+    }
+
+    /// Refuses a new request that would not fit whatever its plan says, so that it adds nothing to
+    /// the schedulers' demand. Returns whether it did.
+    pub(super) fn refuse_before_plan(&mut self, now: Timestamp, slot: usize) -> bool {
+        let request = &self.requests[slot];
+        let (submission, tenant) = (&request.submission, request.submission.scope.tenant);
+        let Some(state) = self.rate_limiter.tenants.get(&tenant) else {
+            return false;
+        };
+        let is_first_choice = submission.choice_index == 0;
+        let mut amounts = [
+            is_first_choice.into(),
+            0,
+            0,
+            state.predict_length(request, RATE_WINDOW).into(),
+        ];
+        if let Some((kind, token_count, refused_at)) = state.refused_prompt
+            && now - refused_at < PROMPT_REFUSAL_LIFETIME
+            && is_first_choice
+        {
+            amounts[kind as usize] = token_count.min(submission.count_prompt_tokens().into());
+        }
+        let exceeded = self.rate_limiter.find_exceeded_limit(now, tenant, amounts);
+        if let Some((kind, wait)) = exceeded {
+            self.refuse_with_forecast(now, slot, Refusal::RateLimit(kind), wait);
+        }
+        exceeded.is_some()
+    }
+
+    /// Charges a request that has not started, in place of any earlier charge. `cached_blocks` is that
+    /// of its plan, if it has one. Returns `false` if it has refused the request instead.
+    pub(super) fn charge_rate_limits(
+        &mut self,
+        now: Timestamp,
+        slot: usize,
+        cached_blocks: Option<u32>,
+    ) -> bool {
+        let (limiter, request) = (&mut self.rate_limiter, &self.requests[slot]);
+        let (submission, tenant) = (&request.submission, request.submission.scope.tenant);
+        if request.history.started_attempt_count > 0 {
+            return true;
+        }
+        if let Some(mut charge) = limiter.charges.remove(&(tenant, submission.id)) {
+            limiter.correct_charge(now, tenant, &mut charge, RateAmounts::default());
+        }
+        let Some(state) = limiter.tenants.get(&tenant) else {
+            return true;
+        };
+        let prompt_tokens = u64::from(submission.count_prompt_tokens());
+        let cached_tokens = prompt_tokens.min(u64::from(
+            cached_blocks.unwrap_or(0) * submission.block_tokens,
+        ));
+        let output_tokens = state.predict_length(request, RATE_WINDOW).into();
+        let amounts = match submission.choice_index {
+            0 => [
+                1,
+                prompt_tokens - cached_tokens,
+                cached_tokens,
+                output_tokens,
+            ],
+            _ => [0, 0, 0, output_tokens],
+        };
+        let mut required = amounts;
+        if cached_blocks.is_none() || request.is_estimate() || request.has_obsolete_estimate() {
+            // What is cached is unknown, so the prompt only needs limits that are not used up.
+            required[RateKind::UncachedTokens as usize..OUTPUT].fill(amounts[0]);
+        }
+        if !request.is_admitted()
+            && let Some((kind, wait)) = limiter.find_exceeded_limit(now, tenant, required)
+        {
+            if let RateKind::UncachedTokens | RateKind::CachedTokens = kind
+                && let Some(state) = limiter.tenants.get_mut(&tenant)
+                && state.limits[kind as usize] >= NonZeroU64::new(required[kind as usize])
+            {
+                state.refused_prompt = Some((kind, required[kind as usize], now));
+            }
+            self.refuse_with_forecast(now, slot, Refusal::RateLimit(kind), wait);
+            return false;
+        }
+        let charge = limiter.create_charge(now, tenant, amounts);
+        limiter.charges.insert((tenant, submission.id), charge);
+        self.send_urgent_rate_report(now);
+        true
+    }
+
+    /// The gateway that began an attached answer has charged its prompt and a prediction of its length.
+    pub(super) fn resume_rate_charge(&mut self, now: Timestamp, slot: usize) {
+        let (limiter, request) = (&mut self.rate_limiter, &self.requests[slot]);
+        let (submission, tenant) = (&request.submission, request.submission.scope.tenant);
+        if let Some(state) = limiter.tenants.get(&tenant) {
+            let charge = Charge {
+                paid_tokens: state.predict_length(request, RATE_WINDOW),
+                counted_tokens: request.output.len() as u32,
+                ..limiter.create_charge(now, tenant, RateAmounts::default())
+            };
+            limiter.charges.insert((tenant, submission.id), charge);
+        }
+        self.record_rate_statuses(now, slot);
+    }
+
+    /// Replaces the prediction by the answer's length. A request that never started pays nothing.
+    pub(super) fn settle_rate_charge(&mut self, now: Timestamp, slot: usize, event: &QueuedEvent) {
+        let (limiter, request) = (&mut self.rate_limiter, &self.requests[slot]);
+        let (submission, tenant) = (&request.submission, request.submission.scope.tenant);
+        if let Some(mut charge) = limiter.charges.remove(&(tenant, submission.id)) {
+            let token_count = request.output.len() as u32;
+            match event {
+                _ if request.history.started_attempt_count == 0 => {
+                    limiter.correct_charge(now, tenant, &mut charge, RateAmounts::default())
+                }
+                // The gateway that continues the answer relies on this charge.
+                QueuedEvent::Failed(Failure::Superseded) => {}
+                _ => limiter.correct_output(now, tenant, &mut charge, token_count),
+            }
+            if let Some(TenantState { answer_lengths, .. }) = limiter.tenants.get_mut(&tenant) {
+                answer_lengths.record_tokens(charge.counted_tokens, token_count);
+                if let QueuedEvent::Completed(..) = event {
+                    let is_natural = (1..submission.limits.max_tokens).contains(&token_count);
+                    answer_lengths.record_answer(is_natural.then_some(token_count));
+                }
+            }
+            self.send_urgent_rate_report(now);
+        }
+        if let QueuedEvent::Refused(..) = event {
+            self.record_rate_statuses(now, slot);
+        }
+    }
+
+    /// Sets what the request's next event tells its client of the tenant's limits.
+    pub(super) fn record_rate_statuses(&mut self, now: Timestamp, slot: usize) {
+        let (limiter, request) = (&mut self.rate_limiter, &mut self.requests[slot]);
+        let tenant = request.submission.scope.tenant;
+        request.rate_statuses = limiter.tenants.get(&tenant).map(|state| {
+            let totals = limiter.ledger.get_totals(now, tenant);
+            let statuses = state.iter_limits().map(|(kind, limit)| RateStatus {
+                kind,
+                limit,
+                remaining: limit.saturating_sub(totals[kind as usize]),
+                reset_after: limiter.ledger.find_wait(now, tenant, kind, 0),
+            });
+            statuses.collect()
+        });
+    }
+
+    pub(super) fn send_due_rate_report(&mut self, now: Timestamp) {
+        let limiter = &mut self.rate_limiter;
+        if limiter.next_report_at.is_none_or(|due_at| now < due_at) {
+            return;
+        }
+        for (_, id) in Vec::from_iter(limiter.charges.keys().copied()) {
+            if let Some(slot) = self.requests.find_slot(id) {
+                limiter.follow_answer(now, &self.requests[slot]);
+            }
+        }
+        limiter.next_report_at = (!limiter.charges.is_empty()).then_some(now + REPORT_INTERVAL);
+        self.send_rate_report(now);
+    }
+
+    fn send_urgent_rate_report(&mut self, now: Timestamp) {
+        if self.rate_limiter.is_report_urgent {
+            self.send_rate_report(now);
+        }
+    }
+
+    /// A silent scheduler gets it too, since no later report repeats it.
+    fn send_rate_report(&mut self, now: Timestamp) {
+        for message in self.rate_limiter.take_report(now) {
+            let send = |scheduler| NetworkCommand::Send(scheduler, message.clone());
+            self.commands.extend(self.schedulers.iter_ids().map(send));
+        }
+    }
+}

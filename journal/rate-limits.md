@@ -1,0 +1,42 @@
+# Rate limits across gateways
+
+The problem: a tenant's limits must hold within 5% over all gateways, however its traffic is spread and while nodes fail, and a
+refusal must come within 50 ms and before any prefill.
+
+## Where the count lives
+
+| Option | Result |
+| --- | --- |
+| Each gateway gets the limit divided by their number | Not built: a client with one connection gets only that share |
+| The active scheduler counts plan requests | Not built: hedges and credit admit requests that it never sees, and it does not know the output |
+| Schedulers lease parts of a limit to gateways | Not built: a dead gateway holds its part, and a burst at an idle one waits for a lease |
+| Every gateway and scheduler has a replica of a ledger (chosen) | The decision is local. Entries have one writer and a version, so schedulers only relay them. |
+
+A token bucket of one minute would admit twice the limit in the first minute, and its replicas diverge when they fill up at different
+times. A sliding window of entries for each gateway and second has neither problem.
+
+A fixed report interval would let a burst take the limit once at each gateway. A gateway therefore reports at once when it has charged
+1/32 of what remains, so only requests within one network delay of each other can exceed the limit. A tenant far below its limit costs
+four messages a second.
+
+The four older modules divide one gateway's CPU time and memory while they are scarce, on its HTTP threads. A limit needs the plan, the
+other gateways and the simulator, so it is a step of admission in the state machine, like credit.
+
+## Output tokens
+
+Their number is unknown at admission. Simulated, 3 gateways, twice the limit for 300 s, with restarts:
+
+| Option | Mean use of the limit | Worst 60 s |
+| --- | --- | --- |
+| Charge `max_tokens`, and refund at the end | Not built: about 50% by calculation, for 2,048 against a mean of 400 | |
+| Charge the tenant's mean length, refund at the end, and charge any excess as it is generated (1 seed) | 106.5% | 116% |
+| Charge the expected length given the length so far, from a hazard for each half octave (3 seeds, chosen) | 100.8 to 101.7% | 104.4% |
+
+The wrong guess was that the errors of the mean cancel. They do, but short answers are refunded at once and long ones are charged
+many seconds later, so the ledger was always too low. A prediction covers only what can be generated in 60 s, and a longer answer moves to
+a new entry, so that an answer of ten minutes counts at its speed.
+
+## Checks
+
+A tenth of the fault seeds has limits during the faults. The checker counts the requests that clients were served, except while a fault
+may separate gateways from schedulers, and reports a refusal that came before the limit's number of submissions.
