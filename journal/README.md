@@ -31,6 +31,7 @@ the code of their time, and [the docs](../docs/architecture.md) describe the pre
 - [pool-order-bursts](pool-order-bursts.md): Copy orders grew with the square of a prompt's length. They are hints, so a full connection drops them.
 - [cache-lifetimes](cache-lifetimes.md): Schedulers grant lifetimes from the reported room of the homes, and a prewarm ends with its prefill.
 - [cache-policies](cache-policies.md): A tag in a block's key carries its retention policy along every path that copies it.
+- [usage-and-traces](usage-and-traces.md): Gateways cannot agree on who bills a resumed answer, so records share an id; spans come from the gateway's messages.
 - [wear-budget](wear-budget.md): Spending a day's SSD writes in its busiest hours gives 1.2 to 1.3 times the capacity of a flat cap.
 - [learned-value](learned-value.md): SSD admission gives nearly all of the gain, and needs turn counts that outlast an eviction.
 - [deletion](deletion.md): An epoch in the keys keeps later requests from naming a deleted block.

@@ -51,6 +51,8 @@ enum Command {
     Simulate(commands::simulate::Args),
     /// Show the nodes, load, tiers and hot prefixes of a running cluster
     Status(commands::status::Args),
+    /// Sum the gateways' usage records by tenant, counting each answer once
+    Usage(commands::usage::Args),
     /// Delete a tenant's cached blocks, or those of one cache_salt
     DeleteCache(commands::delete_cache::Args),
     /// Hand a worker's blocks to the others, erase its disk and remove it from the fleet
@@ -69,7 +71,7 @@ impl Command {
     /// Returns how many descriptors the command must be able to open without growing its table.
     fn get_descriptor_count(&self) -> Option<u32> {
         match self {
-            Self::Simulate(_) | Self::Status(_) | Self::Certs(_) => None,
+            Self::Simulate(_) | Self::Status(_) | Self::Usage(_) | Self::Certs(_) => None,
             // One machine may run a thousand workers.
             Self::Worker(_) => Some(1 << 12),
             _ => Some(1 << 17),
@@ -100,6 +102,7 @@ fn main() -> ExitCode {
         Command::Chaos(args) => commands::chaos::run(args),
         Command::Simulate(args) => commands::simulate::run(args),
         Command::Status(args) => commands::status::run(args),
+        Command::Usage(args) => commands::usage::run(args),
         Command::DeleteCache(args) => commands::delete_cache::run(args),
         Command::Decommission(args) => commands::decommission::run(args),
         Command::ConfirmRoster(args) => commands::confirm_roster::run(args),

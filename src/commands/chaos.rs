@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use kvfleet_bench::{
     HistoryWriter, LoadJob, Recorder, Report, ReportOptions, WorkloadOptions, read_audit_log,
-    run_load,
+    read_usage_records, run_load,
 };
 use kvfleet_config::ConfigArgs;
 use kvfleet_model::duration::parse_duration;
@@ -110,6 +110,8 @@ async fn record_run(args: &Args) -> anyhow::Result<Report> {
     let mut config = args.config.load_config()?;
     let fleet = args.cluster.get_fleet();
     prepare_config(&mut config, &args.workload, fleet)?;
+    let usage_directory = tempfile::tempdir()?;
+    config.gateway.usage_log = Some(usage_directory.path().display().to_string());
     let has_proxies = !args.packet_filter;
     let layout = LayoutOptions {
         has_audit_logs: true,
@@ -178,10 +180,20 @@ async fn record_run(args: &Args) -> anyhow::Result<Report> {
             .for_each(|record| history.write_record(record));
         history.finish_history()?;
     }
-    let faults = faults.into_iter().map(|(_, fault)| fault).collect();
-    let mut recorder = Recorder::new(job.plan, faults, true);
+    let mut faults = Vec::from_iter(faults.into_iter().map(|(_, fault)| fault));
+    let mut recorder = Recorder::new(job.plan, faults.clone(), true);
     records
         .iter()
         .for_each(|record| recorder.add_record(record));
-    Ok(recorder.create_report(observations))
+    let (mut report, mut usage_records) = (recorder.create_report(observations), Vec::new());
+    read_usage_records(usage_directory.path(), &mut |record| {
+        usage_records.push(record)
+    })?;
+    faults.retain(|fault| {
+        ["kill", "power-loss"]
+            .iter()
+            .any(|kind| fault.description.starts_with(kind))
+    });
+    report.check.check_usage(&records, &faults, &usage_records);
+    Ok(report)
 }

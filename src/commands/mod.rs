@@ -16,4 +16,5 @@ pub mod simulate;
 pub mod status;
 pub mod traffic;
 pub mod up;
+pub mod usage;
 pub mod worker;

@@ -12,6 +12,7 @@ mod prompt;
 mod record;
 mod report;
 mod retry;
+mod usage_log;
 mod workload;
 
 pub use check::{
@@ -27,4 +28,5 @@ pub use record::{
 };
 pub use report::*;
 pub use retry::RetryPolicy;
+pub use usage_log::{MergedUsage, read_usage_records};
 pub use workload::*;

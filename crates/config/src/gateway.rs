@@ -44,6 +44,12 @@ pub struct GatewayConfig {
     /// How long a stored response can be read or continued. 0 turns the store off.
     #[serde(with = "kvfleet_model::duration")]
     pub response_retention: Duration,
+    /// The directory for [usage records](tenants.md#usage-records), or `-` for standard output. Without it, none is written.
+    pub usage_log: Option<String>,
+    /// The URL of a collector of [traces](observability.md#traces) over OTLP/HTTP, such as `http://collector:4318`.
+    pub trace_endpoint: Option<String>,
+    /// The share of the requests without a `traceparent` that is traced.
+    pub trace_sample_ratio: f64,
 }
 
 impl Default for GatewayConfig {
@@ -59,6 +65,9 @@ impl Default for GatewayConfig {
             drain_delay: Duration::from_secs(1),
             response_store: None,
             response_retention: Duration::from_hours(30 * 24),
+            usage_log: None,
+            trace_endpoint: None,
+            trace_sample_ratio: 0.01,
         }
     }
 }
@@ -83,6 +92,31 @@ impl GatewayConfig {
                 "s3://BUCKET/PREFIX or a directory",
             )?;
         }
+        if let Some(location) = &self.usage_log {
+            let is_valid = !location.is_empty() && !location.contains("://");
+            require(
+                is_valid,
+                "gateway.usage_log",
+                location,
+                "a directory or `-`",
+            )?;
+        }
+        if let Some(url) = &self.trace_endpoint {
+            let is_valid = matches!(url.split_once("://"), Some(("http" | "https", rest)) if !rest.is_empty())
+                && !url.ends_with("/v1/traces");
+            require(
+                is_valid,
+                "gateway.trace_endpoint",
+                url,
+                "an http or https URL without /v1/traces",
+            )?;
+        }
+        require(
+            (0.0..=1.0).contains(&self.trace_sample_ratio),
+            "gateway.trace_sample_ratio",
+            self.trace_sample_ratio,
+            "from 0 to 1",
+        )?;
         require(
             self.response_retention <= Duration::from_hours(3650 * 24),
             "gateway.response_retention",

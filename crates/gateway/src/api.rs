@@ -29,6 +29,15 @@ pub(crate) enum Operation {
 }
 
 impl Api {
+    pub fn get_path(self) -> &'static str {
+        match self {
+            Self::Completions => "/v1/completions",
+            Self::Chat => "/v1/chat/completions",
+            Self::Responses => "/v1/responses",
+            Self::Messages => "/v1/messages",
+        }
+    }
+
     /// Returns the chat fields that this API names otherwise, each as an error message quotes its start.
     fn list_renamed_fields(self) -> &'static [(&'static str, &'static str)] {
         match self {

@@ -11,9 +11,9 @@ pub(crate) fn get_unix_time() -> u64 {
     get_time_since_epoch().as_secs()
 }
 
-/// A past `time` counts as now.
 pub(crate) fn to_unix_milliseconds(time: Instant) -> u64 {
-    (get_time_since_epoch() + (time - Instant::now())).as_millis() as u64
+    let now = Instant::now();
+    ((get_time_since_epoch() + (time - now)).saturating_sub(now - time)).as_millis() as u64
 }
 
 pub(crate) fn get_time_until(unix_milliseconds: u64) -> Duration {

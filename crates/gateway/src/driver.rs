@@ -22,7 +22,7 @@ use crate::credentials::warn_of_unknown_tenants;
 use crate::error::ApiError;
 use crate::mailbox::MailboxAddress;
 use crate::models::{ModelCatalog, ModelDiscovery, Tokenizers};
-use crate::monitoring::{GatewayStatus, REPORT_INTERVAL, Reporter};
+use crate::monitoring::{AttemptSpans, GatewayStatus, REPORT_INTERVAL, Reporter, SpanParent};
 use crate::requests::{
     CachedPrefix, DeletedScopes, DeletionOutcome, Failure, LeaseTask, Output, RateStatus,
     RequestEvent, RequestManager, Submission,
@@ -49,6 +49,10 @@ pub(crate) struct Progress {
     /// The tenant's limits at the admission or the refusal.
     pub rate_statuses: Option<Box<[RateStatus]>>,
     pub first_token_at: Option<Timestamp>,
+    /// Present from the first token or the completion on.
+    pub cached_tokens: Option<u32>,
+    /// All that `tokens` has had.
+    pub token_count: u32,
     pub tokens: Vec<u32>,
     pub outcome: Option<Outcome>,
     is_streaming: bool,
@@ -60,7 +64,7 @@ pub(crate) struct Progress {
     address: Option<MailboxAddress>,
 }
 
-type SharedProgress = Arc<Mutex<Progress>>;
+pub(crate) type SharedProgress = Arc<Mutex<Progress>>;
 
 /// Where the driver puts the events of one request.
 enum Destination {
@@ -128,6 +132,8 @@ enum Command {
         Option<Box<StopFilter>>,
         Option<Arc<DeltaQueue>>,
     ),
+    /// It precedes `Submit`.
+    Trace(RequestId, SpanParent),
     Cancel(RequestId),
     SetRateLimits(BTreeMap<String, TenantConfig>),
     Delete(TenantId, DeletionRequest, oneshot::Sender<DeletionOutcome>),
@@ -168,6 +174,11 @@ impl Submitter {
         receiver
             .await
             .unwrap_or_else(|_| DeletionOutcome::Unavailable("the gateway is stopping".to_owned()))
+    }
+
+    /// Call it before [`Self::submit`].
+    pub fn trace_request(&self, id: RequestId, parent: SpanParent) {
+        _ = self.commands.send(Command::Trace(id, parent));
     }
 
     pub fn finish_claim(&self, id: RequestId, result: Result<u32, Failure>) {
@@ -219,7 +230,7 @@ pub(crate) struct OpenRequest {
     pub id: RequestId,
     pub deltas: Option<Arc<DeltaQueue>>,
     commands: mpsc::UnboundedSender<Command>,
-    progress: SharedProgress,
+    pub progress: SharedProgress,
 }
 
 impl OpenRequest {
@@ -320,6 +331,7 @@ impl Progress {
 
 fn append_update(mut progress: MutexGuard<'_, Progress>, tokens: &[u32], outcome: Option<Outcome>) {
     progress.tokens.extend_from_slice(tokens);
+    progress.token_count += tokens.len() as u32;
     progress.is_finished = outcome.is_some();
     progress.outcome = outcome;
     let waker = progress.is_readable().then(|| progress.waker.take());
@@ -453,6 +465,7 @@ pub(crate) struct Driver {
     clock: Clock,
     status: Arc<GatewayStatus>,
     reporter: Reporter,
+    spans: AttemptSpans,
     deletions: Slab<oneshot::Sender<DeletionOutcome>>,
     lease_tasks: Option<mpsc::UnboundedSender<LeaseTask>>,
     models: ModelDiscovery,
@@ -485,6 +498,7 @@ impl Driver {
                 clock,
                 status: status.clone(),
                 reporter,
+                spans: AttemptSpans::default(),
                 deletions: Slab::new(),
                 lease_tasks: None,
                 models,
@@ -590,6 +604,9 @@ impl Driver {
         {
             queue.insert_deltas(0, std::mem::take(&mut attachment.lease.deltas));
         }
+        if let NetworkEvent::Received(peer, message) = &event {
+            self.spans.observe_received(*peer, message);
+        }
         self.reporter.observe_event(now, &event, &mut self.endpoint);
         self.models.observe_event(now, &event, &mut self.endpoint);
         self.manager.handle_network_event(now, event);
@@ -606,6 +623,11 @@ impl Driver {
             && let Some(queue) = self.find_deltas(attempt.request)
         {
             lease.deltas = queue.copy_deltas(lease.tokens.len());
+        }
+        if let NetworkCommand::Send(peer, message) = &command
+            && let Some(notice) = self.spans.observe_sent(*peer, message)
+        {
+            self.endpoint.execute(NetworkCommand::Send(*peer, notice));
         }
         self.endpoint.execute(command);
     }
@@ -667,7 +689,11 @@ impl Driver {
                 self.manager.revoke_stream(now, stream, duration)
             }
             Command::SetRateLimits(tenants) => self.manager.set_rate_limits(&tenants),
-            Command::Cancel(id) => self.manager.cancel(now, id),
+            Command::Trace(id, parent) => self.spans.start_request(id, parent),
+            Command::Cancel(id) => {
+                self.spans.end_request(id);
+                self.manager.cancel(now, id);
+            }
             Command::Delete(tenant, request, sender) => {
                 let id = self.deletions.insert(sender) as u64;
                 self.manager.request_deletion(now, id, tenant, request);
@@ -702,10 +728,19 @@ impl Driver {
                     cached_tokens,
                     rate_statuses,
                 } => {
-                    if rate_statuses.is_some()
+                    if (rate_statuses.is_some() || cached_tokens.is_some())
                         && let Destination::Progress(progress) = &context.destination
                     {
-                        progress.lock().rate_statuses = rate_statuses;
+                        let progress = &mut *progress.lock();
+                        progress.rate_statuses = rate_statuses.or(progress.rate_statuses.take());
+                        if !received_tokens.is_empty()
+                            || matches!(event, RequestEvent::Completed { .. })
+                        {
+                            progress.cached_tokens = cached_tokens.or(progress.cached_tokens);
+                        }
+                    }
+                    if event.is_terminal() {
+                        self.spans.end_request(id);
                     }
                     if context.deliver_event(now, id, event, received_tokens, cached_tokens) {
                         self.manager.complete_early(now, id);

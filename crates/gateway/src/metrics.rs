@@ -35,6 +35,7 @@ pub(crate) struct Metrics {
     pub cached_tokens: Counter,
     pub output_tokens: Counter,
     pub estimated_requests: Counter,
+    pub dropped_usage_records: Counter,
     pub tenants: TenantMetrics,
 }
 
@@ -93,8 +94,14 @@ impl Metrics {
                 "estimated_requests",
                 "Requests submitted on an estimate of their length",
             ),
-            tenants: TenantMetrics::new(registry),
+            dropped_usage_records: add_metric(
+                registry,
+                "dropped_usage_records",
+                "Usage records that gateway.usage_log did not take in time",
+            ),
+            tenants: TenantMetrics::default(),
         };
+        registry.register_collector(Box::new(metrics.tenants.clone()));
         // Prometheus's `rate` misses the first increments of a series that does not start at 0.
         for code in Refusal::iter_codes() {
             drop((metrics.requests).get_or_create(&[("outcome", "refused"), ("reason", code)]));
@@ -176,11 +183,7 @@ impl Collector for StatusCollector {
     }
 }
 
-pub(crate) fn add_metric<M: Metric + Clone + Default>(
-    registry: &mut Registry,
-    name: &str,
-    help: &str,
-) -> M {
+fn add_metric<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
     let metric = M::default();
     registry.register(name, help, metric.clone());
     metric

@@ -16,10 +16,12 @@ use tokio_util::sync::CancellationToken;
 use crate::cpu_pool::{CpuPool, MAX_LONG_STEP_COUNT};
 use crate::credentials::watch_credentials;
 use crate::driver::Driver;
-use crate::http::{CompletionHandler, HttpThreads, Router, grow_receive_buffer, serve_connections};
+use crate::http::{
+    CompletionHandler, HttpThreads, RecordSinks, Router, grow_receive_buffer, serve_connections,
+};
 use crate::metrics::Metrics;
 use crate::models::ModelDiscovery;
-use crate::monitoring::{GatewayStatus, Reporter, RequestLog};
+use crate::monitoring::{GatewayStatus, Reporter, RequestLog, Tracer, UsageLog};
 use crate::priority::raise_thread_priority;
 use crate::storage::ResponseStore;
 
@@ -65,8 +67,23 @@ pub async fn run_gateway(
     let status = GatewayStatus::new(shutdown.clone());
     let metrics = Arc::new(Metrics::new(&mut registry, status.clone()));
     let log = Arc::new(RequestLog::new(config.scheduler.decision_history));
+    let (name, dropped_records) = (
+        endpoint.info().name.clone(),
+        metrics.dropped_usage_records.clone(),
+    );
+    let usage_log = (config.gateway.usage_log.as_ref())
+        .map(|location| UsageLog::open(location, &name, dropped_records))
+        .transpose()?;
+    let tracer = Tracer::start(&config.gateway, &name)?;
     let reporter = Reporter::new(status.clone(), log.clone());
     let (mut driver, submitter) = Driver::new(&config, endpoint, status.clone(), reporter, models);
+    let sinks = Arc::new(RecordSinks {
+        clock: submitter.clock,
+        metrics: metrics.clone(),
+        log,
+        usage_log,
+        tracer,
+    });
     let lease_tasks = driver.subscribe_lease_tasks();
     let driver = tokio::spawn(driver.run());
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
@@ -85,15 +102,13 @@ pub async fn run_gateway(
         thread_count => thread_count,
     })?;
     let config = Arc::new(config);
-    let completions =
-        CompletionHandler::new(config.clone(), cpu_pool, submitter, store, metrics.clone());
+    let completions = CompletionHandler::new(config.clone(), cpu_pool, submitter, store, metrics);
     let router = Router::new(
         config.clone(),
         credentials.clone(),
         status.clone(),
         completions,
-        log,
-        metrics,
+        sinks.clone(),
     );
     router.add_reload_hooks(&options.reloader)?;
     let router = Arc::new(router);
@@ -121,7 +136,10 @@ pub async fn run_gateway(
         result = server => result??,
     }
     drop(http_threads);
-    Ok(driver.await?)
+    driver.await?;
+    sinks.usage_log.iter().for_each(UsageLog::close);
+    sinks.tracer.iter().for_each(Tracer::close);
+    Ok(())
 }
 
 fn check_exposure(http_address: SocketAddr, security: &SecurityConfig) -> anyhow::Result<()> {

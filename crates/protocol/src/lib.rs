@@ -35,6 +35,7 @@ pub mod task;
 pub mod time;
 pub mod traffic;
 pub mod transfer;
+pub mod usage;
 
 pub use backoff::*;
 pub use block::*;
@@ -66,3 +67,4 @@ pub use task::*;
 pub use time::*;
 pub use traffic::*;
 pub use transfer::*;
+pub use usage::*;

@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AbortReason, AdmissionCredit, AnswerDeltas, AttemptId, DeletionMessage, DeploymentState,
-    DescriptionPart, GatewayReport, HandoverMessage, LeaseMessage, LookupMessage, MembershipUpdate,
-    NodeId, Plan, PlanReply, PlanRequest, PoolOrder, RateUpdate, RejectionReason, Reservation,
-    RoleAuthority, RoleProposal, SchedulerHeartbeat, TokenBatch, TrafficRules, TrafficSummary,
-    WorkerReport,
+    DescriptionPart, FetchTrace, GatewayReport, HandoverMessage, LeaseMessage, LookupMessage,
+    MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest, PoolOrder, RateUpdate, RejectionReason,
+    Reservation, RoleAuthority, RoleProposal, SchedulerHeartbeat, TokenBatch, TrafficRules,
+    TrafficSummary, WorkerReport,
 };
 
 /// The blocks of a snapshot that the first report of a stream carries.
@@ -69,6 +69,8 @@ pub enum Message {
     /// To the decode worker, ahead of `Release`: the answer has met a stop string. The worker reports
     /// that as an end of sequence, from which schedulers learn the lengths of answers.
     StopMatched(AttemptId),
+    /// Ahead of `Start`: asks for a `FetchTrace` of each fetch of the attempt.
+    TraceFetches(AttemptId),
     /// Asks for a `DescriptionPart`.
     DescriptionRequest {
         offset: usize,
@@ -91,6 +93,7 @@ pub enum Message {
         cause: Box<str>,
     },
     DescriptionPart(Box<DescriptionPart>),
+    FetchTrace(Box<FetchTrace>),
 
     /// Between a gateway and a worker that share attempts, when nothing else was sent.
     Heartbeat,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, DeploymentId, FinishReason, OutputLimits, Plan, Prompt, TenantId};
+use crate::{AttemptId, DeploymentId, FinishReason, NodeId, OutputLimits, Plan, Prompt, TenantId};
 
 /// The longest silence of a gateway towards a worker that holds its attempts.
 pub const GATEWAY_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -91,4 +91,16 @@ pub struct AnswerDeltas {
     pub first_index: u32,
     /// For each token, a JSON object with fields of an OpenAI choice.
     pub deltas: Vec<String>,
+}
+
+/// A fetch that has just ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FetchTrace {
+    pub attempt: AttemptId,
+    pub source: NodeId,
+    /// The blocks that it asked for.
+    pub block_count: u32,
+    pub duration: Duration,
+    /// It ended before the source had answered for every block.
+    pub is_abandoned: bool,
 }

@@ -7,7 +7,7 @@ use kvfleet_config::Config;
 use kvfleet_protocol::{
     AbortReason, AttemptId, CacheScope, Chain, DataDirectory, DeletionMessage, FetchReply,
     FetchRequest, FlowMessage, HandoverMessage, Message, NetworkCommand, NetworkEvent, NodeId,
-    Role, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
+    RequestId, Role, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
 };
 use kvfleet_store::{DriveIndex, SsdErasure, SsdWrite, Store};
 
@@ -353,6 +353,11 @@ impl<E: Engine> Worker<E> {
     /// Returns the size of the stream's blocks. Those of a worker that leaves may have any size.
     pub fn get_fetched_block_bytes(&self, fetch: FetchId) -> Option<u64> {
         self.blocks.get_fetched_block_bytes(fetch)
+    }
+
+    /// Returns the request for which the stream fetches, while it is open.
+    pub fn find_fetch_request(&self, fetch: FetchId) -> Option<RequestId> {
+        self.blocks.find_fetch_request(fetch)
     }
 
     pub fn get_store(&self) -> &Store<E::Payload> {

@@ -7,6 +7,10 @@ configSecret: kvfleet-config
 # Has the files that `kvfleet certs` writes.
 certificateSecret: kvfleet-certs
 
+# Keys of [tenants.NAME], such as {acme: {requests_per_minute: 600}}. They override config.toml, and a change
+# restarts the gateways and the schedulers. Limits in config.toml need only a reload.
+tenants: {}
+
 # The labels of a pod's Kubernetes node that become its --zone and --domain. A missing label sets no flag.
 topology:
   zoneLabel: topology.kubernetes.io/zone
@@ -27,6 +31,10 @@ scheduler:
 gateway:
   replicas: 2
   serviceType: ClusterIP
+  # Writes usage records to standard output, for your log collector. Logs go to standard error.
+  usageLog: false
+  # With an OTLP/HTTP endpoint, such as http://collector:4318, gateways export traces. Put OTEL_* variables in envSecrets.
+  tracing: {endpoint: "", sampleRatio: 0.01}
   resources: {requests: {cpu: "2", memory: 1Gi}}
   nodeSelector: {}
   tolerations: []
@@ -62,12 +70,14 @@ workerDefaults:
     resources: {limits: {nvidia.com/gpu: 1}}
     extraArgs: []
     envSecrets: []
-  # Needs KEDA, monitoring.enabled, the role auto, and no other entry in `workers`.
+  # Needs KEDA, monitoring.enabled, the role auto, and no other entry in `workers` with the same model.
   autoscaling:
     enabled: false
+    # The model.name of these workers. It is required if `workers` has several entries.
+    model: ""
     prometheusUrl: ""
     maxReplicas: 1000
-    # The fleet is sized so that kvfleet_scheduler_needed_workers is this share of it. `replicas` is the minimum.
+    # The fleet is sized so that the needed_workers of its model are this share of it. `replicas` is the minimum.
     targetUtilization: 0.9
 
 # A ServiceMonitor and alert rules. Needs the Prometheus Operator.

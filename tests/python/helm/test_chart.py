@@ -23,9 +23,10 @@ ELASTIC_VALUES = {
         "prefill": None,
         "decode": None,
         "gpu": {
-            "autoscaling": AUTOSCALING,
+            "autoscaling": {**AUTOSCALING, "model": "kvfleet-sim"},
             "vllm": {"model": "a/model", "image": "engine", "extraArgs": ["--seed", 1]},
         },
+        "other": {"autoscaling": {**AUTOSCALING, "model": "kvfleet.sim"}},
     },
 }
 
@@ -102,8 +103,17 @@ class Fleet(LocalPods):
 
 @pytest.fixture(scope="module")
 def fleet(tmp_path_factory):
-    values = {"topology": {"domainLabel": DOMAIN_LABEL}}
-    with ExitStack() as stack:
+    collector = socket.create_server(("127.0.0.1", 0))
+    endpoint = f"http://localhost:{collector.getsockname()[1]}"
+    values = {
+        "topology": {"domainLabel": DOMAIN_LABEL},
+        "tenants": {"assistant": {"output_tokens_per_minute": 2_000_000}},
+        "gateway": {
+            "usageLog": True,
+            "tracing": {"endpoint": endpoint, "sampleRatio": 0},
+        },
+    }
+    with collector, ExitStack() as stack:
         fleet = Fleet(render_chart(values), tmp_path_factory.mktemp("pods"), stack)
         fleet.start_fleet()
         yield fleet
@@ -118,6 +128,11 @@ def test_workers_serve_with_the_locations_of_their_nodes(fleet):
             "east",
             f"rack-{worker['name'][-1]}",
         )
+
+
+def test_gateways_apply_the_limits_of_the_values(fleet):
+    response = fleet.send_request("POST", "/v1/completions", {"prompt": "a"})
+    assert response.headers["x-ratelimit-limit-output-tokens"] == "2000000"
 
 
 def test_only_a_scaled_away_worker_leaves_the_roster(fleet):
@@ -188,12 +203,15 @@ def test_the_alerts_and_the_autoscaler_read_existing_series(fleet, tmp_path):
                     fleet.client.get(url).raise_for_status().json()["data"]["result"]
                 )
             )
+        (other,) = objects["ScaledObject", "kvfleet-other"]["spec"]["triggers"]
+        url = url.copy_with(params={"query": other["metadata"]["query"]})
+        assert fleet.client.get(url).raise_for_status().json()["data"]["result"] == []
 
 
 def test_vllm_gets_the_gpu_and_outlives_its_worker():
     objects = render_chart(ELASTIC_VALUES)
     assert {name for kind, name in objects if kind == "PodDisruptionBudget"} == {
-        f"kvfleet-{component}" for component in ("scheduler", "gateway", "gpu")
+        f"kvfleet-{component}" for component in ("scheduler", "gateway", "gpu", "other")
     }
     pod = objects["StatefulSet", "kvfleet-gpu"]["spec"]["template"]["spec"]
     engine = pod["initContainers"][-1]

@@ -1,5 +1,6 @@
 //! The history checker: holds client records and the nodes' final state to promises P1 to P4.
 
+mod accounting;
 mod fault;
 mod state;
 
@@ -41,6 +42,8 @@ pub enum ViolationKind {
     IndexMismatch,
     /// A tenant was served beyond its rate limit, or refused below it.
     RateLimit,
+    /// The usage records differ from what the clients saw.
+    WrongUsage,
 }
 
 impl ViolationKind {
@@ -57,7 +60,7 @@ impl ViolationKind {
             | PrefillForRefusedRequest => "P3",
             PinViolation => "P4",
             Leak | IndexMismatch => "cleanup",
-            RateLimit => "accounting",
+            RateLimit | WrongUsage => "accounting",
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The recorder's figures, and the checker on planted violations.
 
+mod accounting;
 mod checker;
 mod figures;
 mod files;

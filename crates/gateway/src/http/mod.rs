@@ -10,6 +10,7 @@ mod connection_state;
 mod deletion;
 mod descriptor_limit;
 mod gzip;
+mod meter;
 mod pace;
 mod rate_headers;
 mod read_share;
@@ -21,6 +22,7 @@ mod server;
 mod socket;
 
 pub(crate) use completion::CompletionHandler;
+pub(crate) use record::RecordSinks;
 pub(crate) use routes::Router;
 pub(crate) use server::{HttpThreads, serve_connections};
 pub(crate) use socket::grow_receive_buffer;

@@ -26,7 +26,7 @@ use super::connection_state::ConnectionState;
 use super::deletion::{answer_cache_request, read_deletion_body};
 use super::descriptor_limit::limit_max_connections;
 use super::read_share::ReadShare;
-use super::record::RequestRecord;
+use super::record::{RecordSinks, RequestRecord};
 use super::response::{JsonResponse, build_error_response, build_json_response};
 use super::resumption::{Reattachment, ResumedVersion, parse_resumption};
 use super::socket::BUFFER_BYTES;
@@ -34,25 +34,19 @@ use crate::api::{Api, Operation};
 use crate::clock::get_unix_time;
 use crate::credentials::CurrentCredentials;
 use crate::error::ApiError;
-use crate::metrics::Metrics;
-use crate::monitoring::{GatewayStatus, RequestLog};
+use crate::monitoring::GatewayStatus;
 
 /// The OpenAI and Anthropic SDKs send it. It is only a hint, so a value that is no count is ignored.
 const RETRY_COUNT_HEADER: &str = "x-stainless-retry-count";
 const TIMEOUT_HEADER: &str = "x-request-timeout-ms";
 const MAX_TIMEOUT_MS: u64 = 7 * 24 * 3_600_000;
-/// The headers in which a caller gives its own id of a request. OpenAI documents the second.
-const CALLER_ID_HEADERS: [&str; 2] = ["x-request-id", "x-client-request-id"];
-/// A longer id of a caller is not recorded.
-const MAX_CALLER_ID_BYTES: usize = 512;
 
 pub(crate) struct Router {
     config: Arc<Config>,
     credentials: CurrentCredentials,
     pub(super) status: Arc<GatewayStatus>,
     completions: Arc<CompletionHandler>,
-    log: Arc<RequestLog>,
-    metrics: Arc<Metrics>,
+    sinks: Arc<RecordSinks>,
     connection_quota: TenantQuota,
     request_quota: TenantQuota,
     next_request_id: AtomicU64,
@@ -75,8 +69,7 @@ impl Router {
         credentials: CurrentCredentials,
         status: Arc<GatewayStatus>,
         completions: Arc<CompletionHandler>,
-        log: Arc<RequestLog>,
-        metrics: Arc<Metrics>,
+        sinks: Arc<RecordSinks>,
     ) -> Self {
         let (limit, api_keys) = (config.gateway.max_connections, &config.security.api_keys);
         Self {
@@ -90,8 +83,7 @@ impl Router {
             credentials,
             status,
             completions,
-            log,
-            metrics,
+            sinks,
             next_request_id: AtomicU64::new(rand::random()),
             started_at: get_unix_time(),
         }
@@ -206,10 +198,9 @@ impl Router {
         connection: &ConnectionState,
     ) -> Response {
         let mut record = RequestRecord::new(
-            id,
-            &list_caller_ids(&headers),
-            self.log.clone(),
-            self.metrics.clone(),
+            (id, api),
+            Some(&headers),
+            self.sinks.clone(),
             (
                 self.status.active_requests.create_guard(),
                 Some(connection.count_request()),
@@ -217,7 +208,7 @@ impl Router {
         );
         let socket = &connection.socket;
         let head = self.authenticate_tenant(&headers).and_then(|(tenant, _)| {
-            record.set_tenant(&tenant);
+            record.tenant = Some(tenant.as_str().into());
             let (route, permit) = ((api, Operation::Generate), &mut record.permit);
             self.check_head(route, tenant, headers, &mut incoming, connection, permit)
         });
@@ -501,13 +492,6 @@ fn count_header_bytes(head: &Parts) -> usize {
             .uri
             .path_and_query()
             .map_or(0, |path| path.as_str().len())
-}
-
-fn list_caller_ids(headers: &HeaderMap) -> Vec<&str> {
-    (CALLER_ID_HEADERS.iter())
-        .filter_map(|&name| str::from_utf8(headers.get(name)?.as_bytes()).ok())
-        .filter(|id| id.len() <= MAX_CALLER_ID_BYTES)
-        .collect()
 }
 
 fn parse_timeout(value: &HeaderValue) -> Result<Duration, ApiError> {

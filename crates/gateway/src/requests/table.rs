@@ -154,6 +154,7 @@ impl<C> RequestTable<C> {
             QueuedEvent::Admitted(_) | QueuedEvent::Refused(..) => request.rate_statuses.take(),
             _ => None,
         };
+        let has_first_token = matches!(&event, QueuedEvent::Tokens(range) if range.start == 0);
         let event = match event {
             QueuedEvent::Admitted(after) => RequestEvent::Admitted {
                 after,
@@ -178,7 +179,8 @@ impl<C> RequestTable<C> {
         Some(Output::Request {
             id: request.attempt.id.request,
             received_tokens: &request.output,
-            cached_tokens: (event.is_terminal()).then(|| request.get_cached_tokens()),
+            cached_tokens: (has_first_token || event.is_terminal())
+                .then(|| request.get_cached_tokens()),
             rate_statuses,
             context: &mut request.context,
             event,

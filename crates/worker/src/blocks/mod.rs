@@ -25,8 +25,8 @@ use std::time::Duration;
 use kvfleet_config::Config;
 use kvfleet_protocol::{
     AbortReason, BlockOwner, BlockRange, CacheScope, Chain, FetchReply, FetchRequest, FetchSample,
-    FlowMessage, HandoverOffer, NetworkCommand, NodeId, Payload, PoolOrder, RateEstimates, Role,
-    Tier, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
+    FlowMessage, HandoverOffer, NetworkCommand, NodeId, Payload, PoolOrder, RateEstimates,
+    RequestId, Role, Tier, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
 };
 use kvfleet_store::{SsdErasure, SsdWrite, Store};
 
@@ -542,6 +542,11 @@ impl<P: Payload> BlockManager<P> {
             .map_or(Some(self.settings.block_bytes), |entry| {
                 entry.get_options().get_block_bytes(&self.settings)
             })
+    }
+
+    pub fn find_fetch_request(&self, fetch: FetchId) -> Option<RequestId> {
+        let stream = self.acquirer.streams.get_stream(fetch)?;
+        self.acquirer.get_entry(stream.owner)?.get_options().request
     }
 
     pub fn get_store(&self) -> &Store<P> {

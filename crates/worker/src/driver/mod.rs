@@ -9,6 +9,7 @@ mod drives;
 mod emulation;
 mod engine;
 mod executors;
+mod fetch_traces;
 mod inbound;
 mod memory;
 mod memory_limit;

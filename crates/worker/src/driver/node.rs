@@ -31,6 +31,7 @@ use super::drives::Drive;
 use super::emulation::EmulatedDevices;
 use super::engine::{EngineResources, JobRunner, ProcessEngine};
 use super::executors::Executors;
+use super::fetch_traces::FetchTraces;
 use super::options::DriverOptions;
 use super::timer::Timer;
 use super::{inbound, outbound, role_file, shared_fetches};
@@ -76,6 +77,7 @@ struct Core<E: ProcessEngine> {
     job_results: mpsc::UnboundedReceiver<E::JobResult>,
     /// The task of each fetch. An entry of a finished fetch stays until its slot is reused.
     fetches: SecondaryMap<FetchId, AbortHandle>,
+    fetch_traces: FetchTraces,
     /// A new stream can have the slot of one whose last replies are still queued.
     outbound_streams: FxHashMap<OutboundId, OutboundSender>,
 }
@@ -161,6 +163,7 @@ impl<E: ProcessEngine> Node<E> {
                     run_job,
                     job_results,
                     fetches: SecondaryMap::new(),
+                    fetch_traces: FetchTraces::default(),
                     outbound_streams: FxHashMap::default(),
                 }),
                 clock,
@@ -308,6 +311,10 @@ impl<E: ProcessEngine> Node<E> {
                 ));
                 continue;
             }
+            if let NetworkEvent::Received(gateway, Message::TraceFetches(attempt)) = event {
+                core.fetch_traces.add_attempt(attempt, gateway);
+                continue;
+            }
             if let NetworkEvent::Received(_, Message::Preconnect { workers }) = event {
                 self.mesh.preconnect_peers(workers);
                 continue;
@@ -347,7 +354,9 @@ impl<E: ProcessEngine> Node<E> {
             match output {
                 Output::Network(command) => endpoint.execute(command),
                 Output::Blocks(command) => {
-                    if let Some(command) = core.devices.queue_command(self.clock.now(), command) {
+                    let now = self.clock.now();
+                    (core.fetch_traces).observe_command(now, &core.worker, &command);
+                    if let Some(command) = core.devices.queue_command(now, command) {
                         self.execute_block_command(core, command);
                     }
                 }
@@ -360,6 +369,10 @@ impl<E: ProcessEngine> Node<E> {
                 Output::RoleChanged(role) => _ = self.roles.send_replace(role),
                 Output::Drained => self.drained.notify_one(),
             }
+        }
+        if let Some(endpoint) = &mut core.endpoint {
+            (core.fetch_traces.take_reports(self.clock, &core.worker))
+                .for_each(|command| endpoint.execute(command));
         }
         let timeout = core.worker.poll_timeout().unwrap_or(Timestamp::MAX);
         (core.timer).set_deadline(timeout.min(core.devices.poll_timeout()));

@@ -71,6 +71,13 @@ args:
   - --admin-listen=[::]:9100
   - --schedulers={{ include "kvfleet.schedulers" (dict "root" .root "prefix" "" "port" 7000) }}
   - --log-format=json
+  {{- if has .component (list "gateway" "scheduler") }}
+  {{- range $tenant, $settings := .root.Values.tenants }}
+  {{- range $key, $value := $settings }}
+  - {{ printf "--set=tenants.%s.%s=%s" $tenant $key (toJson $value) | quote }}
+  {{- end }}
+  {{- end }}
+  {{- end }}
   {{- range .values.extraArgs }}
   - {{ quote . }}
   {{- end }}

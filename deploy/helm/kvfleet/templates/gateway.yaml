@@ -1,4 +1,9 @@
-{{- $node := dict "root" . "component" "gateway" "values" .Values.gateway "args" (list "gateway" "--http-listen=[::]:8000") }}
+{{- $args := list "gateway" "--http-listen=[::]:8000" }}
+{{- if .Values.gateway.usageLog }}{{ $args = append $args "--set=gateway.usage_log=-" }}{{ end }}
+{{- with .Values.gateway.tracing }}
+{{- if .endpoint }}{{ $args = concat $args (list (print "--set=gateway.trace_endpoint=" .endpoint) (print "--set=gateway.trace_sample_ratio=" .sampleRatio)) }}{{ end }}
+{{- end }}
+{{- $node := dict "root" . "component" "gateway" "values" .Values.gateway "args" $args }}
 apiVersion: apps/v1
 kind: Deployment
 metadata: {name: {{ .Release.Name }}-gateway}

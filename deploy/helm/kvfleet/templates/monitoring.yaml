@@ -26,6 +26,10 @@ spec:
           for: 10m
           labels: {severity: warning}
           annotations: {summary: The p99 time to the first token exceeds its target.}
+        - alert: KvfleetUsageRecordsDropped
+          expr: increase(kvfleet_gateway_dropped_usage_records_total{ {{- $fleet }}}[15m]) > 0
+          labels: {severity: critical}
+          annotations: {summary: A gateway cannot write its usage records.}
         - alert: KvfleetNodeDown
           expr: up{ {{- $fleet }}} == 0
           for: 10m

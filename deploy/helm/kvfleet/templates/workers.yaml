@@ -77,8 +77,8 @@ spec:
 {{ include "kvfleet.disruptionBudget" $node }}
 {{- with $values.autoscaling }}
 {{- if .enabled }}
-{{- if or (ne $values.role "auto") (not $.Values.monitoring.enabled) (gt (values $.Values.workers | compact | len) 1) }}
-{{- fail (printf "workers.%s.autoscaling needs the role auto, monitoring.enabled, and no other entry in workers" $component) }}
+{{- if or (ne $values.role "auto") (not $.Values.monitoring.enabled) (and (not .model) (gt (values $.Values.workers | compact | len) 1)) }}
+{{- fail (printf "workers.%s.autoscaling needs the role auto, monitoring.enabled, and autoscaling.model unless it is the only entry in workers" $component) }}
 {{- end }}
 ---
 apiVersion: keda.sh/v1alpha1
@@ -101,7 +101,9 @@ spec:
       metricType: AverageValue
       metadata:
         serverAddress: {{ required (printf "workers.%s.autoscaling.prometheusUrl is required" $component) .prometheusUrl | quote }}
-        query: 'max(kvfleet_scheduler_needed_workers{namespace="{{ $.Release.Namespace }}",job="{{ $.Release.Name }}"})'
+        {{- /* A label is NAME or NAME@VERSION, and the versions of a rollout share the StatefulSet. */}}
+        {{- $pattern := ternary ".*" (printf "%s(@.*)?" (regexQuoteMeta .model)) (empty .model) }}
+        query: {{ printf "sum(max by (deployment) (kvfleet_scheduler_deployment_needed_workers{namespace=%q,job=%q,deployment=~%q}))" $.Release.Namespace $.Release.Name $pattern | quote }}
         threshold: {{ quote .targetUtilization }}
         # Missing samples must not shrink the fleet.
         ignoreNullValues: "false"

@@ -23,7 +23,7 @@ use crate::api::Api;
 use crate::clock::{get_time_until, to_unix_milliseconds};
 use crate::driver::OpenRequest;
 use crate::error::ApiError;
-use crate::http::record::RequestRecord;
+use crate::http::record::{AnswerId, RequestRecord};
 use crate::http::response::build_json_response;
 use crate::http::resumption::refuse_other_deployment;
 use crate::models::ServedModel;
@@ -189,7 +189,7 @@ impl CompletionHandler {
         (store, tenant, id): (&Arc<ResponseStore>, &str, ResponseId),
         pending: PendingResponse,
         condition: AttachCondition,
-        request_id: RequestId,
+        record: &mut RequestRecord,
     ) -> Result<BackgroundTask, ApiError> {
         let mut versions = self
             .get_catalog()
@@ -225,7 +225,8 @@ impl CompletionHandler {
                 timeout: Some(timeout),
                 ..RequestHead::default()
             },
-            id: request_id,
+            id: record.id,
+            meter: &record.meter,
             request_nonce: 0,
             stream_secret: 0,
             arrived_at,
@@ -239,6 +240,11 @@ impl CompletionHandler {
             condition,
         );
         request.wait_for_admission().await?;
+        record.prompt_tokens = pending.prompt_tokens;
+        record.answer_id = Some(AnswerId {
+            first_request: pending.request_id,
+            request_digest: None,
+        });
         let unsaved = Box::new(UnsavedResponse {
             id,
             store: store.clone(),

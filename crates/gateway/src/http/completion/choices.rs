@@ -23,6 +23,7 @@ use crate::answer::AnswerText;
 use crate::api::Api;
 use crate::driver::{OpenRequest, SubmitMode};
 use crate::error::ApiError;
+use crate::http::meter::RequestMeter;
 use crate::models::ServedModel;
 use crate::parsing::RequestOptions;
 use crate::preparation::{Estimate, PreparedRequest};
@@ -126,6 +127,7 @@ pub(super) struct ChoiceSubmitter<'a> {
     pub handler: &'a CompletionHandler,
     pub head: &'a RequestHead,
     pub id: RequestId,
+    pub meter: &'a RequestMeter,
     /// The random [`Prompt::request_nonce`] of every choice.
     pub request_nonce: u64,
     /// Random. See [`derive_stream_key`].
@@ -308,6 +310,10 @@ impl ChoiceSubmitter<'_> {
                 .position(|candidate| candidate.model.deployment == deployment)
                 .expect("a request is admitted for one of its versions");
         }
+        (self.meter).set_model(
+            candidates[index].model,
+            candidates[index].options.service_tier,
+        );
         choices.mode = Some(candidates[index].mode);
         choices.model = Some(candidates[index].model.clone());
         let submit_choice =
@@ -370,7 +376,13 @@ impl ChoiceSubmitter<'_> {
             timeout: self.get_timeout(model, options, longest_limits),
         };
         let deltas = options.is_engine_formatted.then(Arc::default);
-        submitter.submit(submission, mode, create_stop_text(model, options), deltas)
+        if let Some(parent) = self.meter.span_parent.as_deref() {
+            submitter.trace_request(submission.id, parent.clone());
+        }
+        let request = submitter.submit(submission, mode, create_stop_text(model, options), deltas);
+        self.meter.set_model(model, options.service_tier);
+        self.meter.add_choice(choice_index, &request);
+        request
     }
 
     /// Returns the latest time at which the request can fail.

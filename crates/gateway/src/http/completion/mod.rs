@@ -26,6 +26,7 @@ use tokio::time::sleep_until;
 use self::choices::{ChoiceSubmitter, Choices};
 pub(super) use self::inline_budget::{has_inline_budget, is_light_tenant, record_inline_step};
 pub(super) use self::memory::{BodyMemory, MemoryCharge};
+use self::reattachment::compute_request_digest;
 use self::steps::{JobHandle, Progress, unwrap_job_result};
 use self::stored::UnsavedResponse;
 pub(super) use self::stream::EventStream;
@@ -34,7 +35,7 @@ pub(super) use self::upload::check_body_size;
 use self::versions::{PerVersion, PreparedVersions, select_valid_versions};
 use super::body::RequestBody;
 use super::rate_headers::insert_rate_headers;
-use super::record::RequestRecord;
+use super::record::{AnswerId, RequestRecord};
 use super::response::{ADMITTED_AFTER_HEADER, build_json_response, insert_duration_header};
 use super::resumption::{Reattachment, ResumedVersion, insert_resumption_headers};
 use super::socket::SocketActivity;
@@ -184,7 +185,11 @@ impl CompletionHandler {
         let upload = self
             .receive_body(head, incoming, socket, &mut record.arrived_at)
             .await?;
+        let meter = record.meter.clone();
+        let tokenizing = (meter.span_parent.as_ref())
+            .map(|parent| parent.start_span("tokenize", upload.read_at, []));
         let submitter = ChoiceSubmitter {
+            meter: &meter,
             handler: self,
             head,
             id: record.id,
@@ -204,6 +209,7 @@ impl CompletionHandler {
                     .await?
             }
         };
+        drop(tokenizing);
         let mut last_event_id = None;
         let (model, prepared) = match (&choices.model, &head.reattachment) {
             (None, None) => {
@@ -249,12 +255,17 @@ impl CompletionHandler {
             tokenizer,
             ..
         } = &*model;
-        record.bytes_per_token = model.bytes_per_token;
+        record.prompt_tokens = prepared.prompt.get_token_count(model.block_tokens);
+        record.answer_id = Some(AnswerId {
+            first_request: id,
+            request_digest: (last_event_id.is_some() && record.has_usage_log())
+                .then(|| compute_request_digest(&head.tenant, id, &prepared)),
+        });
         let answer_head = AnswerHead {
             id,
             stored_id: unsaved.as_ref().map(|unsaved| unsaved.id),
             created_at,
-            prompt_tokens: prepared.prompt.get_token_count(model.block_tokens),
+            prompt_tokens: record.prompt_tokens,
         };
         let delta_queues = choices
             .requests

@@ -1,11 +1,11 @@
 //! Continues a completion or chat stream whose request is repeated with `Last-Event-ID`.
 
-use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kvfleet_model::EngineKind;
-use kvfleet_protocol::{AttachCondition, StreamPosition};
+use kvfleet_protocol::{AttachCondition, RequestId, StreamPosition};
+use sha2::{Digest, Sha256};
 use smallvec::smallvec;
 use twox_hash::XxHash3_64;
 
@@ -20,23 +20,19 @@ use crate::models::ServedModel;
 use crate::preparation::PreparedRequest;
 use crate::requests::{Failure, Resumption};
 
-/// Covers what decides the tokens and their text.
-fn compute_request_checksum(tenant: &str, request: &PreparedRequest) -> u32 {
+/// Returns what decides the tokens and their text.
+fn serialize_request(tenant: &str, request: &PreparedRequest) -> Vec<u8> {
     let PreparedRequest {
         options,
         prompt,
         limits,
         ..
     } = request;
-    let mut hasher = XxHash3_64::new();
-    (
+    let fields = (
         tenant,
         prompt.namespace,
         prompt.last_prefix_hash,
         &prompt.tail,
-    )
-        .hash(&mut hasher);
-    let fields = (
         options.api as u8,
         options.returns_token_ids,
         limits,
@@ -44,8 +40,24 @@ fn compute_request_checksum(tenant: &str, request: &PreparedRequest) -> u32 {
         &options.sampling,
         &options.answer_format,
     );
-    hasher.write(&rmp_serde::to_vec(&fields).expect("the fields are plain data"));
-    hasher.finish() as u32
+    rmp_serde::to_vec(&fields).expect("the fields are plain data")
+}
+
+fn compute_request_checksum(tenant: &str, request: &PreparedRequest) -> u32 {
+    XxHash3_64::oneshot(&serialize_request(tenant, request)) as u32
+}
+
+/// A client can forge an event id and its checksum, but cannot give another request this digest.
+pub(super) fn compute_request_digest(
+    tenant: &str,
+    first_id: RequestId,
+    request: &PreparedRequest,
+) -> u64 {
+    let hasher = Sha256::new_with_prefix(first_id.0.to_le_bytes());
+    let digest = hasher
+        .chain_update(serialize_request(tenant, request))
+        .finalize();
+    u64::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes"))
 }
 
 /// Returns whether a new attempt is likely to repeat the tokens of the first.

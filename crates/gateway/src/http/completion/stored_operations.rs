@@ -118,14 +118,14 @@ impl StoredResponse<'_> {
                     break self.replay_events(&response, first_number, sender).await?;
                 }
             };
-            let (condition, record) = (
+            let (condition, mut record) = (
                 AttachCondition::HasPrefix(StreamPosition::default()),
                 create_record()?,
             );
             let response = (self.store, self.tenant.as_str(), self.id);
             match self
                 .handler
-                .attach_background_response(response, pending, condition, record.id)
+                .attach_background_response(response, pending, condition, &mut record)
                 .await
             {
                 Ok(task) => break task.spawn(sender, record),
@@ -153,7 +153,7 @@ impl StoredResponse<'_> {
     ) -> Result<(), ApiError> {
         match self.load_state().await {
             Ok(CurrentState::Pending(pending)) => {
-                let (response, record) = (
+                let (response, mut record) = (
                     (self.store, self.tenant.as_str(), self.id),
                     create_record()?,
                 );
@@ -161,7 +161,7 @@ impl StoredResponse<'_> {
                     response,
                     *pending,
                     AttachCondition::IsOffered,
-                    record.id,
+                    &mut record,
                 );
                 attaching.await?.spawn(create_relay(0).0, record);
             }

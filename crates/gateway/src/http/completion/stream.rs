@@ -148,6 +148,12 @@ impl EventStream {
     }
 }
 
+impl Drop for AnswerStream {
+    fn drop(&mut self) {
+        self.record.streamed_tokens = Some(self.writer.usage.completion_tokens);
+    }
+}
+
 impl AnswerStream {
     fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<Bytes> {
         let mut output = Vec::new();

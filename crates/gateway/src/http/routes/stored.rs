@@ -11,6 +11,7 @@ use serde::Deserialize;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::{Router, require_full_access};
+use crate::api::Api;
 use crate::error::ApiError;
 use crate::http::completion::Response;
 use crate::http::connection_state::ConnectionState;
@@ -108,14 +109,9 @@ impl Router {
         let permit = (self.request_quota.acquire_unit(tenant))
             .map_err(|error| ApiError::refuse_for_quota(error, "gateway.max_connections"))?;
         let guards = (self.status.active_requests.create_guard(), None);
-        let mut record = RequestRecord::new(
-            self.create_request_id(),
-            &[],
-            self.log.clone(),
-            self.metrics.clone(),
-            guards,
-        );
-        record.set_tenant(tenant);
+        let request = (self.create_request_id(), Api::Responses);
+        let mut record = RequestRecord::new(request, None, self.sinks.clone(), guards);
+        record.tenant = Some(tenant.into());
         record.permit = Some(permit);
         Ok(record)
     }

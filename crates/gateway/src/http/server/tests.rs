@@ -68,6 +68,13 @@ async fn start_server_with_models(
     let (driver, submitter) =
         Driver::new(&config, endpoint.unwrap(), status.clone(), reporter, models);
     tokio::spawn(driver.run());
+    let sinks = Arc::new(crate::http::RecordSinks {
+        clock: submitter.clock,
+        metrics: metrics.clone(),
+        log,
+        usage_log: None,
+        tracer: None,
+    });
     let completions =
         CompletionHandler::new(config.clone(), cpu_pool, submitter, None, metrics.clone());
     let credentials = watch_credentials(&config.security, &options.reloader).unwrap();
@@ -76,8 +83,7 @@ async fn start_server_with_models(
         credentials,
         status,
         completions,
-        log,
-        metrics,
+        sinks,
     ));
     let mut state = ConnectionState::new(Arc::new(Semaphore::new(1)), Default::default());
     state.socket = socket;

@@ -1,0 +1,77 @@
+//! Reads the usage records of gateways, and counts each answer once.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+
+use anyhow::Context;
+use kvfleet_protocol::UsageRecord;
+
+/// Passes each record of a file, or of the `.jsonl` files of a directory, to `handle_record`. It skips an
+/// unfinished last line, which a gateway is still writing or was killed in.
+pub fn read_usage_records(
+    path: &Path,
+    handle_record: &mut dyn FnMut(UsageRecord),
+) -> anyhow::Result<()> {
+    let describe_error = || format!("cannot read {}", path.display());
+    if path.is_dir() {
+        for entry in path.read_dir().with_context(describe_error)? {
+            let path = entry.with_context(describe_error)?.path();
+            if path.extension().is_some_and(|name| name == "jsonl") {
+                read_usage_records(&path, handle_record)?;
+            }
+        }
+        return Ok(());
+    }
+    let mut reader = BufReader::new(File::open(path).with_context(describe_error)?);
+    let (mut line, mut line_number) = (Vec::new(), 0u64);
+    while reader
+        .read_until(b'\n', &mut line)
+        .with_context(describe_error)?
+        > 0
+    {
+        line_number += 1;
+        match serde_json::from_slice(&line) {
+            Err(error) if error.is_eof() && !line.ends_with(b"\n") => {}
+            Err(_) if line.trim_ascii().is_empty() => {}
+            result => handle_record(
+                result.with_context(|| format!("{}, line {line_number}", path.display()))?,
+            ),
+        }
+        line.clear();
+    }
+    Ok(())
+}
+
+/// One record for each answer: a completed one, or else the one with the most output.
+#[derive(Default)]
+pub struct MergedUsage(BTreeMap<(String, String), UsageRecord>);
+
+impl MergedUsage {
+    pub fn add_record(&mut self, record: UsageRecord) {
+        // The later of two completed records is the one whose end the client has seen.
+        let get_rank = |record: &UsageRecord| {
+            (
+                record.is_completed(),
+                record.output_tokens,
+                record.arrived_at_ms,
+            )
+        };
+        match self
+            .0
+            .entry((record.tenant.clone(), record.answer_id.clone()))
+        {
+            Entry::Vacant(entry) => _ = entry.insert(record),
+            Entry::Occupied(mut entry) if get_rank(entry.get()) < get_rank(&record) => {
+                _ = entry.insert(record)
+            }
+            Entry::Occupied(_) => {}
+        }
+    }
+
+    pub fn iter_records(&self) -> impl Iterator<Item = &UsageRecord> {
+        self.0.values()
+    }
+}

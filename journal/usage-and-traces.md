@@ -1,0 +1,34 @@
+# Usage records and traces
+
+## One record for a resumed answer
+
+The problem: an answer can pass through several gateways, and must be billed once.
+
+| Option | Result |
+| --- | --- |
+| Only the last gateway writes a record | Not possible: a gateway whose client has gone cannot know whether it will resume. One that attaches to a finished answer cannot know whether the first gateway lived to write. |
+| Each gateway records only the tokens that it delivered | Not built: those of a killed gateway, and the prompt, would be lost |
+| The worker or the response store decides who bills | Not built: a regenerated answer has neither, and every stream would pay a round trip |
+| Each record covers the answer from its start, and they share an id (chosen) | The reader keeps one. Repeated delivery by a log collector is harmless too. |
+
+An event id is not signed, so a client could name the id of an earlier answer to have a new one generated under it. The id of such a stream
+therefore includes a SHA-256 digest of the request.
+
+The log of the process drops lines by design, and its level can be changed, so records have their own thread and file. A request does not wait
+for its record: that would make a slow volume an outage. A request that ends before its first token counts no tokens.
+
+## Labels for the largest tenants
+
+Exporting each tenant's lifetime totals would make `other` fall when a tenant gets a label, which Prometheus reads as a restart. So a tenant
+counts in `other` until it has a label, and starts at 0 then.
+
+## Spans
+
+| Option | Result |
+| --- | --- |
+| Each node exports its own spans | Not built: a thousand workers would need the collector and equal clocks, and a killed worker would lose the spans that explain the migration |
+| The state machine emits spans | Not built: it is shared with the simulator |
+| The gateway's driver derives them from the messages, and workers' drivers report fetch durations (chosen) | No change to node logic |
+
+The exporter uses OTLP over HTTP, since `reqwest` was already a dependency and gRPC would add `tonic`. It adds 7 crates. The Jaeger of conda-forge is 1.31, which
+predates OTLP, and neither conda-forge nor Debian offered the OpenTelemetry Collector, so the test uses the collector Rotel, from its makers' PyPI package.

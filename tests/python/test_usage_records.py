@@ -1,0 +1,159 @@
+"""Usage records, against the usage that OpenAI's and Anthropic's clients receive."""
+
+import itertools
+import json
+import os
+import signal
+import subprocess
+import urllib.request
+
+import anthropic
+import httpx
+import openai
+import pytest
+from tenant_clients import connect_clients, create_key_setting, wait_until
+from test_background_responses import read_first_token
+from test_openai import BINARY, IGNORE_EOS, MODEL, start_cluster
+
+pytestmark = pytest.mark.filterwarnings("ignore:^deprecated$:DeprecationWarning")
+
+SECRET_TEXT = "A confidential clause. " * 300
+MESSAGES = [{"role": "user", "content": SECRET_TEXT}]
+TOKEN_FIELDS = ("prompt_tokens", "cached_tokens", "output_tokens")
+
+
+def read_usage(directory, *flags):
+    output = subprocess.check_output([BINARY, "usage", directory, *flags], text=True)
+    return [json.loads(line) for line in output.splitlines()]
+
+
+def list_counts(records):
+    return sorted(
+        (record["api"], record["tier"], *(record[name] for name in TOKEN_FIELDS))
+        for record in records
+    )
+
+
+def test_each_request_of_each_api_has_one_record(tmp_path):
+    directory = tmp_path / "usage"
+    flags = [f"--set=gateway.usage_log={directory}", create_key_setting("a", "b")]
+    flags.append("--set=tenants.b.uncached_tokens_per_minute=1")
+    with start_cluster(tmp_path, *flags) as cluster:
+        (client,) = connect_clients(tmp_path, "a", max_retries=20)
+        expected = []
+
+        def add_usage(api, usage, tier="default"):
+            cached = usage.prompt_tokens_details.cached_tokens
+            counts = (usage.prompt_tokens, cached, usage.completion_tokens)
+            expected.append((api, tier, *counts))
+
+        answer = client.completions.create(model=MODEL, prompt=SECRET_TEXT, n=3)
+        add_usage("/v1/completions", answer.usage)
+        *_, last_chunk = client.chat.completions.create(
+            model=MODEL,
+            messages=MESSAGES,
+            max_tokens=8,
+            n=2,
+            service_tier="flex",
+            stream=True,
+            stream_options={"include_usage": True},
+        )
+        add_usage("/v1/chat/completions", last_chunk.usage, "flex")
+        usage = client.responses.create(
+            model=MODEL, input=SECRET_TEXT, max_output_tokens=16
+        ).usage
+        cached = usage.input_tokens_details.cached_tokens
+        assert cached > 0
+        counts = (usage.input_tokens, cached, usage.output_tokens)
+        expected.append(("/v1/responses", "default", *counts))
+        options = {"base_url": cluster.url, "api_key": "key-of-a", "max_retries": 20}
+        usage = (
+            anthropic.Anthropic(**options)
+            .messages.create(model=MODEL, messages=MESSAGES, max_tokens=4)
+            .usage
+        )
+        cached = usage.cache_read_input_tokens
+        counts = (usage.input_tokens + cached, cached, usage.output_tokens)
+        expected.append(("/v1/messages", "default", *counts))
+
+        with client.completions.create(
+            model=MODEL,
+            prompt=[1] * 7,
+            max_tokens=9999,
+            stream=True,
+            extra_body=IGNORE_EOS,
+        ) as stream:
+            assert len(list(itertools.islice(stream, 3))) == 3
+        with pytest.raises(openai.NotFoundError):
+            client.completions.create(model=SECRET_TEXT, prompt="a")
+        (limited,) = connect_clients(tmp_path, "b")
+        with pytest.raises(openai.APIStatusError) as refusal:
+            limited.completions.create(model=MODEL, prompt=SECRET_TEXT)
+
+        (gateway,) = (p for p in cluster.processes if p["role"] == "gateway")
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        metrics = opener.open(f"{gateway['admin_url']}/metrics").read().decode()
+        output_tokens = sum(counts[-1] for counts in expected)
+        assert f'tenant_output_tokens_total{{tenant="a"}} {output_tokens}\n' in metrics
+        assert 'kvfleet_gateway_tenant_requests_total{tenant="b"} 1\n' in metrics
+
+    text = "".join(path.read_text() for path in directory.iterdir())
+    assert "confidential" not in text
+    records = {}
+    for line in text.splitlines():
+        record = json.loads(line)
+        records.setdefault((record["tenant"], record["outcome"]), []).append(record)
+    assert list_counts(records["a", "completed"]) == sorted(expected)
+    (cancelled,) = records["a", "cancelled"]
+    assert cancelled["prompt_tokens"] == 7 and 3 <= cancelled["output_tokens"] < 9999
+    times = ("admitted_after_ms", "first_token_after_ms", "duration_ms")
+    assert [cancelled[name] for name in times] == sorted(cancelled[n] for n in times)
+    (invalid,) = records["a", "invalid"]
+    assert (invalid["model"], invalid["prompt_tokens"]) == (None, 0)
+    (refused,) = records["b", "refused"]
+    assert refused["request_id"] == refusal.value.request_id
+    assert (refused["reason"], refused["prompt_tokens"]) == (refusal.value.code, 0)
+
+
+def stream_event_ids(url, prompt, last_id=None, max_count=None):
+    headers = {"authorization": "Bearer key-of-a"}
+    headers |= {"last-event-id": last_id} if last_id else {}
+    body = {"prompt": prompt, "max_tokens": 60, "stream": True, **IGNORE_EOS}
+    options = {"json": body, "headers": headers, "trust_env": False, "timeout": 60}
+    with httpx.stream("POST", f"{url}/v1/completions", **options) as response:
+        lines = (line for line in response.iter_lines() if line.startswith("id:"))
+        return [line[3:].strip() for line in itertools.islice(lines, max_count)]
+
+
+def test_resumed_answers_count_once(tmp_path):
+    directory = tmp_path / "usage"
+    flags = [f"--set=gateway.usage_log={directory}", create_key_setting("a")]
+    with start_cluster(tmp_path, "--gateways=3", *flags) as cluster:
+        urls = json.loads((tmp_path / "cluster.json").read_text())["gateway_urls"]
+        # The client disconnects, resumes, and resumes again after the end.
+        last_id = wait_until(lambda: stream_event_ids(urls[0], [1] * 5, None, 2))[-1]
+        for url in urls[1:]:
+            wait_until(lambda url=url: stream_event_ids(url, [1] * 5, last_id))
+
+        clients = [c.responses for c in connect_clients(tmp_path, "a", max_retries=20)]
+        options = {"model": MODEL, "background": True, "extra_body": IGNORE_EOS}
+        streams = [
+            client.create(input="Hello", max_output_tokens=150, stream=True, **options)
+            for client in clients[:2]
+        ]
+        adopted, moved = map(read_first_token, streams)
+        os.kill(cluster.process_ids["gateway-0"], signal.SIGKILL)
+        *_, last_event = clients[2].retrieve(moved.id, stream=True)
+        wait_until(lambda: clients[1].retrieve(adopted.id).status != "in_progress")
+        prompt_tokens = last_event.response.usage.input_tokens
+
+    served = [r for r in read_usage(directory, "--records") if r["output_tokens"]]
+    assert list_counts(served) == [
+        ("/v1/completions", "default", 5, 0, 60),
+        *[("/v1/responses", "default", prompt_tokens, 0, 150)] * 2,
+    ]
+    # A killed gateway can leave half a line.
+    with next(directory.iterdir()).open("a") as file:
+        file.write('{"answer_id":"12')
+    (total,) = (row for row in read_usage(directory) if row["output_tokens"])
+    assert (total["tenant"], total["requests"], total["output_tokens"]) == ("a", 3, 360)
