@@ -284,7 +284,7 @@ async fn run_load(load: Arc<Load>) -> anyhow::Result<()> {
     }
     let request_count = total.latencies.values().map(Vec::len).sum::<usize>() as f64;
     print!(
-        "{:.2} cores, {:.3} CPU-ms/request",
+        "{:.2} cores, {:.4} CPU-ms/request",
         cpu_seconds / load.seconds,
         cpu_seconds * 1e3 / request_count
     );
