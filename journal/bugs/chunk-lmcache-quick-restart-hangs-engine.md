@@ -19,6 +19,10 @@ LMCache 0.5.6 behaved the same. GPUs were not run.
 **A transfer in progress.** By reading, a call that the server received before its exit never gets a reply, and a CPU rank waits `lmcache.mp.mq_timeout` for it.
 The new server does not know that call. [The disconnection now ends it](plugin-restart-loses-lookup.md).
 
+**A server that is paused or has lost power** closes no connection, so a step waited the same 300 s, which is also vLLM's limit for a step. The engine's sockets now use ZeroMQ's
+pings, whose timeout of 10 s closes the connection. A lower `mq_timeout` would also fail the calls of a server that is only busy, and LMCache starts its own heartbeat only
+with a transfer. A late store is harmless, since its message carries its own copy of the bytes.
+
 **Tests.** `tests/engines/test_lmcache_restarts.py` has the second trigger with a real engine and server, the ping and the replies.
 
 **Cost.** After an outage that a rank has noticed by itself, it can register one heartbeat interval later than before.

@@ -142,6 +142,11 @@ class Patch(enum.Enum):
         "lmcache.integration.vllm.lmcache_mp_connector.LMCacheMPConnector._get_or_create_request_tracker",
         "lmcache.integration.vllm.lmcache_mp_connector.LMCacheMPConnector._cleanup_request_tracker",
     )
+    LMCACHE_CONNECTIONS = (
+        _LMCACHE,
+        "A transfer to a server that stops without closing its connection blocks the engine.",
+        "lmcache.v1.multiprocess.transport.zmq_impl.mq.MessageQueueClient.__init__",
+    )
     LMCACHE_DISCONNECTIONS = (
         _LMCACHE,
         "A closed connection ends a client's streams, but its calls wait for their timeout.",

@@ -3,17 +3,25 @@
 import json
 import os
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from unittest.mock import Mock
 
+import psutil
 import pytest
 import torch
 import zmq
 from answers import complete
-from harness import Cluster, find_free_port, start_engines
+from harness import (
+    Cluster,
+    find_free_port,
+    open_request,
+    pause_processes,
+    start_engines,
+)
 from kvfleet.lmcache import KvfleetL2Adapter
 from kvfleet.lmcache.disconnections import observe_disconnections
 from kvfleet.vllm.lmcache import KvfleetLMCacheConnector
@@ -52,7 +60,17 @@ SHM_MANAGER = {
 }
 
 
-def test_an_engine_continues_after_a_restart_before_its_first_store(
+def find_listener(port: int) -> int:
+    (process_id,) = {
+        child.pid
+        for child in psutil.Process().children()
+        for connection in child.net_connections()
+        if connection.laddr.port == port
+    }
+    return process_id
+
+
+def test_an_engine_continues_after_a_restart_before_its_first_store_and_a_pause(
     pool: Cluster, tmp_path: Path
 ) -> None:
     port, log_path = find_free_port(), tmp_path / "lmcache.log"
@@ -68,6 +86,22 @@ def test_an_engine_continues_after_a_restart_before_its_first_store(
             servers.enter_context(start_lmcache_server(pool, log_path, port))
             expected = complete(engine, PROMPT, "restart")
             wait_for_hit(engine, "restart").assert_matches(expected)
+            # The answer completes a chunk, whose store blocks a step, after the pause has begun.
+            body = {
+                "prompt": PROMPT,
+                "max_tokens": 300,
+                "stream": True,
+                "ignore_eos": True,
+            }
+            with open_request(f"{engine.url}/v1/completions", body) as stream:
+                stream.readline()
+                with pause_processes([find_listener(port)]):
+                    start_time = time.monotonic()
+                    assert b"[DONE]" in stream.read()
+                    # `lmcache.mp.mq_timeout` is 300 s.
+                    assert time.monotonic() - start_time < 250
+                    complete(engine, PROMPT, "restart").assert_matches(expected)
+            wait_for_hit(engine, "resumed").assert_matches(expected)
 
 
 def test_a_rank_registers_again_with_a_server_that_does_not_know_it(

@@ -1,4 +1,4 @@
-"""Ends an engine's calls to an LMCache server that has exited.
+"""Ends an engine's calls to an LMCache server that has exited or is silent.
 
 LMCache notices the closed connection, but lets each call wait for `lmcache.mp.mq_timeout`. Its callers
 treat a timeout as a miss, so these calls get theirs at once.
@@ -7,20 +7,33 @@ treat a timeout as a miss, so these calls get theirs at once.
 import weakref
 from typing import Any
 
+import zmq
 from lmcache.v1.multiprocess.futures import MessagingFuture
 
 from kvfleet._patches import Patch
 
 # An engine's step waits for these.
 _TRANSFERS = {"prepare_store", "commit_store", "prepare_retrieve", "commit_retrieve"}
+# ZeroMQ closes a connection that does not answer its ping. The server's I/O thread answers without the
+# GIL, so a busy server passes. The timeout is that of LMCache's own heartbeat.
+_PING_OPTIONS = {zmq.HEARTBEAT_IVL: 1_000, zmq.HEARTBEAT_TIMEOUT: 10_000}
 # The clients that have had no reply since their connection closed. A heartbeat brings one.
 _DISCONNECTED_CLIENTS: weakref.WeakSet[Any] = weakref.WeakSet()
 
 
 def observe_disconnections() -> None:
+    """Call it before the clients are created."""
+    Patch.LMCACHE_CONNECTIONS.install(_create_client)
     Patch.LMCACHE_DISCONNECTIONS.install(_handle_disconnection)
     Patch.LMCACHE_REPLIES.install(_handle_reply)
     Patch.LMCACHE_CALLS.install(_submit_call)
+
+
+def _create_client(original: Any, client: Any, server_url: str, context: Any) -> None:
+    # A shadow shares the context, but has its own defaults for new sockets.
+    shadow = zmq.Context.shadow(context)
+    shadow.sockopts.update(_PING_OPTIONS)
+    original(client, server_url, shadow)
 
 
 def _fail_call(future: Any) -> None:

@@ -78,6 +78,7 @@ class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
         self._model_prefix = f"{MODEL_NAME_PREFIX}{_hash_model(vllm_config)}:"
         # A load that `_reject_invalid_adapters` fails must not fail its request.
         vllm_config.kv_transfer_config.kv_load_failure_policy = "recompute"
+        observe_disconnections()
         super().__init__(vllm_config, role, kv_cache_config)
         self._adapter_uses: dict[str, AdapterUse] = {}
         self._namespaces = KeyNamespaces(vllm_config)
@@ -97,7 +98,6 @@ class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
             self._adapter_guard = AdapterGuard()
             guard_rank()
             require_synchronous_transfers()
-        observe_disconnections()
 
     def create_lmcache_mp_worker_adapter(self, model_name: str, **options: Any) -> Any:
         return super().create_lmcache_mp_worker_adapter(
