@@ -421,11 +421,6 @@ def test_an_engine_that_validates_a_grammar_is_not_hung(
         assert "the engine is unavailable" not in log
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=TimeoutError,
-    reason="journal/bugs/grammar-slow-validation-blocks-other-tenants.md",
-)
 def test_a_slow_validation_blocks_no_other_grammar(
     cluster: Cluster, tmp_path: Path
 ) -> None:

@@ -16,7 +16,10 @@ from kvfleet._patches import Patch
 _TRANSFERS = {"prepare_store", "commit_store", "prepare_retrieve", "commit_retrieve"}
 # ZeroMQ closes a connection that does not answer its ping. The server's I/O thread answers without the
 # GIL, so a busy server passes. The timeout is that of LMCache's own heartbeat.
-_PING_OPTIONS = {zmq.HEARTBEAT_IVL: 1_000, zmq.HEARTBEAT_TIMEOUT: 10_000}
+_PING_OPTIONS: dict[int, int] = {
+    zmq.HEARTBEAT_IVL: 1_000,
+    zmq.HEARTBEAT_TIMEOUT: 10_000,
+}
 # The clients that have had no reply since their connection closed. A heartbeat brings one.
 _DISCONNECTED_CLIENTS: weakref.WeakSet[Any] = weakref.WeakSet()
 
@@ -31,7 +34,7 @@ def observe_disconnections() -> None:
 
 def _create_client(original: Any, client: Any, server_url: str, context: Any) -> None:
     # A shadow shares the context, but has its own defaults for new sockets.
-    shadow = zmq.Context.shadow(context)
+    shadow: zmq.Context[Any] = zmq.Context.shadow(context)
     shadow.sockopts.update(_PING_OPTIONS)
     original(client, server_url, shadow)
 

@@ -9,7 +9,6 @@ import functools
 import hashlib
 import json
 from collections.abc import AsyncGenerator, AsyncIterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing, suppress
 from typing import Any
 
@@ -21,9 +20,12 @@ from vllm.entrypoints.openai.completion.protocol import CompletionRequest
 from vllm.entrypoints.serve.utils.api_utils import with_cancellation
 from vllm.exceptions import VLLMError
 from vllm.inputs import tokens_input
-from vllm.sampling_params import RequestOutputKind, SamplingParams
+from vllm.sampling_params import (
+    RequestOutputKind,
+    SamplingParams,
+    StructuredOutputsParams,
+)
 from vllm.utils import random_uuid
-from vllm.utils.async_utils import make_async
 
 from kvfleet.vllm.continuation import ANSWER_TOKENS_KEY
 from kvfleet.vllm.frontend_adapters import describe_adapters, get_adapters
@@ -31,10 +33,8 @@ from kvfleet.vllm.frontend_format import create_formatter
 from kvfleet.vllm.frontend_settings import describe_settings
 from kvfleet.vllm.frontend_tokenizer import find_tokenizer_file
 from kvfleet.vllm.grammar import INVALID_CONTINUATION
+from kvfleet.vllm.validation import GrammarValidator
 
-# Validating a schema can take seconds, in which the event loop must answer /health. It can also
-# take a gigabyte and prolong garbage collections, which stop that loop, so one runs at a time.
-_VALIDATION_EXECUTOR = ThreadPoolExecutor(1, "kvfleet-validation")
 # A worker starts no other long prompt while a prefill waits for its validation.
 _PREFILL_VALIDATION_TIMEOUT_SECONDS = 3
 
@@ -48,6 +48,10 @@ class Frontend:
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         if scope["type"] == "lifespan":
             server = scope["app"]
+            server.state.kvfleet_validator = GrammarValidator(
+                functools.partial(_verify_constraint, server.state),
+                StructuredOutputsParams(regex="a"),
+            )
             server.get("/v1/kvfleet/settings")(_get_settings)
             server.post("/v1/kvfleet/generate/{digest}")(_handle_completion)
         await self._app(scope, receive, send)
@@ -131,22 +135,32 @@ async def _validate_format(state: State, answer_format: str) -> None:
     """Raise before a prefill what the decode engine would raise after it."""
     fields = {"max_tokens": 1, "kv_transfer_params": {}} | json.loads(answer_format)
     formatter = await create_formatter(state, fields, [0], [])
-    parameters, config = formatter.parameters, state.vllm_config
-    verify = functools.partial(
-        parameters.verify,
+    parameters = formatter.parameters
+    constraint, parameters.structured_outputs = parameters.structured_outputs, None
+    _verify_parameters(state, parameters)
+    if constraint is not None:
+        with suppress(asyncio.TimeoutError):
+            await asyncio.wait_for(
+                state.kvfleet_validator.validate_constraint(constraint),
+                _PREFILL_VALIDATION_TIMEOUT_SECONDS,
+            )
+
+
+def _verify_parameters(state: State, parameters: SamplingParams) -> None:
+    config = state.vllm_config
+    parameters.verify(
         config.model_config,
         config.speculative_config,
         config.structured_outputs_config,
         state.engine_client.renderer.tokenizer,
     )
-    if parameters.structured_outputs is None:
-        verify()
-        return
-    with suppress(asyncio.TimeoutError):
-        await asyncio.wait_for(
-            make_async(verify, _VALIDATION_EXECUTOR)(),
-            _PREFILL_VALIDATION_TIMEOUT_SECONDS,
-        )
+
+
+def _verify_constraint(state: State, constraint: Any) -> Any:
+    """Return `constraint` with the back end that vLLM selects, which may also rewrite it."""
+    parameters = SamplingParams(structured_outputs=constraint)
+    _verify_parameters(state, parameters)
+    return parameters.structured_outputs
 
 
 async def _generate_steps(
@@ -193,14 +207,15 @@ async def _generate_steps(
     prompt = tokens_input(prompt_ids, cache_salt=cache_salt)
     engine, request_id = state.engine_client, f"kvfleet-{random_uuid()}"
     lora_request = get_adapters(state)[adapter] if adapter else None
-    if parameters.structured_outputs is not None:
-        # `generate` would do this on the event loop.
-        process_inputs = make_async(
-            engine.input_processor.process_inputs, _VALIDATION_EXECUTOR
-        )
+    if (constraint := parameters.structured_outputs) is not None:
+        # `generate` would validate the constraint on the event loop.
+        parameters.structured_outputs = None
         tasks = await engine.get_supported_tasks()
-        prompt = await process_inputs(
+        prompt = engine.input_processor.process_inputs(
             request_id, prompt, parameters, tasks, lora_request=lora_request
+        )
+        prompt.sampling_params.structured_outputs = (
+            await state.kvfleet_validator.validate_constraint(constraint)
         )
     async with aclosing(
         engine.generate(

@@ -1,0 +1,141 @@
+"""Validates grammars in other processes (journal/bugs/grammar-slow-validation-blocks-other-tenants.md).
+
+A validation can take a minute and a gigabyte. On a thread it cannot be cancelled, and its garbage
+collections stop the event loop, which must answer /health.
+"""
+
+import asyncio
+import fcntl
+import gc
+import os
+import pickle
+import select
+import signal
+import socket
+import struct
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+# Each validation first runs as one of these. One that lasts longer continues as the only slow one,
+# so slow grammars wait only for each other, and take the memory of one.
+_QUICK_VALIDATION_COUNT = 4
+_QUICK_VALIDATION_SECONDS = 2
+_LENGTH = struct.Struct("<Q")
+
+# Takes and returns a picklable constraint, or raises a picklable exception.
+Validate = Callable[[Any], Any]
+
+
+class GrammarValidator:
+    """Create it before the server has requests, whose threads may hold locks during the fork.
+
+    Unlike a spawned process, a fork needs no seconds to import vLLM and load the tokenizer.
+    """
+
+    def __init__(self, validate: Validate, sample_constraint: Any) -> None:
+        self._quick_slots = asyncio.Semaphore(_QUICK_VALIDATION_COUNT)
+        self._slow_slot = asyncio.Lock()
+        self._idle_streams: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
+        self._fork_server, server_socket = socket.socketpair()
+        with server_socket:
+            # The second fork leaves this process no child to reap.
+            arguments = _serve_forks, server_socket, validate, sample_constraint
+            os.waitpid(_fork(_fork, *arguments), 0)
+
+    async def validate_constraint(self, constraint: Any) -> Any:
+        """A cancellation ends the validation's process."""
+        async with self._quick_slots:
+            call = asyncio.create_task(self._call_process(constraint))
+            try:
+                await asyncio.wait([call], timeout=_QUICK_VALIDATION_SECONDS)
+            except asyncio.CancelledError:
+                call.cancel()
+                raise
+        if call.done():
+            return call.result()
+        must_restart = self._slow_slot.locked() and call.cancel()
+        async with self._slow_slot:
+            return await (self._call_process(constraint) if must_restart else call)
+
+    async def _call_process(self, constraint: Any) -> Any:
+        reader, writer = await self._take_stream()
+        try:
+            writer.write(_encode_message(constraint))
+            (length,) = _LENGTH.unpack(await reader.readexactly(_LENGTH.size))
+            result = pickle.loads(await reader.readexactly(length))
+        except (EOFError, ConnectionError) as error:
+            writer.transport.abort()
+            raise ValueError("the grammar has crashed its validation") from error
+        except BaseException:
+            writer.transport.abort()
+            raise
+        self._idle_streams.append((reader, writer))
+        if isinstance(result, Exception):
+            raise result
+        return result
+
+    async def _take_stream(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        while self._idle_streams:
+            reader, writer = self._idle_streams.pop()
+            if not reader.at_eof():
+                return reader, writer
+            writer.close()
+        own_socket, other_socket = socket.socketpair()
+        with other_socket:
+            socket.send_fds(self._fork_server, [b"\0"], [other_socket.fileno()])
+        return await asyncio.open_unix_connection(sock=own_socket)
+
+
+def _encode_message(value: object) -> bytes:
+    data = pickle.dumps(value)
+    return _LENGTH.pack(len(data)) + data
+
+
+def _fork(run_child: Callable[..., object], *arguments: object) -> int:
+    if process_id := os.fork():
+        return process_id
+    try:
+        run_child(*arguments)
+    finally:
+        os._exit(0)
+
+
+def _serve_forks(
+    server_socket: socket.socket, validate: Validate, sample_constraint: Any
+) -> None:
+    # The inherited objects must be neither finalized nor copied by a collection.
+    gc.freeze()
+    signal.set_wakeup_fd(-1)
+    # The API server validates while it drains. These processes end when their sockets close.
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGCHLD):
+        signal.signal(number, signal.SIG_IGN)
+    # An open copy of the API server's sockets would hide its exit.
+    os.closerange(3, server_socket.fileno())
+    os.closerange(server_socket.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
+    # The back ends import their libraries at their first use.
+    with suppress(Exception):
+        validate(sample_constraint)
+    while descriptors := socket.recv_fds(server_socket, 1, 1)[1]:
+        with socket.socket(fileno=descriptors[0]) as connection:
+            _fork(_serve_validations, connection, validate)
+
+
+def _serve_validations(connection: socket.socket, validate: Validate) -> None:
+    flags = fcntl.fcntl(connection, fcntl.F_GETFL)
+    fcntl.fcntl(connection, fcntl.F_SETOWN, os.getpid())
+    reader = connection.makefile("rb")
+    while header := reader.read(_LENGTH.size):
+        constraint = pickle.loads(reader.read(*_LENGTH.unpack(header)))
+        # The socket's closure now raises SIGIO, which ends this process even in native code.
+        fcntl.fcntl(connection, fcntl.F_SETFL, flags | os.O_ASYNC)
+        poller = select.poll()
+        poller.register(connection, select.POLLIN)
+        if poller.poll(0):
+            return
+        try:
+            result = validate(constraint)
+        except Exception as error:  # noqa: BLE001 (the caller raises it)
+            result = error
+        fcntl.fcntl(connection, fcntl.F_SETFL, flags)
+        connection.sendall(_encode_message(result))
