@@ -1,4 +1,4 @@
-# Sampling fields that an engine lacks get their 400 after the prefill (open)
+# Sampling fields that an engine lacks get their 400 after the prefill
 
 **Found by** an independent tester (a model) of the clients and connectors. Script: the tester's `tenant-speculation-rejects-after-prefill.py`.
 
@@ -10,6 +10,8 @@
 prefill engine, valid requests got a 400 (`grammar-prefill-speculation-rejects-valid-request.py`), which is worse than a late 400. With it only on the decode engine,
 nothing had changed (`grammar-decode-speculation-rejects-after-prefill.py`). A fix needs the planned decode engine's verdict before the prefill.
 
-**Test.** `test_unsupported_sampling_is_rejected_before_the_prefill` is an expected failure.
+**Fix.** The decode worker knows whether its engine speculates, and rejects the reservation. No prefill starts before that reply, whatever the other engines' flags are.
+
+**Test.** `test_unsupported_sampling_is_rejected_before_the_prefill` was an expected failure.
 
 **Cost.** None.

@@ -82,11 +82,6 @@ def test_an_answer_that_a_slow_step_moves_stays_equal(cluster: Cluster) -> None:
     assert moved_answer == continue_answer(cluster, [], SLOW_SEED)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/tenant-speculation-rejects-after-prefill.md",
-)
 @pytest.mark.parametrize(
     "fields", [{"logit_bias": {"9": 1}}, {"min_p": 0.1, "temperature": 1}]
 )
@@ -99,3 +94,8 @@ def test_unsupported_sampling_is_rejected_before_the_prefill(
     with pytest.raises(urllib.error.HTTPError, match="400"):
         request_answer(cluster.get_url(), body)
     assert read_metric(engine_url, "vllm:prompt_tokens_total") == initial_count
+
+
+def test_a_greedy_request_may_have_min_p(cluster: Cluster) -> None:
+    body = {"prompt": [3000], "min_p": 0.1, "temperature": 0, "ignore_eos": True}
+    assert request_answer(cluster.get_url(), body)["finish_reason"] == "length"

@@ -37,6 +37,8 @@ pub enum RejectionReason {
     InvalidPlan,
     /// The prompt's keys may name blocks that a deletion covers.
     ObsoleteEpoch,
+    /// The decode engine verifies drafts, and so has no `min_p` or `logit_bias`.
+    UnsupportedSampling,
     #[serde(other)]
     WouldBeLate,
 }

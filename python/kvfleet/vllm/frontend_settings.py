@@ -65,6 +65,7 @@ def describe_settings(state: State) -> dict[str, Any]:
         "max_sequences": scheduler.max_num_active_seqs or scheduler.max_num_seqs,
         "step_tokens": scheduler.max_num_scheduled_tokens
         or scheduler.max_num_batched_tokens,
+        "is_speculative": state.vllm_config.speculative_config is not None,
         "api": {
             **describe_tokenizer(chat.renderer.tokenizer, chat.model_config),
             "chat_template": _get_replacement_template(chat),

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::attempt::{Participant, Placement};
 use super::request::{Admission, Phase, PromptState};
-use super::{Refusal, RequestManager};
+use super::{Failure, Refusal, RequestManager};
 
 /// The wait when only excluded workers could serve: one that is merely slow may answer meanwhile.
 const EXCLUSION_RETRY_DELAY: Duration = Duration::from_millis(6);
@@ -336,6 +336,9 @@ impl<C> RequestManager<C> {
         if result == Err(RejectionReason::ObsoleteEpoch) {
             self.assign_random_epoch(slot);
             self.retry_placement(now, slot);
+        } else if result == Err(RejectionReason::UnsupportedSampling) && request.output.is_empty() {
+            let cause = "`min_p` and `logit_bias` are not supported with speculative decoding";
+            self.fail_request(now, slot, Failure::EngineRejected(cause.into()));
         } else if let Err(reason) = result {
             tracing::debug!(request_id = %attempt.request, %worker, ?reason, "reservation rejected");
             self.counters.failed_reservation_count += 1;

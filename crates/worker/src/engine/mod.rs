@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use kvfleet_protocol::{
     AnswerDeltas, AttemptId, BlockOwner, BlockRange, Chain, FinishReason, LogPosition, Payload,
-    Reservation, Role, Timestamp,
+    Reservation, Role, SamplingParameters, Timestamp,
 };
 
 pub use profile::{ComputeCost, EngineLoad, EngineProfile, PrefillWork};
@@ -147,6 +147,11 @@ pub trait Engine {
 
     /// Returns the geometry, memory and nominal speeds. They never change.
     fn get_profile(&self) -> EngineProfile;
+
+    /// Returns false if the engine would reject the answer, which is then not worth its prefill.
+    fn supports_sampling(&self, _sampling: &SamplingParameters) -> bool {
+        true
+    }
 
     /// The worker takes an engine for hung if it has work and this stays the same, without an
     /// event, for `worker.engine_timeout`.

@@ -164,6 +164,12 @@ impl Requests {
         gateway: GatewayId,
         mut reservation: Reservation,
     ) -> Result<(), RejectionReason> {
+        if self.settings.role != Role::Prefill
+            && let Some(input) = &reservation.prompt.engine_input
+            && !context.engine.supports_sampling(&input.sampling)
+        {
+            return Err(RejectionReason::UnsupportedSampling);
+        }
         let view = context.blocks.get_store().get_log_view();
         let fence = EpochFence::admit_prompt(&mut reservation.prompt, view)?;
         let reservation = Arc::new(reservation);

@@ -93,3 +93,21 @@ fn a_rejection_after_the_first_token_moves_the_stream() {
     assert_eq!(harness.events[1..], [Observed::Tokens(vec![1])]);
     assert_eq!(harness.get_last_plan_request().1.attempt.number, 3);
 }
+
+#[test]
+fn unsupported_sampling_fails_a_request_before_its_admission() {
+    let mut harness = Harness::new();
+    harness.submit(REQUEST);
+    let (scheduler, request) = harness.get_last_plan_request();
+    harness.receive_plan(scheduler.to_address().port() - 1, request.attempt, 0);
+    let rejection = Err(RejectionReason::UnsupportedSampling);
+    harness.receive(
+        get_decode(0),
+        Message::ReserveReply(get_attempt(1), rejection),
+    );
+    assert!(matches!(
+        harness.events[..],
+        [Observed::Failed(Failure::EngineRejected(_))]
+    ));
+    harness.assert_idle();
+}

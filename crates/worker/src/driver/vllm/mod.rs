@@ -59,7 +59,8 @@ pub async fn run_vllm_worker(
         .thread_name("vllm")
         .enable_all()
         .build()?;
-    let engine = VllmEngine::new(&config, description.settings.max_sequences);
+    let engine = VllmEngine::new(&config, description.settings.max_sequences)
+        .with_speculation(description.settings.is_speculative);
     let engine_timeout = config.worker.engine_timeout;
     let create_engine = |resources: EngineResources<JobResult>| {
         let _context = runtime.enter();

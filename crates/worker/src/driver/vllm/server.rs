@@ -62,6 +62,7 @@ pub struct ServerSettings {
     pub max_sequences: u32,
     /// The most tokens in one step.
     pub step_tokens: u32,
+    pub is_speculative: bool,
     pub api: ApiConfig,
 }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use kvfleet_config::Config;
 use kvfleet_protocol::{
     AnswerDeltas, AttemptId, Block, BlockOwner, BlockRange, Chain, EngineCapabilities,
-    FinishReason, LogPosition, Reservation, Role, Timestamp,
+    FinishReason, LogPosition, Reservation, Role, SamplingParameters, Timestamp,
 };
 
 use super::{
@@ -101,6 +101,8 @@ pub struct VllmEngine {
     decode: DecodeBatch,
     outbox: Outbox,
     response_count: u64,
+    is_speculative: bool,
+    is_greedy_by_default: bool,
 }
 
 impl VllmEngine {
@@ -119,6 +121,15 @@ impl VllmEngine {
             decode: DecodeBatch::new(config, max_sequences),
             outbox: Outbox::default(),
             response_count: 0,
+            is_speculative: false,
+            is_greedy_by_default: config.api.sampling_defaults.get("temperature") == Some(&0.0),
+        }
+    }
+
+    pub fn with_speculation(self, is_speculative: bool) -> Self {
+        Self {
+            is_speculative,
+            ..self
         }
     }
 }
@@ -130,6 +141,15 @@ impl Engine for VllmEngine {
 
     fn get_profile(&self) -> EngineProfile {
         self.profile
+    }
+
+    fn supports_sampling(&self, sampling: &SamplingParameters) -> bool {
+        // vLLM treats a smaller `min_p` as 0.
+        let has_min_p = sampling.min_p.is_some_and(|min_p| min_p > 1e-5);
+        // It ignores `min_p` for a greedy request.
+        let is_greedy =
+            (sampling.temperature).map_or(self.is_greedy_by_default, |value| value == 0.0);
+        !self.is_speculative || sampling.logit_bias.is_empty() && (!has_min_p || is_greedy)
     }
 
     fn get_load(&self) -> EngineLoad {
