@@ -45,9 +45,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let absent_count = worker.count_absent_directories(is_connected).await?;
     if absent_count > 0 && args.absent {
         ensure!(
-            is_connected || absent_count == 1 || args.force,
-            "{absent_count} disks have the name {name:?}. Start the worker whose disk still exists \
-             and try again, or pass --force if none does"
+            absent_count == 1 || args.force,
+            "{absent_count} disks have the name {name:?} and are absent. Start a worker with each that \
+             still exists and try again, or pass --force if all are erased or destroyed"
         );
         return worker.forget_absent_disks(is_connected).await;
     }

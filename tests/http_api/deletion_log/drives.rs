@@ -89,6 +89,21 @@ fn a_worker_starts_without_a_broken_drive_and_is_decommissioned_once_that_is_dec
 }
 
 #[test]
+fn several_lost_drives_of_a_running_worker_leave_the_roster_only_with_force() {
+    let (cluster, client) = start_with_documents("--schedulers 1 --set hardware.ssd_count=3");
+    let (holder, _, directory) = find_holder(&cluster);
+    std::fs::rename(&directory, directory.with_extension("unmounted")).unwrap();
+    std::fs::remove_dir_all(directory.with_file_name(format!("{holder}-drive-2"))).unwrap();
+    wait_for_status(&cluster, "scheduler-0", |status| {
+        status["deletions"]["absent_workers"] == json!([holder, holder])
+    });
+    require_failure(&cluster, &["decommission", holder, "--absent"], "2 disks");
+    delete_cache(&client, QUERY, 202);
+    require_success(&cluster, &["decommission", holder, "--absent", "--force"]);
+    delete_cache(&client, QUERY, 200);
+}
+
+#[test]
 fn up_keeps_every_block_when_drives_are_added_and_waits_for_removed_ones() {
     let (mut cluster, _) = start_with_documents("--schedulers 1");
     for _ in 0..2 {
