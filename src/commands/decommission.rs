@@ -101,6 +101,21 @@ impl NamedWorker<'_> {
         Ok(total_count.saturating_sub(connected_count))
     }
 
+    /// A worker with a disk error would never finish its erasure.
+    async fn require_writable_disks(&self) -> anyhow::Result<()> {
+        let statuses = (self.schedulers)
+            .query::<DeletionStatus>(Method::GET, "/deletions")
+            .await?;
+        let mut names = (statuses.iter().flatten()).flat_map(|status| &status.disk_error_workers);
+        ensure!(
+            !names.any(|name| name == self.name),
+            "worker {:?} cannot write to a data directory, so it cannot erase it; its log has the cause. \
+             Repair the directory and repeat this command, or stop the worker, erase its disks and pass --absent",
+            self.name
+        );
+        Ok(())
+    }
+
     /// With `is_declared_absent`, a connected worker is an error.
     async fn decommission_process(&self, is_declared_absent: bool) -> anyhow::Result<()> {
         let (name, mut method, mut saving_since) = (self.name, Method::GET, Instant::now());
@@ -118,6 +133,7 @@ impl NamedWorker<'_> {
                     !is_declared_absent,
                     "worker {name:?} is connected; omit --absent to hand over its blocks"
                 );
+                self.require_writable_disks().await?;
                 (method, saving_since) = (Method::PUT, Instant::now());
             } else if count_state(RosterState::Decommissioned) > count_state(RosterState::Absent) {
                 // Either state may be the outdated one of a scheduler that is cut off.

@@ -317,6 +317,11 @@ fn the_status_names_the_disk_error_of_a_worker_whose_directory_was_removed() {
         text.contains("prefill-0 (disk error)") && !text.contains("--absent"),
         "{text}"
     );
+    require_failure(
+        &cluster,
+        &["decommission", "prefill-0", "--force"],
+        "cannot write",
+    );
     std::fs::create_dir(directory).unwrap();
     wait_for_answer(&client, "GET", |answer| answer["pending"] == false);
 
