@@ -157,6 +157,10 @@ pub struct ChainHistory {
     pub reused_block_count: u32,
     /// The time since that one.
     pub idle_for: Duration,
+    /// The same for all turns and homes of the session, so that workers that keep only some of several
+    /// equally valuable sessions keep the same ones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub session_hash: Option<u8>,
     /// What was granted of [`CacheHints::lifetime`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lifetime: Option<CacheLifetime>,
@@ -325,6 +329,9 @@ pub enum PoolOrder {
         block_bytes: u64,
         /// The time since a request used the blocks. The order itself is no use of them.
         idle_for: Duration,
+        /// The sources may compute the blocks for this long, which the copy's timeout excludes.
+        #[serde(default, skip_serializing_if = "Duration::is_zero")]
+        ready_after: Duration,
         /// That of the request whose blocks get a home.
         history: ChainHistory,
     },

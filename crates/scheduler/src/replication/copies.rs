@@ -15,7 +15,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::demand::Demand;
 use super::homes::ChainRange;
-use super::{HOT_SURPLUS_KEEP_FOR, Pool};
+use super::{CopyContext, HOT_SURPLUS_KEEP_FOR, Pool};
 use crate::WorkerIndex;
 use crate::index::BlockIndex;
 use crate::workers::WorkerTable;
@@ -234,7 +234,11 @@ impl Pool {
                     prefix.block_bytes,
                     step,
                     retention,
-                    (prefix.owner, now - prefix.last_hot_at, Default::default()),
+                    CopyContext {
+                        owner: prefix.owner,
+                        idle_for: now - prefix.last_hot_at,
+                        ..CopyContext::default()
+                    },
                 );
             }
             if sources.is_empty() {

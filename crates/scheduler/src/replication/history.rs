@@ -16,6 +16,7 @@ const ANCHOR_BITS: u32 = 4;
 #[derive(Clone, Copy, Default)]
 struct Entry {
     use_count: u8,
+    session_hash: Option<u8>,
     used_at: Timestamp,
 }
 
@@ -48,10 +49,14 @@ impl HistoryTable {
                 use_count: entry.use_count,
                 reused_block_count,
                 idle_for: now - entry.used_at,
+                session_hash: entry.session_hash,
                 lifetime: None,
             })
         });
-        history.unwrap_or_default()
+        history.unwrap_or_else(|| ChainHistory {
+            session_hash: iter_anchors(chain).next().map(|(_, key)| key as u8),
+            ..ChainHistory::default()
+        })
     }
 
     /// Replaces the entry that gave `history`.
@@ -67,6 +72,7 @@ impl HistoryTable {
         self.0.remove(key, |_| true);
         let entry = Entry {
             use_count: history.use_count.saturating_add(1),
+            session_hash: history.session_hash,
             used_at: now,
         };
         (self.0).insert_expiring(key, entry, |other| now - other.used_at >= ENTRY_LIFETIME);

@@ -13,7 +13,7 @@ use kvfleet_protocol::{
 
 use super::homes::{REPORT_TIMEOUT, Stripe, StripeState};
 use crate::WorkerIndex;
-use crate::table::ShardedTable;
+use crate::table::{ShardedTable, hash_identifier};
 use crate::workers::WorkerMap;
 
 /// A grant that the worker's reports may not show yet.
@@ -27,6 +27,8 @@ struct RecentGrant {
 
 #[derive(Clone, Default)]
 struct WorkerQuota {
+    /// Differs for each start of a worker, because a restart ends its lifetimes.
+    registration_number: u64,
     dram_bytes: u64,
     ssd_bytes: u64,
     usage: LifetimeUsage,
@@ -59,8 +61,9 @@ pub(super) struct LifetimeQuotas {
     max_duration: Duration,
     stripe_blocks: u32,
     workers: WorkerMap<WorkerQuota>,
-    /// The ends of the lifetimes of granted prefixes, by the hash of their last key. Renewing such a
-    /// prefix takes no room.
+    registration_count: u64,
+    /// The ends of the lifetimes of granted prefixes, by `hash_grant` of their home and last key.
+    /// Renewing such a prefix takes no room.
     granted_prefixes: ShardedTable<Timestamp, 10>,
 }
 
@@ -71,12 +74,15 @@ impl LifetimeQuotas {
             max_duration: config.pool.max_idle_age,
             stripe_blocks: config.pool.stripe_blocks,
             workers: WorkerMap::default(),
+            registration_count: 0,
             granted_prefixes: ShardedTable::default(),
         }
     }
 
     pub fn add_worker(&mut self, worker: WorkerIndex, profile: &WorkerProfile) {
+        self.registration_count += 1;
         let quota = WorkerQuota {
+            registration_number: self.registration_count,
             dram_bytes: profile.dram_bytes,
             ..WorkerQuota::default()
         };
@@ -101,7 +107,7 @@ impl LifetimeQuotas {
         let requested = request.cache_hints.lifetime?;
         let keys = request.chain.iter().take(requested.block_count as usize);
         let end = (keys.take_while(|key| key.get_class() == BlockClass::Persistent)).count() as u32;
-        let renewed_end = self.find_granted_length(now, &request.chain[..end as usize]);
+        let chain = &request.chain[..end as usize];
         let mut block_count = 0;
         for stripe in stripes {
             let (start, end) = (stripe.blocks.start, stripe.blocks.end.min(end));
@@ -109,7 +115,9 @@ impl LifetimeQuotas {
                 continue;
             }
             let charged_start = match stripe.state {
-                StripeState::Stored(_) | StripeState::Ordered => renewed_end.clamp(start, end),
+                StripeState::Stored(_) | StripeState::Ordered => {
+                    self.find_granted_end(now, chain, stripe).min(end)
+                }
                 StripeState::New | StripeState::Duplicate => start,
             };
             let quota = &mut self.workers[stripe.worker];
@@ -144,26 +152,47 @@ impl LifetimeQuotas {
         }
     }
 
-    /// Records the ends of the stripes, and the last two blocks: the last often holds a question,
-    /// which the next request replaces.
-    pub fn record_prefix(&mut self, now: Timestamp, chain: &[BlockKey], lifetime: CacheLifetime) {
-        for (length, key) in (1..=lifetime.block_count).zip(chain) {
-            if length.is_multiple_of(self.stripe_blocks) || length + 1 >= lifetime.block_count {
-                let key = key.to_head_fingerprint();
-                let end = self.granted_prefixes.remove(key, |_| true).unwrap_or(now);
-                let end = end.max(now + lifetime.duration);
-                (self.granted_prefixes).insert_expiring(key, end, |&other| other <= now);
+    /// Records the ends of the stripes, and each of the last `stripe_blocks` blocks: those often hold a
+    /// question, which the next request replaces.
+    pub fn record_prefix(
+        &mut self,
+        now: Timestamp,
+        chain: &[BlockKey],
+        stripes: &[Stripe],
+        lifetime: CacheLifetime,
+    ) {
+        for stripe in stripes {
+            let end = stripe.blocks.end.min(lifetime.block_count);
+            for length in stripe.blocks.start + 1..=end {
+                if length == end
+                    || length.is_multiple_of(self.stripe_blocks)
+                    || length + self.stripe_blocks >= lifetime.block_count
+                {
+                    let key = self.hash_grant(stripe.worker, chain[length as usize - 1]);
+                    let end = self.granted_prefixes.remove(key, |_| true).unwrap_or(now);
+                    let end = end.max(now + lifetime.duration);
+                    (self.granted_prefixes).insert_expiring(key, end, |&other| other <= now);
+                }
             }
         }
     }
 
-    fn find_granted_length(&self, now: Timestamp, chain: &[BlockKey]) -> u32 {
-        let is_granted = |key: &BlockKey| {
-            (self
-                .granted_prefixes
-                .find(key.to_head_fingerprint(), |&end| now < end))
-            .is_some()
+    /// Returns the end of the blocks of `stripe` for which its worker has a lifetime.
+    fn find_granted_end(&self, now: Timestamp, chain: &[BlockKey], stripe: &Stripe) -> u32 {
+        // The granted stripe may have been longer than `stripe`, which is in one tier.
+        let last_length =
+            (stripe.blocks.end.next_multiple_of(self.stripe_blocks)).min(chain.len() as u32);
+        let is_granted = |length: &u32| {
+            let key = self.hash_grant(stripe.worker, chain[*length as usize - 1]);
+            (self.granted_prefixes.find(key, |&end| now < end)).is_some()
         };
-        (chain.iter().rposition(is_granted)).map_or(0, |index| index as u32 + 1)
+        ((stripe.blocks.start + 1..=last_length).rfind(is_granted)).unwrap_or(stripe.blocks.start)
+    }
+
+    fn hash_grant(&self, worker: WorkerIndex, key: BlockKey) -> u64 {
+        hash_identifier((
+            key.to_head_fingerprint(),
+            self.workers[worker].registration_number,
+        ))
     }
 }

@@ -66,6 +66,16 @@ struct PreparedPlan {
     /// carries handoffs.
     sources: SmallVec<[NodeId; 2]>,
     first_token_after: Duration,
+    first_token_limit: Duration,
+}
+
+/// The fields of [`PoolOrder::Copy`] that all orders for one chain share.
+#[derive(Clone, Copy, Default)]
+struct CopyContext {
+    owner: BlockOwner,
+    idle_for: Duration,
+    ready_after: Duration,
+    history: ChainHistory,
 }
 
 #[derive(Default)]
@@ -79,7 +89,7 @@ impl OrderQueue {
         block_bytes: f64,
         step: FetchStep,
         retention: Retention,
-        (owner, idle_for, history): (BlockOwner, Duration, ChainHistory),
+        context: CopyContext,
     ) {
         // The orders for one chain are queued together, with one owner and idle time.
         for (queued_worker, order) in self.0.iter_mut().rev() {
@@ -103,9 +113,10 @@ impl OrderQueue {
             further_steps: Vec::new(),
             block_bytes: block_bytes as u64,
             retention,
-            owner,
-            idle_for,
-            history,
+            owner: context.owner,
+            idle_for: context.idle_for,
+            ready_after: context.ready_after,
+            history: context.history,
         };
         self.0.push_back((worker, order));
     }
@@ -299,6 +310,7 @@ impl Pool {
             copies,
             sources,
             first_token_after: plan.predicted_first_token_after,
+            first_token_limit: plan.first_token_limit,
         });
         self.prepared_plans.insert_expiring(
             hash_identifier(request.attempt),
@@ -374,11 +386,17 @@ impl Pool {
                 prepared.block_bytes,
                 step,
                 retention,
-                (prepared.owner, Duration::ZERO, prepared.history),
+                CopyContext {
+                    owner: prepared.owner,
+                    idle_for: Duration::ZERO,
+                    ready_after: prepared.first_token_limit,
+                    history: prepared.history,
+                },
             );
         }
         if let Some(lifetime) = prepared.history.lifetime {
-            self.lifetimes.record_prefix(now, &prepared.chain, lifetime);
+            self.lifetimes
+                .record_prefix(now, &prepared.chain, &prepared.stripes, lifetime);
         }
         if prepared.is_counted_turn {
             (self.histories).record_request(now, &prepared.chain, prepared.history);

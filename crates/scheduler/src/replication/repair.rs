@@ -10,8 +10,8 @@ use kvfleet_protocol::{BlockOwner, Chain, FetchStep, Retention, Timestamp};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
-use super::Pool;
 use super::homes::{ChainRange, Stripe, StripeState};
+use super::{CopyContext, Pool};
 use crate::WorkerIndex;
 use crate::index::BlockIndex;
 
@@ -125,7 +125,11 @@ impl Pool {
                     block_bytes,
                     step,
                     Retention::Home,
-                    (owner, now - used_at, Default::default()),
+                    CopyContext {
+                        owner,
+                        idle_for: now - used_at,
+                        ..CopyContext::default()
+                    },
                 );
             }
         }

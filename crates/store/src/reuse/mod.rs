@@ -39,6 +39,8 @@ pub(crate) struct ReuseState {
     pub use_count: u8,
     /// The blocks themselves have had an earlier use.
     pub is_reused: bool,
+    /// [`kvfleet_protocol::ChainHistory::session_hash`] of the first request that had one.
+    pub session_hash: Option<u8>,
     kept_bin_count: u8,
     /// Lower is written first.
     pub admission_rank: u8,
@@ -105,7 +107,8 @@ impl ReuseModel {
     /// Sets the ranks of `state`, which is that of a span in the extent that starts with `head`.
     pub fn assign_ranks(&self, state: &mut ReuseState, head: BlockKey) {
         let value = &self.values[state.get_class()];
-        state.kept_bin_count = value.count_kept_bins(head.to_fingerprint() as u8);
+        state.kept_bin_count =
+            value.count_kept_bins(state.session_hash.unwrap_or(head.to_fingerprint() as u8));
         state.admission_rank = value.admission_rank;
     }
 

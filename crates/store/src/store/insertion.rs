@@ -55,9 +55,17 @@ impl<P: Payload> Store<P> {
         let slice_payloads = |range: &BlockRange| {
             &payloads[(range.start - first_index) as usize..(range.end - first_index) as usize]
         };
+        let mut inherited_lifetimes = Vec::new();
         if !self.is_verified || !self.coverage.get_covered_ids().is_empty() {
-            // The new payloads replace hidden copies.
+            // The new payloads replace hidden copies, and take over their lifetimes.
             for extent_range in self.find_extent_ranges_in(chain, &blocks) {
+                let spans =
+                    (self.table.get(extent_range.id)).iter_spans_in(extent_range.blocks.clone());
+                inherited_lifetimes.extend(
+                    spans
+                        .filter(|(_, span)| span.is_unverified && span.has_lifetime())
+                        .map(|(blocks, span)| (blocks, span.lifetime_end)),
+                );
                 self.update_spans(&extent_range, |span| {
                     if std::mem::take(&mut span.is_unverified) {
                         span.remove_unless_pinned();
@@ -125,6 +133,14 @@ impl<P: Payload> Store<P> {
                     slice_payloads(&extent_range.blocks),
                     retention,
                 );
+            }
+        }
+        for (blocks, lifetime_end) in inherited_lifetimes {
+            for extent_range in self.find_extent_ranges_in(chain, &blocks) {
+                self.update_spans(&extent_range, |span| {
+                    span.apply_retention(Retention::Home);
+                    span.lifetime_end = lifetime_end;
+                });
             }
         }
         Ok(())

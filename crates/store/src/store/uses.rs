@@ -49,7 +49,7 @@ impl<P: Payload> Store<P> {
     /// Gives the home copies among `blocks`, which a request has just used, the earlier uses that
     /// this store has not seen.
     pub fn apply_history(&mut self, chain: &[BlockKey], blocks: BlockRange, history: ChainHistory) {
-        if history.use_count == 0 {
+        if history.use_count == 0 && history.session_hash.is_none() {
             return;
         }
         let middle = history.reused_block_count.max(blocks.start).min(blocks.end);
@@ -59,9 +59,11 @@ impl<P: Payload> Store<P> {
                     return;
                 };
                 let spans = self.table.get_mut(id).split_home_spans(&blocks);
-                for (blocks, span) in
-                    spans.filter(|(_, span)| span.reuse.use_count < history.use_count)
-                {
+                for (blocks, span) in spans {
+                    span.reuse.session_hash = span.reuse.session_hash.or(history.session_hash);
+                    if span.reuse.use_count >= history.use_count {
+                        continue;
+                    }
                     let (mut earlier, byte_count) = (span.reuse, span.count_bytes(&blocks));
                     span.reuse.use_count = history.use_count;
                     span.reuse.is_reused |= is_reused;

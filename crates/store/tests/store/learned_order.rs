@@ -59,6 +59,7 @@ impl Cache {
         let (use_count, used_at) = self.uses.entry(document).or_default();
         let history = ChainHistory {
             lifetime: None,
+            session_hash: None,
             use_count: *use_count,
             reused_block_count: DOCUMENT_BLOCKS,
             idle_for: now - *used_at,

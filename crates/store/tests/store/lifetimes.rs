@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kvfleet_config::BlockOrder;
-use kvfleet_protocol::{Block, BlockKey, CacheLifetime, Retention, Tier, WorkerLoad};
+use kvfleet_protocol::{
+    Block, BlockKey, CacheLifetime, ClusterId, LogBatch, Retention, Tier, WorkerLoad,
+};
 use kvfleet_store::{MemoryDisk, Store, StoreOptions};
 
 use crate::support::*;
@@ -91,4 +93,32 @@ fn max_idle_age_overrides_a_lifetime() {
     });
     run_traffic(&mut store, 2..13);
     assert!(store.locate(&chain, 0..20).is_empty());
+}
+
+#[test]
+fn a_copy_that_replaces_a_hidden_one_takes_over_its_lifetime() {
+    let mut store = Store::new(
+        create_options(60, 100),
+        MemoryDisk::<Block>::default().recover(),
+    );
+    let chain = extend_chain(&[], 0, 20);
+    // A worker that no cluster has on its roster caches nothing.
+    store.merge_log_batch(&LogBatch {
+        cluster: Some(ClusterId(1)),
+        ..LogBatch::default()
+    });
+    insert_chain(&mut store, convert_seconds(1), &chain, Retention::Home);
+    let lifetime = CacheLifetime {
+        block_count: 12,
+        duration: Duration::from_secs(99),
+    };
+    store.extend_lifetime(convert_seconds(1), &chain, 0..20, Some(lifetime));
+    store.mark_unverified();
+    let surplus = Retention::Surplus {
+        keep_for: Duration::ZERO,
+    };
+    insert_chain(&mut store, convert_seconds(2), &chain, surplus);
+    store.mark_verified();
+    run_traffic(&mut store, 3..100);
+    assert_eq!(locate_tier(&store, &chain, Tier::Ssd), [(0, 12)]);
 }

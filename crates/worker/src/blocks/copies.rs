@@ -17,14 +17,14 @@ use super::settings::Settings;
 use super::storage::Storage;
 use crate::priority::Priority;
 
-/// A copy that is unfinished after this time is dropped.
+/// A copy that is unfinished this long after its sources should have the blocks is dropped.
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 /// Copy orders beyond this many unfinished ones are dropped.
 const MAX_COPY_COUNT: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Copies {
-    /// The unfinished copies with their expiry times, oldest first.
+    /// The unfinished copies with their expiry times, the earliest first.
     unfinished: Vec<(Timestamp, AcquisitionId)>,
     replies: AdoptionReplies,
 }
@@ -54,6 +54,7 @@ impl Copies {
                 retention,
                 owner,
                 idle_for,
+                ready_after,
                 history,
                 block_bytes,
             } if u32::try_from(block_bytes).is_ok_and(|byte_count| byte_count > 0)
@@ -100,7 +101,7 @@ impl Copies {
                         continue;
                     }
                     acquirer.start_entry(id, false);
-                    self.add_copy(now, id);
+                    self.add_copy(now + ready_after, id);
                 }
             }
             _ => tracing::warn!(
@@ -176,8 +177,10 @@ impl Copies {
         self.unfinished.is_empty()
     }
 
-    fn add_copy(&mut self, now: Timestamp, id: AcquisitionId) {
-        self.unfinished.push((now + COPY_TIMEOUT, id));
+    fn add_copy(&mut self, ready_at: Timestamp, id: AcquisitionId) {
+        let expires_at = ready_at + COPY_TIMEOUT;
+        let index = (self.unfinished).partition_point(|entry| entry.0 <= expires_at);
+        self.unfinished.insert(index, (expires_at, id));
     }
 
     pub fn find_expired(&self, now: Timestamp) -> Option<AcquisitionId> {

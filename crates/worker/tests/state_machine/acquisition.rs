@@ -1,5 +1,7 @@
 //! Sources of blocks, and work that requests share.
 
+use std::time::Duration;
+
 use kvfleet_config::Config;
 use kvfleet_protocol::*;
 
@@ -17,6 +19,16 @@ pub fn create_reader(prefill: usize, sources: &[usize], decode: usize) -> Reques
 }
 
 fn order_copy(cluster: &mut Cluster, worker: usize, blocks: BlockRange, source: usize) {
+    order_delayed_copy(cluster, worker, blocks, source, Duration::ZERO);
+}
+
+fn order_delayed_copy(
+    cluster: &mut Cluster,
+    worker: usize,
+    blocks: BlockRange,
+    source: usize,
+    ready_after: Duration,
+) {
     let middle = blocks.start.midpoint(blocks.end);
     let [step, second_step] = [blocks.start..middle, middle..blocks.end].map(|blocks| FetchStep {
         blocks,
@@ -27,6 +39,7 @@ fn order_copy(cluster: &mut Cluster, worker: usize, blocks: BlockRange, source: 
         history: Default::default(),
         owner: BlockOwner::default(),
         idle_for: Default::default(),
+        ready_after,
         chain: cluster.build_prompt(&create_tokens(1, 51_300)).chain,
         step,
         further_steps: vec![second_step],
@@ -289,6 +302,27 @@ fn reader_that_starts_first_leaves_the_blocks_to_an_earlier_reservation() {
 }
 
 #[test]
+fn copy_waits_for_a_prefill_that_outlasts_the_copy_timeout() {
+    let mut config = Config::default();
+    config.hardware.prefill_tokens_per_second = 1000.0;
+    let mut cluster = Cluster::new(config, 2, 1);
+    let mut request = create_reader(0, &[], 2);
+    request.plan.first_token_limit = Duration::from_secs(55);
+    cluster.submit_request(request);
+    cluster.run_for(milliseconds(10));
+    order_delayed_copy(
+        &mut cluster,
+        1,
+        0..DOCUMENT_BLOCKS,
+        0,
+        Duration::from_secs(55),
+    );
+    cluster.run_for(Duration::from_secs(55));
+    let store = cluster.nodes[1].worker.get_state().store;
+    assert_eq!(store.dram.block_count, u64::from(DOCUMENT_BLOCKS));
+}
+
+#[test]
 fn copy_order_does_not_renew_the_idle_age() {
     let mut config = Config::default();
     config.pool.max_idle_age = milliseconds(5000);
@@ -309,6 +343,7 @@ fn copy_order_does_not_renew_the_idle_age() {
         retention: Retention::Home,
         owner: BlockOwner::default(),
         idle_for: milliseconds(3000),
+        ready_after: Default::default(),
     };
     cluster.send_message(SCHEDULER, 0, Message::PoolOrder(Box::new(order)));
     let count_blocks =

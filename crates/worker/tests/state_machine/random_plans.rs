@@ -85,6 +85,7 @@ fn draw_order(random: &mut Random, cluster: &Cluster) -> PoolOrder {
             further_steps: Vec::new(),
             owner: BlockOwner::default(),
             idle_for: Default::default(),
+            ready_after: Default::default(),
             chain,
             step,
             retention: draw_retention(random),

@@ -2,13 +2,14 @@
 
 use kvfleet_config::HomePlacement;
 use kvfleet_model::mix;
-use kvfleet_protocol::{Assignment, ExtentEvent, RequestId, Tier, WorkerLoad};
+use kvfleet_protocol::{Assignment, CacheHints, ExtentEvent, RequestId, Tier, WorkerLoad};
 use smallvec::smallvec;
 
 use super::*;
 use crate::prices::{BlockPrice, DevicePrices};
 
 mod layouts;
+mod lifetimes;
 
 const PREFILL: WorkerIndex = 0;
 const DECODE: WorkerIndex = 1;
@@ -65,6 +66,7 @@ struct Fixture {
     now: Timestamp,
     request_count: u64,
     last_plan: Option<Plan>,
+    cache_hints: CacheHints,
     prices: PriceForecast,
 }
 
@@ -85,6 +87,7 @@ impl Fixture {
             now: Timestamp::ZERO,
             request_count: 0,
             last_plan: None,
+            cache_hints: CacheHints::default(),
             prices: create_prices(50e9, 0.5),
         };
         for worker in 0..worker_count {
@@ -149,6 +152,7 @@ impl Fixture {
             chain: chain.clone(),
             prompt_tokens: chain.len() as u32 * 512,
             deadline_after: Duration::from_secs(100),
+            cache_hints: self.cache_hints,
             ..PlanRequest::default()
         };
         let mut lookup = ChainLookup::default();
