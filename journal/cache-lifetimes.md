@@ -26,4 +26,19 @@ the planner's rule of computing blocks again if their read is too slow. So a lif
 
 `benchmarks/lifetimes.py` ran once on 8+12 real workers at load 1.0, with a tenth of the caches, on six busy cores (79% good) and a volume that filled near the end.
 Documents without a lifetime were gone after 240 s. At about that age the workers reported exactly the bytes of all 27 granted documents. But of the 18 that were read after 240 to 540 s, only 8 hit
-at least 99%. Young documents of both kinds missed too, so plans probably computed again what the starved workers read slowly. That is unconfirmed, and the run must be repeated on idle cores.
+at least 99%. Young documents of both kinds missed too, so plans probably computed again what the starved workers read slowly.
+
+On eight idle cores, with a twentieth of the caches and 99.18% good, documents without a lifetime were gone after 90 s. All 33 with one hit in full, at ages of 30 to 330 s.
+
+## Bugs
+
+**Homes gave up on a long prefill.** A copy's 30 s ran from its order, so 400,000 tokens at 10,000 a second left 96 of 779 granted blocks without a home. Requests without
+a lifetime lost them too. The order now says how long the sources may compute.
+
+**Free renewals bypassed the quota.** The scheduler remembered grants that a restart had ended, or that a cancelled request never began, and one tenant reached 76% of an SSD.
+A remembered grant now belongs to one start of its holder, and renewals are free only while the reports are within the quota. A burst within one report interval can still
+exceed it, by blocks that are already stored. Waiting for each holder's confirmation would close that, at the cost of a message for each stripe.
+
+**Another question was no renewal.** Only the last two blocks were remembered, and a question of three hid the document. Now the last `pool.stripe_blocks` are.
+
+**A recomputed copy ended a lifetime.** While a worker is unverified, new payloads replace its hidden copies. They now take over the lifetimes.

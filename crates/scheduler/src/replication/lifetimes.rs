@@ -36,12 +36,27 @@ struct WorkerQuota {
 }
 
 impl WorkerQuota {
+    fn get_reported_bytes(&self, tenant: TenantId) -> u64 {
+        let listed = self
+            .usage
+            .tenant_bytes
+            .iter()
+            .find(|entry| entry.0 == tenant);
+        listed.map_or(self.usage.max_unlisted_bytes, |entry| entry.1)
+    }
+
+    /// Only the renewal of a grant that never took effect, such as a cancelled request's, can exceed
+    /// what `count_available_bytes` allows a lone tenant. The reports then end the free renewals.
+    fn allows_renewal(&self, tenant: TenantId, share: f64) -> bool {
+        let max_bytes = (self.ssd_bytes.max(self.dram_bytes) as f64 * share) as u64;
+        self.usage.total_bytes <= max_bytes && self.get_reported_bytes(tenant) <= max_bytes / 2
+    }
+
     /// A tenant may hold as much as it leaves free, so there is always room for a new tenant. Blocks
     /// that wait for the SSD or for its wear budget must fit in `share` of DRAM.
     fn count_available_bytes(&self, tenant: TenantId, share: f64) -> u64 {
         let usage = &self.usage;
-        let listed = usage.tenant_bytes.iter().find(|entry| entry.0 == tenant);
-        let mut tenant_bytes = listed.map_or(usage.max_unlisted_bytes, |entry| entry.1);
+        let mut tenant_bytes = self.get_reported_bytes(tenant);
         let mut recent_bytes = 0;
         for grant in &self.recent_grants {
             recent_bytes += grant.byte_count;
@@ -115,10 +130,12 @@ impl LifetimeQuotas {
                 continue;
             }
             let charged_start = match stripe.state {
-                StripeState::Stored(_) | StripeState::Ordered => {
+                StripeState::Stored(_) | StripeState::Ordered
+                    if self.workers[stripe.worker].allows_renewal(request.tenant, self.share) =>
+                {
                     self.find_granted_end(now, chain, stripe).min(end)
                 }
-                StripeState::New | StripeState::Duplicate => start,
+                _ => start,
             };
             let quota = &mut self.workers[stripe.worker];
             quota.recent_grants.retain(|grant| now < grant.expires_at);

@@ -120,5 +120,5 @@ fn a_copy_that_replaces_a_hidden_one_takes_over_its_lifetime() {
     insert_chain(&mut store, convert_seconds(2), &chain, surplus);
     store.mark_verified();
     run_traffic(&mut store, 3..100);
-    assert_eq!(locate_tier(&store, &chain, Tier::Ssd), [(0, 12)]);
+    assert_eq!(locate_tier(&store, &chain, Tier::Dram), [(0, 12)]);
 }

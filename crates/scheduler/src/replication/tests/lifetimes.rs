@@ -4,11 +4,11 @@ use kvfleet_protocol::{CacheLifetime, LifetimeUsage};
 
 use super::*;
 
-/// Returns the number of granted blocks.
-fn request_lifetime(fixture: &mut Fixture, chain: &Chain) -> u32 {
+/// Returns the number of granted blocks while other tenants have the quota and `excess_bytes` more.
+fn request_lifetime(fixture: &mut Fixture, chain: &Chain, excess_bytes: u64) -> u32 {
     for worker in [PREFILL, DECODE] {
         let usage = LifetimeUsage {
-            total_bytes: u64::MAX / 2,
+            total_bytes: fixture.profile.dram_bytes / 4 + excess_bytes,
             ..LifetimeUsage::default()
         };
         let load = WorkerLoad {
@@ -34,13 +34,14 @@ fn a_renewal_needs_no_room_with_another_question_until_the_holder_restarts() {
     for (blocks, worker) in fixture.assign_homes(&first_chain) {
         fixture.report_copy(worker, &first_chain, blocks, true);
     }
-    assert_eq!(request_lifetime(&mut fixture, &first_chain), 29);
+    assert_eq!(request_lifetime(&mut fixture, &first_chain, 0), 29);
+    assert_eq!(request_lifetime(&mut fixture, &first_chain, 1), 0);
     assert_eq!(
-        request_lifetime(&mut fixture, &extend_chain(&document, 3, 29)),
+        request_lifetime(&mut fixture, &extend_chain(&document, 3, 29), 0),
         26
     );
     for worker in [PREFILL, DECODE] {
         (fixture.pool).add_worker(worker, LocationIndex::UNNAMED, &fixture.profile);
     }
-    assert_eq!(request_lifetime(&mut fixture, &first_chain), 0);
+    assert_eq!(request_lifetime(&mut fixture, &first_chain, 0), 0);
 }
