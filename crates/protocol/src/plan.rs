@@ -314,6 +314,7 @@ pub struct MembershipUpdate {
 
 /// A scheduler's order to a worker, outside any request. Orders are hints and get no reply.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly all orders are copies")]
 pub enum PoolOrder {
     /// Fetch the blocks that are not held, at background priority, and keep all of them as
     /// `retention` says. With no sources, this only promotes or refreshes held blocks.
