@@ -19,8 +19,9 @@ A fixed report interval would let a burst take the limit once at each gateway. A
 1/32 of what remains, so only requests within one network delay of each other can exceed the limit. A tenant far below its limit costs
 four messages a second.
 
-The four older modules divide one gateway's CPU time and memory while they are scarce, on its HTTP threads. A limit needs the plan, the
-other gateways and the simulator, so it is a step of admission in the state machine, like credit.
+Four older modules divided one gateway's CPU time and memory while those are scarce. The two for an HTTP thread's time are now one,
+`thread_share`. None could hold a limit, which needs the plan, the other gateways and the simulator. So it is a step of admission in the
+state machine, like credit, and adds no accounting to the HTTP threads.
 
 ## Output tokens
 

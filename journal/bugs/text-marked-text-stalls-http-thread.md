@@ -11,7 +11,7 @@ Fix: each HTTP thread measures these steps. One of several tenants gets an eight
 CPU pool, where tenants have shares. A penalty for slow steps alone would miss a flood of steps just below its threshold.
 A single step still cannot be interrupted, and reading and decompressing bodies has no share.
 
-Test: `inline_budget::tests`, which fails with the budget turned off. Only the script checks the whole path, since that needs a speed.
+Test: `thread_share::tests`, which fails with the budget turned off. Only the script checks the whole path, since that needs a speed.
 Cost: two clock reads for each step, and a change of thread for a busy tenant.
 
 The tester's script is `text-marked-text-stalls-http-thread.py`.

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use super::connection_state::ConnectionState;
 use super::gzip::{DECODER_BYTES, GzipDecoder};
 use super::pace::discard_input;
-use super::read_share::ReadShare;
+use super::thread_share::ReadShare;
 use crate::error::ApiError;
 use crate::monitoring::CountGuard;
 

@@ -13,13 +13,13 @@ mod gzip;
 mod meter;
 mod pace;
 mod rate_headers;
-mod read_share;
 mod record;
 mod response;
 mod resumption;
 mod routes;
 mod server;
 mod socket;
+mod thread_share;
 
 pub(crate) use completion::CompletionHandler;
 pub(crate) use record::RecordSinks;

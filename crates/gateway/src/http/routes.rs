@@ -19,17 +19,15 @@ use serde_json::{Value, json};
 
 use super::backlog::should_shed_request;
 use super::body::{EncodedBody, RequestBody, discard_body};
-use super::completion::{
-    CompletionHandler, RequestHead, Response, check_body_size, is_light_tenant,
-};
+use super::completion::{CompletionHandler, RequestHead, Response, check_body_size};
 use super::connection_state::ConnectionState;
 use super::deletion::{answer_cache_request, read_deletion_body};
 use super::descriptor_limit::limit_max_connections;
-use super::read_share::ReadShare;
 use super::record::{RecordSinks, RequestRecord};
 use super::response::{JsonResponse, build_error_response, build_json_response};
 use super::resumption::{Reattachment, ResumedVersion, parse_resumption};
 use super::socket::BUFFER_BYTES;
+use super::thread_share::{ReadShare, is_light_tenant};
 use crate::api::{Api, Operation};
 use crate::clock::get_unix_time;
 use crate::credentials::CurrentCredentials;

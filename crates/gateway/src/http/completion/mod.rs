@@ -2,7 +2,6 @@
 
 mod background;
 mod choices;
-mod inline_budget;
 mod memory;
 mod reattachment;
 mod relay;
@@ -24,7 +23,6 @@ use tokio::sync::watch;
 use tokio::time::sleep_until;
 
 use self::choices::{ChoiceSubmitter, Choices};
-pub(super) use self::inline_budget::{has_inline_budget, is_light_tenant, record_inline_step};
 pub(super) use self::memory::{BodyMemory, MemoryCharge};
 use self::reattachment::compute_request_digest;
 use self::steps::{JobHandle, Progress, unwrap_job_result};

@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 use kvfleet_protocol::TenantId;
 use tokio::sync::{oneshot, watch};
 
-use super::inline_budget::{has_inline_budget, record_inline_step};
 use super::upload::Upload;
 use super::versions::{PerVersion, PreparedVersions, VersionStages};
 use super::{CompletionHandler, MemoryCharge, RequestHead};
 use crate::api::{Api, Operation};
 use crate::cpu_pool::Job;
 use crate::error::ApiError;
+use crate::http::thread_share::{has_inline_budget, record_inline_step};
 use crate::models::ServedModel;
 use crate::parsing::reject_previous_response;
 use crate::preparation::{Estimate, PreparedRequest, Preparer, Stage};

@@ -11,7 +11,6 @@ use kvfleet_config::GatewayConfig;
 use kvfleet_protocol::TenantId;
 use tokio::time::{Instant, sleep_until};
 
-use super::inline_budget::record_inline_step;
 use super::memory::{BodyMemory, LARGE_BODY_BYTES, MemoryCharge};
 use super::{CompletionHandler, RequestHead};
 use crate::api::Operation;
@@ -19,6 +18,7 @@ use crate::error::ApiError;
 use crate::http::body::{RequestBody, discard_body};
 use crate::http::pace::{MIN_BYTES_PER_SECOND, extend_deadline};
 use crate::http::socket::SocketActivity;
+use crate::http::thread_share::record_inline_step;
 use crate::models::Versions;
 use crate::parsing::{BodyScanner, ScannedBody};
 
