@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Loads a local cluster with TLS, and measures each worker's sockets, dials and CPU time.
+"""Loads a local cluster with TLS, and measures workers' sockets and dials, and CPU times.
 
     cargo build --release
     benchmarks/connections.py --load 0.5 -- --prefill 48 --zones 3 --domain-size 20
@@ -15,6 +15,7 @@ import subprocess
 import tempfile
 import time
 import urllib.request
+from collections import defaultdict
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from statistics import mean
@@ -25,6 +26,7 @@ Process = dict[str, Any]
 # Exceeds the time for which a worker keeps an idle connection to another domain.
 WARM_UP_SECONDS = 70
 SCORED_SECONDS = 40
+CONTROL_ROLES = ("scheduler", "gateway")
 DIAL_METRIC = re.compile(r"^kvfleet_fetch_connections_opened_total (\d+)", re.MULTILINE)
 
 
@@ -36,15 +38,22 @@ def count_sockets(worker: Process) -> int:
     return socket_count
 
 
-def read_totals(workers: list[Process]) -> tuple[float, int]:
-    """Returns the CPU seconds and the dials of all `workers`."""
-    tick_count = dial_count = 0
-    for worker in workers:
-        fields = Path(f"/proc/{worker['pid']}/stat").read_text().split()
-        tick_count += int(fields[13]) + int(fields[14])
-        with urllib.request.urlopen(f"{worker['admin_url']}/metrics") as response:
-            dial_count += int(DIAL_METRIC.findall(response.read().decode())[0])
-    return tick_count / os.sysconf("SC_CLK_TCK"), dial_count
+def read_cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().split()
+    return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+
+
+def read_totals(processes: list[Process]) -> dict[str, float]:
+    """Returns the CPU milliseconds of each kind of node, and the workers' dials."""
+    totals = defaultdict[str, float](float)
+    for process in processes:
+        kind = process["role"] if process["role"] in CONTROL_ROLES else "worker"
+        totals[f"{kind}_cpu_ms"] += 1000 * read_cpu_seconds(process["pid"])
+    for process in processes:
+        if process["role"] not in CONTROL_ROLES:
+            with urllib.request.urlopen(f"{process['admin_url']}/metrics") as response:
+                totals["dials"] += int(DIAL_METRIC.findall(response.read().decode())[0])
+    return totals
 
 
 def measure_cluster(args: argparse.Namespace, stack: ExitStack) -> dict[str, Any]:
@@ -64,7 +73,7 @@ def measure_cluster(args: argparse.Namespace, stack: ExitStack) -> dict[str, Any
             raise SystemExit("`kvfleet up` has exited")
         time.sleep(0.1)
     processes = json.loads((directory / "cluster.json").read_text())["processes"]
-    workers = [p for p in processes if p["role"] not in ("scheduler", "gateway")]
+    workers = [p for p in processes if p["role"] not in CONTROL_ROLES]
 
     start_time, report_path = int(time.time()) + 3, directory / "report.json"
     flags = f"--load {args.load} --seed {args.seed} --start-at {start_time} "
@@ -76,7 +85,7 @@ def measure_cluster(args: argparse.Namespace, stack: ExitStack) -> dict[str, Any
     for seconds in (WARM_UP_SECONDS, WARM_UP_SECONDS + SCORED_SECONDS):
         time.sleep(start_time + seconds - time.time())
         socket_counts = [count_sockets(worker) for worker in workers]
-        totals.append(read_totals(workers))
+        totals.append(read_totals(processes))
     bench.wait()
     report = json.loads(report_path.read_text())
     total = report["total"]
@@ -84,8 +93,10 @@ def measure_cluster(args: argparse.Namespace, stack: ExitStack) -> dict[str, Any
         "worker_count": len(workers),
         "mean_sockets": mean(socket_counts),
         "max_sockets": max(socket_counts),
-        "cpu_ms_per_request": 1000 * (totals[1][0] - totals[0][0]) / total["offered"],
-        "dials_per_request": (totals[1][1] - totals[0][1]) / total["offered"],
+        "per_request": {
+            name: round((value - totals[0][name]) / total["offered"], 3)
+            for name, value in totals[1].items()
+        },
         "good_ratio": total["good"] / total["offered"],
         "time_to_first_token": total["ttft"],
         "generator_lag": report["generator_lag"],
