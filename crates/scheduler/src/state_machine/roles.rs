@@ -6,15 +6,19 @@ use kvfleet_config::Config;
 use kvfleet_protocol::{Message, NetworkCommand, Role, RoleAuthority, Timestamp};
 use parking_lot::Mutex;
 
-use super::Outputs;
 use super::gateways::GatewayTable;
 use super::tracker::FleetTracker;
-use crate::DeploymentIndex;
+use super::{Outputs, TICK_INTERVAL};
 use crate::planner::Planner;
+use crate::planner::control::DecodeOccupancy;
 use crate::roles::{DecodeUsage, DemandMeter, Observation, PoolMember, RoleManager};
+use crate::workers::WorkerTable;
+use crate::{DeploymentIndex, WorkerIndex};
 
 /// A scheduler that has planned nothing for this long is a standby, or its fleet is idle.
 const PLANNING_TIMEOUT: Duration = Duration::from_secs(5);
+/// An occupancy visits each of a worker's sequences, and decisions wait meanwhile. This many take about a millisecond.
+const WORKERS_PER_TICK: WorkerIndex = 256;
 
 pub(super) struct RoleObserver {
     pub deployment: DeploymentIndex,
@@ -22,6 +26,8 @@ pub(super) struct RoleObserver {
     demand_meter: DemandMeter,
     /// What a prefill worker computes within the first-token target.
     target_tokens: f64,
+    /// For the next observation, by [`WorkerIndex`], as far as they have been read.
+    occupancies: Vec<DecodeOccupancy>,
 }
 
 impl RoleObserver {
@@ -32,7 +38,41 @@ impl RoleObserver {
             demand_meter: DemandMeter::default(),
             target_tokens: config.hardware.prefill_tokens_per_second
                 * config.requests.first_token_target.as_secs_f64(),
+            occupancies: Vec::new(),
         }
+    }
+
+    /// Reads the workers' occupancies in the last ticks before an observation is due, and returns whether it has all.
+    fn read_occupancies(
+        &mut self,
+        now: Timestamp,
+        planner: &Mutex<Planner>,
+        workers: &WorkerTable,
+    ) -> bool {
+        let (start, end) = (
+            self.occupancies.len() as WorkerIndex,
+            workers.get_index_limit(),
+        );
+        let further_tick_count = end.saturating_sub(start + 1) / WORKERS_PER_TICK;
+        if self
+            .manager
+            .poll_observation(now + further_tick_count * TICK_INTERVAL)
+            .is_none()
+        {
+            return false;
+        }
+        let (planner, max_deferral) = (planner.lock(), self.manager.get_max_deferral());
+        let occupancies = (start..end.min(start + WORKERS_PER_TICK)).map(|worker| {
+            match workers
+                .get(worker)
+                .is_some_and(|state| state.deployment == self.deployment)
+            {
+                true => planner.predict_decode_occupancy(now, worker, max_deferral),
+                false => DecodeOccupancy::default(),
+            }
+        });
+        self.occupancies.extend(occupancies);
+        further_tick_count == 0
     }
 
     /// A pool that no gateway reaches serves nothing, although this scheduler hears it. Without its
@@ -74,17 +114,17 @@ impl RoleObserver {
         gateways: &GatewayTable,
         outputs: &mut Outputs,
     ) {
-        let Some(elapsed) = self.manager.poll_observation(now) else {
+        let is_complete = self.read_occupancies(now, planner, fleet.get_workers());
+        let Some(elapsed) = self.manager.poll_observation(now).filter(|_| is_complete) else {
             return;
         };
+        let occupancies = std::mem::take(&mut self.occupancies);
         let exclusions = fleet.get_gateway_exclusions();
         let mut observation = Observation {
             is_idle: !exclusions.has_requests(now - elapsed),
             ..Observation::default()
         };
         let mut members = Vec::with_capacity(fleet.get_workers().get_count());
-        let max_deferral = self.manager.get_max_deferral();
-        let planner = planner.lock();
         for (worker, state) in fleet.get_workers().iter() {
             let session = fleet.get_session(worker);
             let is_member =
@@ -102,11 +142,10 @@ impl RoleObserver {
                 status: &session.role_status,
                 load: utilization + queued_workers,
                 is_healthy: state.is_healthy(),
-                occupancy: planner.predict_decode_occupancy(now, worker, max_deferral),
+                occupancy: occupancies[worker as usize],
             });
         }
-        let totals = planner.get_demand_totals(self.deployment);
-        drop(planner);
+        let totals = planner.lock().get_demand_totals(self.deployment);
         let decode_usage = DecodeUsage {
             busy_workers: observation.busy_workers[1],
             remaining_work_seconds: (members.iter())

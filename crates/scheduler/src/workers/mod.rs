@@ -254,6 +254,11 @@ impl WorkerTable {
         self.states.len()
     }
 
+    /// Returns a number that exceeds the index of every worker.
+    pub fn get_index_limit(&self) -> WorkerIndex {
+        (self.states.iter().next_back()).map_or(0, |(index, _)| index as WorkerIndex + 1)
+    }
+
     pub fn get_role_counts(&self, deployment: DeploymentIndex, role: Role) -> RoleCounts {
         self.counts
             .get(&(deployment, role))
