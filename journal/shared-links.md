@@ -62,9 +62,27 @@ On `hot-prefix` up to 13% of the blocks were planned as computed, although none 
 **A sudden hot prefix.** The table of blocks in flight kept five bookings of a chain, so a burst forgot which domains were already fetching it. A displaced booking now stays if it
 was the first of its domain. A finished plan also replaces a remote source with a nearer one that the lookup's sample of eight holders lacked. For 2,500 simultaneous readers in three zones, the
 plans cross zone links twice. The earlier figure of 5.5 crossings included the handoffs of a block that each question completed; `--burst-tokens 79872` avoids those.
-Workers still sent the prefix over zone links 4.5 to 7.2 times (seeds 1 to 4), against 2.0 and 9.2 without the two changes (seeds 1 and 2), so no gain in bytes is shown. The cause is not found. I guessed that a fetch
+Workers still sent the prefix over zone links 4.5 to 7.2 times (seeds 1 to 4), against 2.0 and 9.2 without the two changes (seeds 1 and 2), so no gain in bytes is shown. I guessed that a fetch
 overtakes its near source's reservation, and falls back to a remote source. Asking the near source again at the next tick left 4.2 to 5.8 crossings, and made about 40 requests
-miss their deadline on two seeds, so it was not kept. Cycles among reordered plans and background copies remain to be checked.
+miss their deadline on two seeds, so it was not kept.
+
+A log of every opened fetch then showed three causes, all on decode workers:
+
+- A request whose prefill had finished did not wait for another request's fetch of the same prefix. It asked its own prefill worker, in any zone.
+- If its plan had steps, those named workers that were themselves waiting for this one. That cycle ended in `Missing`, and in a remote fallback.
+- A plan that left the prefix to an earlier request overtook that one's reservation, which came from another gateway. The scheduler had also not named its
+  prefill worker as remote, so this fetch bypassed the path's window.
+
+Now such a request waits while the other fetch delivers, or for 40 ms for the reservation, and takes relayed blocks only from a near prefill worker. These
+changes were made together. The least possible is 2 crossings of zone links and 5 of uplinks.
+
+| Seeds 1 to 4 | Zone links | Uplinks | p99 TTFT, ms |
+| --- | --- | --- | --- |
+| Before | 5.4, 7.8, 4.0, 3.5 | 7.4, 15.9, 7.1, 8.1 | 843, 1,283, 777, 810 |
+| After | 2.06, 4.06, 2.06, 2.07 | 5.1, 13.3, 5.1, 5.1 | 801, 902, 774, 807 |
+
+Seed 2 has a cycle from its first millisecond. The table of blocks in flight forgets a worker that is not the first of its domain, so a later plan gives that worker a source downstream of
+itself, and that plan can arrive first. Remembering every worker's source would end it, at a cost to each decision; it is not built.
 
 ## Other workloads
 
@@ -109,6 +127,36 @@ Each cell is the mean good share of the offered and of the admitted requests. `r
 - **A plain limit** refuses follow-ups that need one block as often as uploads that need a hundred, and left the uplink just as busy. So shedding reuses admission's ranking. It needs no capacity, since
   it admits a share of the offered link time.
 - **The cost** is 2 to 5 points of good requests where few were late before. In exchange, an admitted request is on time.
+
+### Starved imports
+
+After unrelated merges, seed 5 fell to 88.6% of admitted requests. Shedding was not the cause. A log of the plans showed 30 requests that started together on one decode worker, up to 2.7 s
+late: all waited for one hot prefix, which needs 0.7 s of the zone link. Their own handoffs of a few blocks counted as small on the worker's link, so each overtook the prefix on the path. The
+planner kept choosing that worker, because it bounded the wait for blocks in flight by the backlog of the worker's own link, which was 14 ms.
+
+Seed 5 at 8 loads from 0.8 to 1.0, 30 s after 40 s. A flat network gives 99.7% of admitted.
+
+| Change | Good of offered, % | Good of admitted: mean; least |
+| --- | --- | --- |
+| None | 52.3 | 92.8; 84.5 |
+| A: only a fetch that is small at the path's rate goes first, a single block included | 54.1 | 96.6; 92.3 |
+| No remote fetch goes first | 55.7 | 96.4; 84.6 |
+| B: readers report how long their remote backlog needs, at the rate that they get | 55.0 | 97.4; 94.0 |
+| C: blocks that cross a shared link arrive at their plan's time | 57.4 | 96.5; 93.1 |
+| A, B and C | 55.6 | 98.4; 97.0 |
+| At 12 loads: those, without A's single block, and with the changes for a sudden hot prefix | 55.7 | 97.9; 94.5 |
+| That, and the plan's own link time times the link's utilization as a margin: chosen | 58.5 | 98.9; 96.6 |
+
+Shedding from 133 ms, planning with 70% of the rate and a limit of 500 ms for credited requests each stayed within the noise of half a point. Other small fleets, each at four loads from 0.85 to 1.0:
+
+| Good of admitted, %, on seed | 1 | 11 | 12 | 23 | 38 | 64 | 36, 47, 53 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 97.6 | 88.7 | 95.6 | 99.7 | 97.6 | 93.0 | 100 |
+| Chosen | 100 | 89.1 | 97.3 | 99.9 | 99.9 | 92.8 | 100 |
+| Flat network | 100 | 99.3 | 100 | 100 | 100 | 96.3 | 100 |
+
+On seed 11 a block takes about 45 ms of a zone link, and gateways take workers for failed. The simulator sends a block as one packet, where a full-size block leaves in parts of 64 KiB. That is my
+explanation, and it was not tested.
 
 ## Fault seeds that do not recover
 

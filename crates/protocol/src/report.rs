@@ -128,6 +128,9 @@ pub struct WorkerLoad {
     pub reserved_context_tokens: u64,
     pub egress_backlog_bytes: u64,
     pub ingress_backlog_bytes: u64,
+    /// The time that those of them from other domains need, at the rate that the worker gets on their paths.
+    #[serde(skip_serializing_if = "Duration::is_zero")]
+    pub path_backlog: Duration,
     pub ssd_read_backlog_bytes: u64,
     pub rates: Option<RateEstimates>,
     /// The engine's measured time over its nominal time, for the work of the worker's role.

@@ -138,9 +138,7 @@ fn the_default_policy_keeps_its_blocks_off_narrow_links_and_survives_a_slow_upli
     );
 }
 
-/// A known issue: see the README.
 #[test]
-#[should_panic(expected = "admitted requests are late")]
 fn a_fleet_with_saturated_zone_links_refuses_the_requests_that_would_be_late() {
     let workload = WorkloadOptions {
         workload: clap::ValueEnum::from_str("random", false).unwrap(),

@@ -65,6 +65,8 @@ pub struct Source {
     pub is_home: bool,
     /// For blocks in flight: when the worker will have them.
     pub ready_time: Option<f64>,
+    /// For blocks in flight: their plan uses a shared link.
+    pub is_imported: bool,
 }
 
 /// The holdings of one worker.
@@ -128,6 +130,7 @@ impl<'a> ChainSources<'a> {
                     tier: holding.tier,
                     is_home: holding.is_home,
                     ready_time: None,
+                    is_imported: false,
                 });
             }
         }
@@ -157,6 +160,7 @@ impl<'a> ChainSources<'a> {
                         tier: Tier::Dram,
                         is_home: false,
                         ready_time: Some(participant.ready_time),
+                        is_imported: !booking.shared_links.is_empty(),
                     });
                 }
             }
@@ -283,14 +287,16 @@ impl PlanContext<'_> {
                 let stored = self.sources.get_stored_blocks(worker);
                 stored.count_blocks(&source.blocks, Some(Tier::Dram)) < source.blocks.end
             });
-        let Some(ready_time) = awaited
-            .filter_map(|source| source.ready_time)
-            .reduce(f64::max)
-        else {
-            return self.now;
-        };
-        // Those requests may be ready much later, once they have computed blocks of their own.
-        ready_time.min(self.now + self.fleet[worker].ingress.get_backlog_seconds(self.now))
+        let arrival_times = awaited.filter_map(|source| match source.is_imported {
+            true => source.ready_time,
+            // That request may be ready much later, once it has computed blocks of its own.
+            false => Some(
+                source
+                    .ready_time?
+                    .min(self.now + self.fleet[worker].ingress.get_backlog_seconds(self.now)),
+            ),
+        });
+        arrival_times.reduce(f64::max).unwrap_or(self.now)
     }
 
     /// Returns whether `worker` may take part in this attempt in `role`.

@@ -1,6 +1,8 @@
 //! Adapts a finished plan's sources to the shared links between them and their readers.
 
-use kvfleet_protocol::{Assignment, BlockRange, Distance, FetchStep, Plan, RemoteSource, Tier};
+use kvfleet_protocol::{
+    Assignment, BlockRange, Distance, FetchStep, NodeId, Plan, RemoteSource, Tier,
+};
 
 use super::Planner;
 use super::context::ChainSources;
@@ -9,12 +11,14 @@ use crate::WorkerIndex;
 
 impl Planner {
     pub(super) fn localize_plan(&self, now: f64, plan: &mut Plan, sources: &ChainSources) {
-        for assignment in plan.prefill.iter_mut().chain([&mut plan.decode]) {
+        let handoff_source = plan.prefill.last().map(|assignment| assignment.worker);
+        let prefill = plan.prefill.iter_mut().map(|assignment| (assignment, None));
+        for (assignment, last_source) in prefill.chain([(&mut plan.decode, handoff_source)]) {
             if let Some(reader) = sources.find_worker(&self.fleet, assignment.worker) {
                 if self.uses_in_flight_blocks {
                     self.insert_nearest_sources(now, assignment, reader, sources);
                 }
-                self.add_remote_sources(assignment, reader, sources);
+                self.add_remote_sources(assignment, reader, last_source, sources);
             }
         }
     }
@@ -90,11 +94,12 @@ impl Planner {
         }
     }
 
-    /// Tells `reader` which of its sources are behind shared links.
+    /// Tells `reader` which of its sources are behind shared links. It can ask `last_source` for any block.
     fn add_remote_sources(
         &self,
         assignment: &mut Assignment,
         reader: WorkerIndex,
+        last_source: Option<NodeId>,
         sources: &ChainSources,
     ) {
         let reader = self.fleet[reader].state.location;
@@ -109,7 +114,12 @@ impl Planner {
                 bytes_per_second: rates.min()?,
             })
         };
-        for &worker in assignment.fetches.iter().flat_map(|step| &step.sources) {
+        for &worker in assignment
+            .fetches
+            .iter()
+            .flat_map(|step| &step.sources)
+            .chain(&last_source)
+        {
             if (assignment.remote_sources.iter()).all(|other| other.worker != worker) {
                 assignment.remote_sources.extend(create_source(worker));
             }

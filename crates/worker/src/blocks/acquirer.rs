@@ -12,7 +12,7 @@ use slotmap::SlotMap;
 use super::acquisition::{Acquisition, AcquisitionOptions, Fallback, SourceContext};
 use super::command::{AcquisitionId, FetchId, SsdReader};
 use super::inbound::{InboundStream, InboundStreams, RecomputeTime, ReplyEffect, StreamUrgency};
-use super::root_index::RootIndex;
+use super::root_index::{RootIndex, find_shared_blocks};
 use super::settings::Settings;
 use super::storage::Storage;
 use crate::range_set::RangeSet;
@@ -30,6 +30,8 @@ pub(super) struct Acquirer<P> {
     /// The acquisitions with missing blocks.
     incomplete: RootIndex<AcquisitionId>,
     updates: VecDeque<AcquisitionId>,
+    /// See [`Self::defer_imports`].
+    deferred: Vec<AcquisitionId>,
     /// Chains whose expected blocks or whose sources have changed.
     changed_chains: Vec<Chain>,
     pub streams: InboundStreams<P>,
@@ -42,6 +44,7 @@ impl<P: Payload> Acquirer<P> {
             entries: SlotMap::default(),
             incomplete: RootIndex::default(),
             updates: VecDeque::new(),
+            deferred: Vec::new(),
             changed_chains: Vec::new(),
             streams: InboundStreams::new(settings, seed),
             failed_fetch_count: 0,
@@ -231,6 +234,7 @@ impl<P: Payload> Acquirer<P> {
         if !unclaimed.is_empty() {
             self.share_claims(storage, id, &mut unclaimed);
         }
+        let mut relayed = self.defer_imports(now, id, &mut unclaimed);
         let (entry, streams) = (&mut self.entries[id], &mut self.streams);
         let mut context = SourceContext {
             now,
@@ -240,6 +244,11 @@ impl<P: Payload> Acquirer<P> {
             streams,
         };
         let fetch_count = entry.get_fetches().len();
+        if !relayed.is_empty() {
+            // The steps may name workers that wait for this one, while the handoff source has the blocks.
+            entry.claim_from_handoff_source(&mut context, &mut relayed);
+            unclaimed.insert_all(&relayed);
+        }
         if !unclaimed.is_empty() {
             unclaimed = entry.claim_blocks(&mut context, unclaimed);
         }
@@ -251,6 +260,54 @@ impl<P: Payload> Acquirer<P> {
         }
         if !unclaimed.is_empty() {
             self.abandon_blocks(storage, id, &unclaimed);
+        }
+    }
+
+    /// Keeps a decode request from fetching blocks over a shared link that another request brings here,
+    /// by removing them from `unclaimed` until the next tick. If its handoff source is near, this removes
+    /// and returns the blocks that another request awaits from a chain of workers.
+    fn defer_imports(
+        &mut self,
+        now: Timestamp,
+        id: AcquisitionId,
+        unclaimed: &mut RangeSet,
+    ) -> RangeSet {
+        let (entry, mut blocks) = (&self.entries[id], RangeSet::default());
+        let Fallback::Handoff(Some(source)) = entry.get_options().fallback else {
+            return blocks;
+        };
+        if unclaimed.is_empty() {
+            return blocks;
+        }
+        let (chain, is_remote) = (&entry.get_options().chain, self.streams.is_remote(source));
+        for (_, other) in self.list_related(chain) {
+            let shared = find_shared_blocks(chain, &other.get_options().chain);
+            for stream in self.list_streams(other) {
+                let is_relayed = stream.hop_count > 0 || self.streams.is_remote(stream.source);
+                if is_remote && now < stream.delivers_until || !is_remote && is_relayed {
+                    blocks.insert_all(&stream.unanswered.intersect_range(shared.clone()));
+                }
+            }
+        }
+        let entry = &mut self.entries[id];
+        if is_remote {
+            blocks.insert_all(&entry.find_unreserved_blocks(now));
+        }
+        blocks = blocks.intersect(unclaimed);
+        unclaimed.remove_all(&blocks);
+        if is_remote && !std::mem::take(&mut blocks).is_empty() {
+            self.deferred.push(id);
+        }
+        blocks
+    }
+
+    /// Finds sources again for the acquisitions that `defer_imports` has left without.
+    pub fn retry_deferred_imports(&mut self) {
+        for id in std::mem::take(&mut self.deferred) {
+            if let Some(entry) = self.entries.get_mut(id) {
+                entry.request_sources();
+                self.queue_update(id);
+            }
         }
     }
 

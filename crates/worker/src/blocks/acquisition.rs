@@ -1,5 +1,7 @@
 //! The blocks that one request or copy order needs in DRAM, and where each comes from.
 
+use std::time::Duration;
+
 use kvfleet_protocol::{
     AbortReason, BlockOwner, BlockRange, Chain, ChainHistory, FetchStep, NodeId, Payload,
     RequestId, Retention, Tier, Timestamp,
@@ -15,6 +17,9 @@ use super::settings::Settings;
 use super::storage::{SsdReads, Storage};
 use crate::priority::Priority;
 use crate::range_set::RangeSet;
+
+/// A gateway reserves its workers within its cutoff, so a later plan overtakes an earlier one by at most this.
+const MAX_RESERVATION_SKEW: Duration = Duration::from_millis(40);
 
 /// What happens to a block that no planned source and no local tier delivers.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,6 +93,8 @@ pub(super) struct Acquisition {
     to_compute: RangeSet,
     /// Some missing blocks may have no claim.
     needs_sources: bool,
+    /// Set if the handoff source is in another domain.
+    first_claim_at: Option<Timestamp>,
     failed_sources: Vec<(NodeId, BlockRange)>,
     fetches: SmallVec<[FetchId; 2]>,
     ssd_reads: SsdReads,
@@ -108,6 +115,7 @@ impl Acquisition {
             claimed: RangeSet::default(),
             to_compute: RangeSet::default(),
             needs_sources: true,
+            first_claim_at: None,
             failed_sources: Vec::new(),
             fetches: SmallVec::new(),
             ssd_reads: SsdReads::default(),
@@ -330,6 +338,19 @@ impl Acquisition {
         self.options.priority = self.options.priority.max(priority);
     }
 
+    /// Returns the blocks that the plan leaves to an earlier request, while the reservation of that one
+    /// may still be on its way from another gateway.
+    pub fn find_unreserved_blocks(&mut self, now: Timestamp) -> RangeSet {
+        let mut blocks = RangeSet::default();
+        if self.awaits_prefill
+            && now < *self.first_claim_at.get_or_insert(now) + MAX_RESERVATION_SKEW
+        {
+            blocks.insert(self.options.blocks.clone());
+            (self.options.steps.iter()).for_each(|step| blocks.remove(step.blocks.clone()));
+        }
+        blocks
+    }
+
     /// Another acquisition no longer brings in blocks that this one may have left to it.
     pub fn request_sources(&mut self) {
         self.needs_sources = true;
@@ -378,11 +399,8 @@ impl Acquisition {
         self.claim_from_source(context, context.settings.id, &mut blocks);
         match self.options.fallback {
             Fallback::Compute => self.claim_for_compute(&blocks),
-            Fallback::Handoff(source) => {
-                // That worker pins every block until the first token.
-                if let Some(source) = source {
-                    self.claim_from_source(context, source, &mut blocks);
-                }
+            Fallback::Handoff(_) => {
+                self.claim_from_handoff_source(context, &mut blocks);
                 if !blocks.is_empty() {
                     self.failure = Some(AbortReason::BlocksUnavailable);
                 }
@@ -390,6 +408,17 @@ impl Acquisition {
             Fallback::Abandon => return blocks,
         }
         RangeSet::default()
+    }
+
+    /// As `claim_from_source`. That worker pins every block until the first token.
+    pub fn claim_from_handoff_source<P: Payload>(
+        &mut self,
+        context: &mut SourceContext<P>,
+        blocks: &mut RangeSet,
+    ) {
+        if let Fallback::Handoff(Some(source)) = self.options.fallback {
+            self.claim_from_source(context, source, blocks);
+        }
     }
 
     fn claim_for_compute(&mut self, blocks: &RangeSet) {

@@ -69,6 +69,8 @@ pub(super) struct InboundStream {
     replied_bytes: u64,
     partial_bytes: u64,
     last_received_at: Timestamp,
+    /// It counts as delivering blocks until this time.
+    pub delivers_until: Timestamp,
     /// The start of the interval over which the source's throughput is measured.
     measured_since: Timestamp,
     measured_blocks: u32,
@@ -138,8 +140,14 @@ impl<P: Payload> InboundStreams<P> {
         self.streams.get(id)
     }
 
-    pub fn count_backlog_bytes(&mut self) -> u64 {
-        self.link.count_backlog_bytes()
+    /// See [`Ingress::measure_backlog`].
+    pub fn measure_backlog(&mut self) -> (u64, Duration) {
+        self.link.measure_backlog()
+    }
+
+    /// Returns whether `source` is in another domain.
+    pub fn is_remote(&self, source: NodeId) -> bool {
+        self.link.estimate_path_throughput(source).is_some()
     }
 
     pub fn get_link_rate(&self) -> f64 {
@@ -171,8 +179,12 @@ impl<P: Payload> InboundStreams<P> {
         source: NodeId,
         range: BlockRange,
     ) -> impl Iterator<Item = FetchId> {
-        let link_priority =
-            settings.get_link_priority(options.priority, range.len() as u32, self.link.get_rate());
+        let block_count = range.len() as u32;
+        let link_priority = match self.link.estimate_path_throughput(source) {
+            // Otherwise single blocks could fill a slow path, and starve a prefix that their requests need too.
+            Some(rate) if !settings.is_fetch_small(block_count, rate) => options.priority,
+            _ => settings.get_link_priority(options.priority, block_count, self.link.get_rate()),
+        };
         let block_bytes = options.ordered_block_bytes.unwrap_or(settings.block_bytes);
         split_into_streams(range.clone(), block_bytes).map(move |blocks| {
             let fetch = self.meters.open_meter(now, source);
@@ -186,6 +198,7 @@ impl<P: Payload> InboundStreams<P> {
                 replied_bytes: 0,
                 partial_bytes: 0,
                 last_received_at: now,
+                delivers_until: Timestamp::ZERO,
                 measured_since: now,
                 measured_blocks: 0,
             };
@@ -360,6 +373,7 @@ impl<P: Payload> InboundStreams<P> {
                     return ReplyEffect::StreamFailed;
                 }
                 stream.unanswered.remove(range);
+                stream.delivers_until = now + SOURCE_TIMEOUT;
                 stream.measured_blocks += blocks.len() as u32;
                 let byte_count = settings.count_payload_bytes(&blocks);
                 self.meters.record_bytes(now, id, byte_count, elapsed);

@@ -444,6 +444,7 @@ impl<P: Payload> BlockManager<P> {
                 (self.acquirer).check_ssd_reads(now, &self.settings, read_rate, recompute);
             }
         }
+        self.acquirer.retry_deferred_imports();
         self.acquirer.streams.run_tick(now, pause);
         (self.outbound).check_streams(now, pause, &self.settings, &self.acquirer);
         while let Some(id) = self.copies.find_expired(now) {
@@ -585,7 +586,7 @@ impl<P: Payload> BlockManager<P> {
             }
         }
         load.egress_backlog_bytes = egress_bytes;
-        load.ingress_backlog_bytes = self.acquirer.streams.count_backlog_bytes();
+        (load.ingress_backlog_bytes, load.path_backlog) = self.acquirer.streams.measure_backlog();
         load.ssd_read_backlog_bytes =
             self.storage.get_read_backlog_bytes() + self.settings.get_byte_count(ssd_blocks);
         load.rates = Some(self.get_rates());

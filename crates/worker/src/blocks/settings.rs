@@ -9,7 +9,7 @@ use kvfleet_protocol::{NodeId, Payload, Role, Timestamp};
 use crate::link::LinkSettings;
 use crate::priority::Priority;
 
-/// A fetch of at most this link time and `MAX_SMALL_FETCH_BYTES`, or of one block, is small.
+/// A fetch of at most this link time and `MAX_SMALL_FETCH_BYTES` is small.
 const SMALL_FETCH_TIME: Duration = Duration::from_millis(5);
 const MAX_SMALL_FETCH_BYTES: u64 = 4 << 20;
 /// On a decode worker, a longer chain of waiting workers is taken for a cycle and answered with
@@ -54,17 +54,19 @@ impl Settings {
             }
     }
 
-    /// A small fetch goes first, because it delays a bulk transfer far less than the reverse.
+    pub fn is_fetch_small(&self, block_count: u32, link_rate: f64) -> bool {
+        let small_bytes = (link_rate * SMALL_FETCH_TIME.as_secs_f64()) as u64;
+        self.get_byte_count(block_count) <= small_bytes.min(MAX_SMALL_FETCH_BYTES)
+    }
+
+    /// A small fetch or a single block goes first, because it delays a bulk transfer far less than the reverse.
     pub fn get_link_priority(
         &self,
         mut priority: Priority,
         block_count: u32,
         link_rate: f64,
     ) -> Priority {
-        let small_bytes = (link_rate * SMALL_FETCH_TIME.as_secs_f64()) as u64;
-        if block_count == 1
-            || self.get_byte_count(block_count) <= small_bytes.min(MAX_SMALL_FETCH_BYTES)
-        {
+        if block_count == 1 || self.is_fetch_small(block_count, link_rate) {
             priority.due_at = Timestamp::ZERO;
         }
         priority

@@ -101,12 +101,27 @@ impl<S: Copy> Ingress<S> {
         self.window.compute_queue_time()
     }
 
-    /// Returns the foreground bytes that holders have announced and that have not arrived.
-    pub fn count_backlog_bytes(&mut self) -> u64 {
-        (self.flows.iter_mut())
-            .filter(|(_, priority, flow)| !priority.is_background && flow.holder_window_bytes > 0)
-            .map(|(.., flow)| flow.ready_bytes.saturating_sub(flow.received_bytes))
-            .fold(0, u64::saturating_add)
+    /// See [`RemotePaths::estimate_throughput`].
+    pub fn estimate_path_throughput(&self, holder: NodeId) -> Option<f64> {
+        self.paths.estimate_throughput(holder, &self.window)
+    }
+
+    /// Returns the foreground bytes that holders have announced and that have not arrived, and the time
+    /// that those from other domains need.
+    pub fn measure_backlog(&mut self) -> (u64, Duration) {
+        let (mut total_bytes, mut path_seconds) = (0_u64, 0.0);
+        for (_, priority, flow) in self.flows.iter_mut() {
+            if !priority.is_background && flow.holder_window_bytes > 0 {
+                let byte_count = flow.ready_bytes.saturating_sub(flow.received_bytes);
+                let rate = self.paths.estimate_throughput(flow.holder, &self.window);
+                total_bytes = total_bytes.saturating_add(byte_count);
+                path_seconds += rate.map_or(0.0, |rate| byte_count as f64 / rate);
+            }
+        }
+        (
+            total_bytes,
+            Duration::from_nanos((1e9 * path_seconds) as u64),
+        )
     }
 
     pub fn open_flow(

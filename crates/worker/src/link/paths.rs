@@ -20,6 +20,8 @@ const SOURCE_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_LATENCY_WINDOWS: f64 = 2.0;
 /// A window starts at this share of the estimate, which may be only a guess, and doubles in each round trip.
 const MIN_RATE_SHARE: f64 = 1.0 / 16.0;
+/// The weight of one window's deliveries in the mean latency.
+const LATENCY_WEIGHT: f64 = 0.25;
 
 /// The part of a flow's limits that its path sets.
 #[derive(Clone, Copy)]
@@ -41,6 +43,8 @@ struct PathState {
     stall_delay: Duration,
     /// The share of the scheduler's estimate for which the window is sized.
     rate_share: f64,
+    /// From a grant to the arrival of its bytes.
+    mean_latency_seconds: f64,
 }
 
 impl Default for PathState {
@@ -51,6 +55,7 @@ impl Default for PathState {
             last_delivered_at: Timestamp::ZERO,
             stall_delay: Duration::ZERO,
             rate_share: MIN_RATE_SHARE,
+            mean_latency_seconds: 0.0,
         }
     }
 }
@@ -87,6 +92,15 @@ impl RemotePaths {
             source.distance,
             rate * self.paths[get_path_index(source.distance)].rate_share,
         ))
+    }
+
+    /// Returns this worker's part of the rate of the path from `holder`, which other readers may share.
+    /// Returns `None` for a `holder` in its domain.
+    pub(super) fn estimate_throughput(&self, holder: NodeId, window: &Window) -> Option<f64> {
+        let (distance, rate) = self.find_path(holder, window)?;
+        let path = &self.paths[get_path_index(distance)];
+        let window_bytes = self.compute_limit(holder, window)?.window_bytes;
+        Some((rate / path.rate_share).min(window_bytes as f64 / path.mean_latency_seconds))
     }
 
     /// Returns `None` for a `holder` in this worker's domain.
@@ -174,6 +188,8 @@ impl RemotePaths {
             .min(MAX_LATENCY_WINDOWS);
         let weight = (byte_count as f64 / limit.window_bytes as f64).min(1.0);
         path.rate_share = (path.rate_share * correction.powf(weight)).clamp(MIN_RATE_SHARE, 1.0);
+        path.mean_latency_seconds +=
+            weight * LATENCY_WEIGHT * (latency.as_secs_f64() - path.mean_latency_seconds);
         // No bytes of this worker were ahead of these.
         if std::mem::replace(&mut path.last_delivered_at, now) <= issued_at {
             let link_time = Duration::from_secs_f64(byte_count as f64 / rate);

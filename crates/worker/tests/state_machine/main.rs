@@ -13,6 +13,7 @@ mod prefill;
 mod random_plans;
 mod requests;
 mod roles;
+mod shared_links;
 mod value_sizes;
 
 use std::ops::Range;

@@ -355,8 +355,13 @@ impl Fleet {
                     calendar.seconds_per_byte = 1.0 / (share * rate as f64).max(1.0);
                 }
             }
+            // A shared link gives a reader no more than its part, whatever its calendar has booked.
+            let path_bytes = load.path_backlog.as_secs_f64() / view.ingress.seconds_per_byte;
             for (calendar, backlog_bytes) in [
-                (&mut view.ingress, load.ingress_backlog_bytes),
+                (
+                    &mut view.ingress,
+                    load.ingress_backlog_bytes.max(path_bytes as u64),
+                ),
                 (&mut view.egress, load.egress_backlog_bytes),
                 (&mut view.ssd, load.ssd_read_backlog_bytes),
             ] {

@@ -253,3 +253,35 @@ fn simultaneous_readers_of_a_new_prefix_bring_it_to_the_other_zone_once() {
     }
     assert_eq!(crossing_count, 1);
 }
+
+#[test]
+fn a_follow_up_avoids_a_holder_that_reports_a_backlog_from_other_domains() {
+    for seconds in [0, 3] {
+        let mut harness = create_harness();
+        let request = harness.create_request(1, 100 * 512);
+        harness.store_blocks(25, &request, 0..96, Tier::Dram);
+        let mut report = WorkerReport::default();
+        report.load.path_backlog = Duration::from_secs(seconds);
+        harness.send_report(25, Duration::ZERO, &report);
+        let plan = harness.plan(&request).unwrap();
+        assert_eq!(get_index(plan.decode.worker) == 25, seconds == 0);
+    }
+}
+
+#[test]
+fn a_decode_worker_knows_the_path_from_its_handoff_source_without_a_step() {
+    let mut harness = create_single_role_harness();
+    let request = harness.create_request(1, 96 * 512 + 100);
+    harness.store_blocks(8, &request, 0..96, Tier::Dram);
+    let plan = harness.plan(&request).unwrap();
+    let sources = Vec::from_iter(
+        plan.decode
+            .remote_sources
+            .iter()
+            .map(|source| source.worker),
+    );
+    assert_eq!(
+        (plan.decode.fetches.len(), sources),
+        (0, vec![plan.prefill.last().unwrap().worker])
+    );
+}

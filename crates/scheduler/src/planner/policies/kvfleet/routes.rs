@@ -485,6 +485,7 @@ impl Router {
             tier: Tier::Dram,
             is_home: true,
             ready_time: None,
+            is_imported: false,
         };
         let mut prefill_routes = prefill_routes.iter().peekable();
         for (blocks, sources) in self.iter_ranges(context) {

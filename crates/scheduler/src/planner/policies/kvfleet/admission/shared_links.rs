@@ -82,10 +82,15 @@ impl LinkAdmission {
             cost,
             request.prompt_tokens,
         );
-        // Later transfers will share the link too, and may take as long as the booked ones.
+        // Later transfers will share the link too. They may take as long as the booked ones, and
+        // further ones arrive during the plan's own.
+        let utilization = context.links[bottleneck.link]
+            .calendar
+            .predict_utilization(now, 0.0);
         let latest_seconds = f64::from(explanation.predicted_first_token_seconds)
             + context.margin_seconds
-            + bottleneck.backlog_seconds;
+            + bottleneck.backlog_seconds
+            + bottleneck.own_seconds * utilization.min(1.0);
         if bottleneck.backlog_seconds > 0.0
             && latest_seconds > explanation.first_token_budget_seconds.into()
         {
