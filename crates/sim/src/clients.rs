@@ -256,6 +256,8 @@ impl Clients {
                 let describe = || format!("request {id} had {event:?} after its outcome");
                 self.violations
                     .add_violation(ViolationKind::DuplicateOutcome, describe);
+            } else if matches!(event, RequestEvent::Admitted { .. }) {
+                self.streams.record_detached_attachment(id);
             }
             return;
         }

@@ -80,6 +80,18 @@ impl Streams {
         }
     }
 
+    /// A request that waited in a paused gateway can attach after the one that replaced it, and then has the answer.
+    pub fn record_detached_attachment(&mut self, id: RequestId) {
+        if let Some((stream, _)) = self.detached_requests.get(&id)
+            && let Some(state) = self.background_streams.get_mut(stream)
+            && let superseded = &state.detached_requests[..state.superseded_count]
+            && let Some(index) = superseded.iter().position(|&other| other == id)
+        {
+            state.detached_requests[index..].rotate_left(1);
+            state.superseded_count -= 1;
+        }
+    }
+
     /// Returns whether a new attempt of `id` could sample other tokens than its client gets.
     pub fn is_superseded(&self, id: RequestId) -> bool {
         self.detached_requests.get(&id).is_some_and(|(stream, _)| {
@@ -102,5 +114,25 @@ impl Streams {
         }
         claims.push(claim);
         Ok(claims.len() as u32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_superseded_request_may_start_an_attempt_once_it_has_attached_itself() {
+        let mut streams = Streams::default();
+        let terms = std::iter::repeat_with(|| streams.open_stream()).find(LeaseTerms::is_background);
+        let (stream, ids) = (terms.unwrap().stream, [1, 2, 3].map(RequestId));
+        for id in ids {
+            assert!(streams.detach_request(stream, 0, id));
+        }
+        streams.record_attachment(stream);
+        streams.record_detached_attachment(ids[1]);
+        assert_eq!(ids.map(|id| streams.is_superseded(id)), [true, false, true]);
+        streams.record_attachment(stream);
+        assert!(streams.is_superseded(ids[1]));
     }
 }
