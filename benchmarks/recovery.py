@@ -24,6 +24,7 @@ Report = dict[str, Any]
 RECOVERY_SECONDS = 10
 OUTAGE_START, OUTAGE_END = 15, 25
 LOSS_START, LOSS_END = 60, 120
+PAUSE_START = 30
 RELIEF_START = 85
 # Under 90% of what two thirds of the workers can prefill once a third of the documents are lost.
 RELIEF_LOAD = 0.35
@@ -65,8 +66,10 @@ def describe_outage(report: Report) -> str:
     drain_seconds = max(
         fault["backlog_seconds"] for fault in report["recovery"]["faults"]
     )
+    start = OUTAGE_END + RECOVERY_SECONDS
     return (
-        f"new arrivals {compute_good_share(report, OUTAGE_END + RECOVERY_SECONDS):.2%} good, "
+        f"new arrivals {compute_good_share(report, start):.2%} good "
+        f"({compute_good_share(report, start, start + 15):.1%} for the first 15 s), "
         f"backlog {sum_counts(report, 'completed', OUTAGE_START, OUTAGE_END)}/{backlog_count} "
         f"in {drain_seconds:.0f} s (bound {backlog_count / spare_rate:.0f}), "
         f"{report['attempts']['mean_per_request']:.2f} attempts"
@@ -117,6 +120,16 @@ def describe_deadlines(report: Report) -> str:
     )
 
 
+def describe_pause(report: Report) -> str:
+    seconds = PAUSE_START - 5, PAUSE_START + 5
+    counts = [sum_counts(report, name, *seconds) for name in ("completed", "offered")]
+    return f"{counts[0]}/{counts[1]} completed within 5 s of the pause"
+
+
+def describe_healed_phase(report: Report) -> str:
+    return f"{report['recovery']['healed']['good_share']:.2%} good after healing"
+
+
 def describe_overload(report: Report) -> str:
     return f"{report['ceiling_share']:.1%} of ceiling"
 
@@ -144,6 +157,15 @@ def create_scenarios(prefill_count: int) -> dict[str, Scenario]:
         "deadlines-natural": Scenario(
             f"{deadlines} --load 1 --natural-lengths --set model.mean_output_tokens=100",
             describe_deadlines,
+        ),
+        "pause": Scenario(
+            f"--load 1 --duration 50s --fault {PAUSE_START}s:pause:workers:450ms",
+            describe_pause,
+        ),
+        "gateways": Scenario(
+            "--duration 65s --fault 10s:kill:gateway-0:5s --fault 20s:pause:gateway-1:5s"
+            " --fault 30s:partition:gateway-2:5s",
+            describe_healed_phase,
         ),
         "overload": Scenario("--load 2 --duration 40s", describe_overload),
     }
@@ -188,6 +210,8 @@ def run_scenario(
     refusals = report["refusal_latency"]
     if refusals["count"] and not arguments.simulate:
         line += f", {refusals['count']} refusals within {refusals['max'] * 1e3:.0f} ms"
+    if not arguments.simulate:
+        line += f", generator lag p99 {report['generator_lag']['p99'] * 1e3:.0f} ms"
     for kind, summary in report["check"]["violations"].items():
         line += f"; {summary['count']} {kind}: {summary['examples'][0]}"
     return line

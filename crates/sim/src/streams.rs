@@ -124,7 +124,8 @@ mod tests {
     #[test]
     fn a_superseded_request_may_start_an_attempt_once_it_has_attached_itself() {
         let mut streams = Streams::default();
-        let terms = std::iter::repeat_with(|| streams.open_stream()).find(LeaseTerms::is_background);
+        let terms =
+            std::iter::repeat_with(|| streams.open_stream()).find(LeaseTerms::is_background);
         let (stream, ids) = (terms.unwrap().stream, [1, 2, 3].map(RequestId));
         for id in ids {
             assert!(streams.detach_request(stream, 0, id));

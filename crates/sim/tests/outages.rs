@@ -247,6 +247,21 @@ fn a_backlog_of_retries_takes_under_3_points_from_new_arrivals() {
     );
 }
 
+/// Follow-ups compute most of the backlog's prompts, and overload prefill while decode memory is free.
+#[test]
+fn a_backlog_of_retries_ends_within_1_5_times_what_spare_capacity_allows() {
+    let mut scenario = create_scenario(12, 130, &["15s:kill:schedulers:10s"]);
+    scenario.has_real_payloads = false;
+    scenario.workload.short_run = true;
+    scenario.workload.warm_up = Some(std::time::Duration::ZERO);
+    (scenario.workload.load, scenario.workload.retries) = (1.0, 40);
+    let report = run_scenario(&scenario);
+    let offered_rate = report.offered_requests_per_second;
+    let min_seconds = 10.0 * offered_rate / (report.ceiling.requests_per_second - offered_rate);
+    let seconds = report.recovery.unwrap().faults[0].backlog_seconds;
+    assert!(seconds < 1.5 * min_seconds, "{seconds} s, {min_seconds} s");
+}
+
 #[test]
 fn interrupted_answers_resume_before_a_lost_third_of_the_workers_returns() {
     let mut scenario = create_scenario(

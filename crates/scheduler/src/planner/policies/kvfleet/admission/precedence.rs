@@ -6,7 +6,7 @@
 use kvfleet_protocol::{Precedence, RefusalReason};
 
 use super::super::demand::{PerResource, Resource};
-use super::{Admission, RequestDemand};
+use super::{Admission, NEGLIGIBLE_RELATIVE_COST, RequestDemand};
 use crate::planner::context::PlanContext;
 use crate::planner::{Explanation, PlannerRng, ShedCause};
 
@@ -72,9 +72,16 @@ impl Admission {
         let Some(max_pressure) = get_max_pressure(precedence) else {
             return self.check_first_attempt(context, demand, rng, explanation);
         };
-        // Of a resource that first attempts overload, only idle time is spare.
+        // Of a resource that first attempts overload, only idle time is spare. But refusing a cached
+        // prompt frees no prefill time, and leaves decode memory unused.
+        let costs = self.convert_to_pool_seconds(context, demand);
         let has_room = |resource| {
-            let overload = self.excess[resource as usize].get_overload(context.now, self.target);
+            let excess = &self.excess[resource as usize];
+            let is_negligible = resource == Resource::PrefillTime
+                && Some(costs[resource as usize] / NEGLIGIBLE_RELATIVE_COST)
+                    < excess.costs.get_mean();
+            let overload =
+                f64::from(!is_negligible) * excess.get_overload(context.now, self.target);
             self.measure_pressure(context, resource, demand.wait_seconds, 1.0)
                 <= max_pressure * (1.0 - overload)
         };
