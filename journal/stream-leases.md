@@ -56,3 +56,9 @@ data. This was found by reading it. The comment now has no empty line.
 **A planted bug went undetected.** The simulator granted every claim, and its checker stayed silent. Its clients never left a gateway that was cut off but
 still answered, and every fourth stream was a background response, so with two gateways all were on the healthy one. Background clients now leave an
 unhealthy gateway, and the period is five.
+
+**A reader's disconnect lost a background response.** The attachment ran in the connection's future. Dropped after the worker's reply, it released the lease, although the old
+gateway was already superseded: up to 11 of 100 responses failed. Dropped after its claim, it left one that kept the old gateway from restarting. It now runs in its own task.
+A gateway that is killed at that point still leaves the claim. Nobody can tell whether it sent tokens, so a later restart must fail.
+
+**An attachment during the prefill reported the whole prompt as cached.** The first lease had the count from before any worker had reported. It now has the plan's.

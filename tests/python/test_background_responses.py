@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import signal
+import socket
 import time
 from contextlib import contextmanager
 
@@ -187,3 +188,40 @@ def test_a_response_has_an_outcome_although_nobody_attaches(tmp_path):
         assert outcome.status == "failed" and "deadline" in outcome.error.message
         with pytest.raises(openai.APIError, match="deadline"):
             list(clients[2].retrieve(response.id, stream=True))
+
+
+def test_a_reader_that_disconnects_while_it_attaches_does_not_end_the_response(
+    tmp_path,
+):
+    with start_gateways(tmp_path) as (clients, _):
+        ids = [create_response(clients[0], 300, 30_000).id for _ in range(60)]
+        url = clients[1]._client.base_url
+        for index, response_id in enumerate(ids * 8):
+            head = (
+                f"GET /v1/responses/{response_id}?stream=true HTTP/1.1\r\nhost: x\r\n"
+            )
+            with socket.create_connection((url.host, url.port)) as connection:
+                connection.sendall(
+                    f"{head}x-api-key: {clients[1]._client.api_key}\r\n\r\n".encode()
+                )
+                time.sleep(index % 97 / 5000)
+        statuses = [
+            wait_for_outcome(clients[2], response_id).status for response_id in ids
+        ]
+        assert statuses == ["incomplete"] * len(ids)
+
+
+def test_a_reader_that_attaches_during_the_prefill_gets_the_right_usage(tmp_path):
+    flags = ("--set", "hardware.prefill_tokens_per_second=20000")
+    with start_gateways(tmp_path, *flags) as (clients, _):
+        created = clients[0].create(
+            model=MODEL,
+            input="A clause of the contract. " * 2500,
+            max_output_tokens=5,
+            background=True,
+            prompt_cache_options={"ttl": "30m"},
+        )
+        *_, last = clients[1].retrieve(created.id, stream=True)
+        usage = last.response.usage
+        assert usage.input_tokens_details.cached_tokens == 0
+        assert usage.input_tokens_details.cache_write_tokens > usage.input_tokens / 2

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::{AttemptId, FinishReason, OutputLimits, Prompt, RequestId};
+use crate::{AttemptId, CacheLifetime, FinishReason, OutputLimits, Prompt, RequestId};
 
 /// How long a worker continues to generate an answer whose gateway is lost.
 pub const LEASE_DURATION: Duration = Duration::from_secs(10);
@@ -84,6 +84,7 @@ pub struct Lease {
     /// Those of the whole answer.
     pub limits: OutputLimits,
     pub cached_tokens: u32,
+    pub granted_lifetime: CacheLifetime,
     /// The answer so far, including the tokens of earlier attempts.
     pub tokens: Vec<u32>,
     /// See [`crate::AnswerDeltas`].

@@ -107,7 +107,7 @@ impl Router {
     }
 
     pub(super) async fn handle_request(
-        &self,
+        self: &Arc<Self>,
         request: Request<EncodedBody>,
         connection: &Arc<ConnectionState>,
     ) -> Response {

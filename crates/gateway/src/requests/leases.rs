@@ -166,7 +166,8 @@ impl<C> RequestManager<C> {
             fencing_token: request.lease.fencing_token,
             prompt: (!request.output.is_empty()).then(|| request.submission.prompt.clone()),
             limits: request.submission.limits,
-            cached_tokens: request.get_cached_tokens(),
+            cached_tokens: request.predict_cached_tokens(),
+            granted_lifetime: request.history.granted_lifetime,
             tokens: request.output.clone(),
             deltas: Vec::new(),
         };
@@ -355,6 +356,7 @@ impl<C> RequestManager<C> {
         request.output = lease.tokens;
         request.history.started_attempt_count = 1;
         request.history.leased_cached_tokens = Some(lease.cached_tokens);
+        request.history.granted_lifetime = lease.granted_lifetime;
         let tokens = request.delivery.advance(now, request.output.len());
         self.resume_rate_charge(now, slot);
         self.requests

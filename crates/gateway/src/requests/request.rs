@@ -74,7 +74,7 @@ pub(super) struct AttemptHistory {
     /// What attempts have computed beyond their plans, because fetches failed.
     unplanned_tokens: u32,
     /// That of the last attempt whose prefill has finished.
-    granted_lifetime: CacheLifetime,
+    pub granted_lifetime: CacheLifetime,
     /// The cached tokens of the request that began the answer, if that was another one.
     pub leased_cached_tokens: Option<u32>,
 }
@@ -195,6 +195,17 @@ impl<C> Request<C> {
         )
     }
 
+    /// Like `get_cached_tokens`, but the live attempt's plan counts as computed. Otherwise a gateway
+    /// that attaches during the prefill would report the whole prompt as cached.
+    pub fn predict_cached_tokens(&self) -> u32 {
+        let planned_tokens = (self.attempt.placement.as_ref()).map_or(0, |placement| {
+            placement.count_planned_tokens(self.submission.block_tokens)
+        });
+        let computed_tokens = planned_tokens.saturating_sub(self.attempt.offset);
+        let prompt_tokens = self.submission.count_prompt_tokens();
+        (self.get_cached_tokens()).min(prompt_tokens.saturating_sub(computed_tokens))
+    }
+
     pub fn record_granted_lifetime(&mut self) {
         let plan = (self.attempt.placement.as_ref()).and_then(|placement| placement.plan.as_ref());
         self.history.granted_lifetime = plan
@@ -205,7 +216,10 @@ impl<C> Request<C> {
     /// Returns `None` unless the request asked for a lifetime.
     pub fn get_granted_lifetime(&self) -> Option<GrantedLifetime> {
         let granted = self.history.granted_lifetime;
-        (self.submission.prompt.cache_hints.lifetime).map(|_| GrantedLifetime {
+        // The lease of a finished answer has no prompt.
+        let is_requested =
+            self.submission.prompt.cache_hints.lifetime.is_some() || granted.block_count > 0;
+        is_requested.then(|| GrantedLifetime {
             tokens: granted
                 .block_count
                 .saturating_mul(self.submission.block_tokens),

@@ -88,6 +88,7 @@ impl Requests {
         }
         if let Some(answer) = self.gateways.leases.find_live_answer_mut(attempt) {
             answer.lease.cached_tokens = lease.cached_tokens;
+            answer.lease.granted_lifetime = lease.granted_lifetime;
             return;
         }
         self.end_lease(context, stream, lease.fencing_token);

@@ -27,7 +27,7 @@ struct ReadParameters {
 
 impl Router {
     pub(super) async fn serve_stored_response(
-        &self,
+        self: &Arc<Self>,
         id: &str,
         head: &Parts,
         connection: &Arc<ConnectionState>,
@@ -37,7 +37,7 @@ impl Router {
             require_full_access(access, "delete a response")?;
         }
         let _counted = self.status.active_requests.create_guard();
-        let _permit = self.acquire_request_permit(connection, &tenant)?;
+        let permit = self.acquire_request_permit(connection, &tenant)?;
         let stored = self.completions.find_stored_response(&tenant, id)?;
         let response = match head.method {
             Method::DELETE => stored.delete_response().await,
@@ -52,9 +52,17 @@ impl Router {
                     let first_number = starting_after
                         .and_then(|number| u64::try_from(number).ok())
                         .map_or(0, |number| number + 1);
-                    return stored
-                        .resume_stream(first_number, || self.create_background_record(&tenant))
-                        .await;
+                    // An attachment supersedes the previous gateway, so a disconnect must not interrupt it.
+                    let (router, id) = (self.clone(), id.to_owned());
+                    let resuming = tokio::spawn(async move {
+                        let _permit = permit;
+                        (router.completions.find_stored_response(&tenant, &id)?)
+                            .resume_stream(first_number, || {
+                                router.create_background_record(&tenant)
+                            })
+                            .await
+                    });
+                    return resuming.await.map_err(|_| Failure::StreamLost)?;
                 }
                 stored.read_response().await
             }

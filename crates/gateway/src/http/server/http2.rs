@@ -98,7 +98,7 @@ pub(super) async fn serve_http2(
 async fn serve_stream(
     request: Request<RecvStream>,
     mut responder: SendResponse<Bytes>,
-    router: &Router,
+    router: &Arc<Router>,
     state: &Arc<ConnectionState>,
     streams: &StreamTable,
     client_timeout: Duration,
