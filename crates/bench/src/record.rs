@@ -404,6 +404,9 @@ impl RequestRecord {
             MissedTarget::Failed
         } else if self.verdict != Verdict::Correct {
             MissedTarget::WrongAnswer
+        } else if plan.is_flex_tenant(self.tenant_index) {
+            (self.ended_at > self.get_last_call().get_deadline())
+                .then_some(MissedTarget::Deadline)?
         } else if self.get_first_token_latency() > self.get_first_token_budget(plan) {
             MissedTarget::FirstToken
         } else if self.max_gap > MAX_GOOD_GAP_SECONDS {

@@ -1,6 +1,6 @@
 //! The `[tenants.NAME]` sections: the settings of single tenants.
 
-use std::num::NonZeroU64;
+use std::num::{NonZeroU16, NonZeroU64};
 
 use kvfleet_protocol::RateKind;
 use serde::{Deserialize, Serialize};
@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct TenantConfig {
+    /// The tenant's share of an overloaded fleet, and of the spare capacity for flex requests, is in
+    /// proportion to this whole number. Without it, the weight is 1.
+    pub weight: Option<NonZeroU16>,
     /// The most requests that all gateways together admit for the tenant in any 60 s.
     pub requests_per_minute: Option<NonZeroU64>,
     /// The same for prompt tokens that must be computed.

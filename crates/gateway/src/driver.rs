@@ -135,7 +135,7 @@ enum Command {
     /// It precedes `Submit`.
     Trace(RequestId, SpanParent),
     Cancel(RequestId),
-    SetRateLimits(BTreeMap<String, TenantConfig>),
+    SetTenants(BTreeMap<String, TenantConfig>),
     Delete(TenantId, DeletionRequest, oneshot::Sender<DeletionOutcome>),
 }
 
@@ -156,7 +156,7 @@ impl Submitter {
         let commands = self.commands.downgrade();
         reloader.add_hook(move |config| {
             warn_of_unknown_tenants(config);
-            let command = Command::SetRateLimits(config.tenants.clone());
+            let command = Command::SetTenants(config.tenants.clone());
             let commands = commands.upgrade();
             Ok(Box::new(move || {
                 _ = commands.map(|commands| commands.send(command).is_ok())
@@ -688,7 +688,7 @@ impl Driver {
             Command::RevokeStream(stream, duration) => {
                 self.manager.revoke_stream(now, stream, duration)
             }
-            Command::SetRateLimits(tenants) => self.manager.set_rate_limits(&tenants),
+            Command::SetTenants(tenants) => self.manager.set_tenants(&tenants),
             Command::Trace(id, parent) => self.spans.start_request(id, parent),
             Command::Cancel(id) => {
                 self.spans.end_request(id);

@@ -32,6 +32,9 @@ pub struct CacheHints {
     pub lifetime: Option<CacheLifetime>,
     /// The request ends with its prefill. Its decode worker fetches and computes nothing.
     pub is_prewarm: bool,
+    /// Set by a decode worker for a flex plan: the answer's blocks get [`crate::Retention::Flex`].
+    #[serde(default)]
+    pub is_flex: bool,
 }
 
 impl CacheHints {

@@ -14,12 +14,17 @@ pub enum Tier {
     Ssd,
 }
 
+/// The share of a full DRAM tier for the blocks of flex requests.
+pub const FLEX_DRAM_SHARE: f64 = 0.05;
+
 /// How long a worker keeps blocks that no request pins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Retention {
     /// Never written to SSD, and evicted before any home copy once `keep_for` has passed since
     /// its last use. It does not downgrade a block that is already a home copy.
     Surplus { keep_for: Duration },
+    /// A surplus copy for flex requests. In a full DRAM tier, such copies have at most [`FLEX_DRAM_SHARE`].
+    Flex,
     /// LRU order, and demoted to SSD ahead of eviction.
     #[serde(other)]
     Home,

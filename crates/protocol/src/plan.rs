@@ -54,6 +54,8 @@ pub enum Precedence {
     FirstAttempt,
     /// Its client has sent it before, and it was refused or failed.
     Retry,
+    /// It has [`ServiceTier::Flex`], on any attempt.
+    Flex,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -67,6 +69,9 @@ pub struct PlanRequest {
     /// As in [`crate::Prompt`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub log_position: Option<Arc<LogPosition>>,
+    /// The tenant's fair share is in proportion to this, or to 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant_weight: Option<NonZeroU16>,
     /// Lower goes first.
     pub priority: i64,
     #[serde(default)]
@@ -216,6 +221,9 @@ pub struct Plan {
     /// The blocks that prefill holds or fetches, and so does not compute.
     pub cached_blocks: u32,
     pub history: ChainHistory,
+    /// Workers serve a flex plan after all others, and leave it out of the load that those are planned on.
+    #[serde(default, skip_serializing_if = "ServiceTier::is_default")]
+    pub service_tier: ServiceTier,
     /// Whether a worker rejects a reservation that would be late or make accepted work late.
     pub is_admission_checked: bool,
     /// If the sequence does not fit its decode worker, that worker aborts sequences of this tenant,
@@ -239,6 +247,8 @@ pub enum RefusalReason {
     DeadlineTooShort,
     /// Plan requests arrive faster than the scheduler decides them, or this one has expired.
     SchedulerOverload,
+    /// No flex request can start now. A gateway queues the request if it is likely to start in time.
+    NoSpareCapacity,
     #[serde(other)]
     PrefillOverload,
 }
@@ -252,6 +262,7 @@ impl RefusalReason {
             Self::OverFairShare => "over_fair_share",
             Self::DeadlineTooShort => "deadline_too_short",
             Self::SchedulerOverload => "scheduler_overload",
+            Self::NoSpareCapacity => "no_spare_capacity",
         }
     }
 }

@@ -111,6 +111,24 @@ pub struct RateEstimates {
     pub ssd_read: u64,
 }
 
+/// The flex attempts on a worker.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct FlexLoad {
+    /// Unfinished compute.
+    pub prefill_tokens: u64,
+    /// The prompts of the attempts that pin their blocks in DRAM.
+    pub pinned_tokens: u64,
+    /// Their part of [`WorkerLoad::running_context_tokens`].
+    pub running_tokens: u64,
+}
+
+impl FlexLoad {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 /// A worker's load when it wrote the report.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -126,6 +144,11 @@ pub struct WorkerLoad {
     pub running_context_tokens: u64,
     /// Prompt tokens of reserved sequences that do not run yet.
     pub reserved_context_tokens: u64,
+    /// `prefill_queue`, `reserved_context_tokens` and the backlogs exclude these attempts.
+    #[serde(skip_serializing_if = "FlexLoad::is_empty")]
+    pub flex: FlexLoad,
+    /// The context that further sequences can have before a flex sequence must yield.
+    pub spare_decode_tokens: u64,
     pub egress_backlog_bytes: u64,
     pub ingress_backlog_bytes: u64,
     /// The time that those of them from other domains need, at the rate that the worker gets on their paths.
@@ -142,6 +165,7 @@ pub struct WorkerLoad {
     pub dram_dirty_bytes: u64,
     pub dram_used_bytes: u64,
     pub dram_home_bytes: u64,
+    pub dram_flex_bytes: u64,
     pub dram_pinned_bytes: u64,
     pub ssd_used_bytes: u64,
     /// What the SSD tier can hold now: less than the profile's after disk errors.
@@ -176,6 +200,8 @@ pub enum AttemptUpdate {
         prompt_tokens: u32,
         limits: OutputLimits,
     },
+    /// In place of `Reserved`, for a flex attempt.
+    FlexReserved { attempt: AttemptId },
     /// The sequence joined the batch when the worker's `decode_steps` was `at_step`.
     DecodeStarted { attempt: AttemptId, at_step: u64 },
     /// The engine had room for the sequence, and took `duration` from its blocks to its first token.
@@ -198,6 +224,7 @@ pub enum AttemptUpdate {
 impl AttemptUpdate {
     pub fn get_attempt(&self) -> AttemptId {
         let (Self::Reserved { attempt, .. }
+        | Self::FlexReserved { attempt }
         | Self::DecodeStarted { attempt, .. }
         | Self::FirstStepMeasured { attempt, .. }
         | Self::PrefillFinished { attempt }

@@ -57,6 +57,8 @@ pub enum AbortReason {
     CrashedEngine,
     /// A deletion covers the attempt, and the log no longer has its record.
     ObsoleteEpoch,
+    /// The flex attempt has yielded its memory to other requests.
+    Preempted,
     /// The reservation was not started, the gateway went silent, or the deadline passed.
     #[serde(other)]
     Expired,

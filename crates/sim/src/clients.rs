@@ -701,6 +701,7 @@ impl Clients {
             scope: CacheScope::new(&tenant.name, None),
             priority: tenant.priority.into(),
             service_tier: tenant.service_tier,
+
             timeout: attempt.timeout,
             has_stop_condition: false,
             is_streaming: true,

@@ -46,7 +46,7 @@ pub use recovery::check_fault_run;
 pub use scenario::{PlantedBug, Scenario};
 pub use script::{FaultKind, FaultLevel, FaultTarget, FaultTrigger, ScriptedFault, select_nodes};
 pub use search::{Objective, RunScenario, Search, estimate_busy_workers};
-pub use seeds::{FIRST_DEPLOYMENT_SEED, add_random_faults, generate_scenario};
+pub use seeds::{FIRST_DEPLOYMENT_SEED, FLEX_SEEDS, add_random_faults, generate_scenario};
 pub use simulation::run_simulation;
 pub use topology::{NodeIndex, Topology};
 

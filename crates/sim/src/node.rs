@@ -347,7 +347,7 @@ impl<E: PayloadMode> Shard<E> {
     ) {
         let now = self.now;
         if (self.setup.scenario.rate_limits_end).is_some_and(|end| now - self.setup.origin >= end) {
-            gateway.set_rate_limits(&BTreeMap::new());
+            gateway.set_tenants(&BTreeMap::new());
         }
         match input {
             Input::Network(event) => {

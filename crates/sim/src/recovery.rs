@@ -30,6 +30,14 @@ const LIGHT_LOAD_EXTRA_DURATION: Duration = Duration::from_secs(30);
 /// criterion with no exception.
 pub fn check_fault_run(scenario: &Scenario, report: &Report) -> anyhow::Result<()> {
     check_promises(report)?;
+    if let Some(flex) = &report.flex {
+        let counts = flex.requests.counts;
+        ensure!(
+            counts.completed > 0 || counts.admitted == 0,
+            "none of {} admitted flex requests completed",
+            counts.admitted
+        );
+    }
     let Some(recovery) = &report.recovery else {
         return Ok(());
     };

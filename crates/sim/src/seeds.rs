@@ -2,7 +2,7 @@
 
 mod deployments;
 
-use std::num::NonZeroU64;
+use std::num::{NonZeroU16, NonZeroU64};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ use crate::{FaultKind, FaultLevel, FaultTarget, FaultTrigger, Scenario, Scripted
 
 /// Each seed from this one on has a rollout or a second deployment.
 pub const FIRST_DEPLOYMENT_SEED: u64 = 1_000_000;
+/// These seeds have flex requests, tenant weights and priorities.
+pub const FLEX_SEEDS: Range<u64> = 500_000..600_000;
 /// Every fault of a seeded scenario starts in this time.
 const FAULT_PHASE: Duration = Duration::from_secs(12);
 /// The share of pauses, stalls and losses that hit all workers, gateways or schedulers at once.
@@ -106,13 +108,48 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         &mut Xoshiro256PlusPlus::seed_from_u64(mix(mix(seed) ^ 60)),
         &mut scenario,
     );
-    if seed >= FIRST_DEPLOYMENT_SEED {
+    if FLEX_SEEDS.contains(&seed) {
+        add_flex_requests(
+            &mut Xoshiro256PlusPlus::seed_from_u64(mix(mix(seed) ^ 48)),
+            &mut scenario,
+        );
+    }
+    if seed >= FIRST_DEPLOYMENT_SEED || FLEX_SEEDS.contains(&seed) && seed % 8 == 7 {
         deployments::add_deployments(
             &mut Xoshiro256PlusPlus::seed_from_u64(mix(mix(seed) ^ 3)),
             &mut scenario,
         );
     }
     scenario
+}
+
+/// Adds twice as many flex requests as there are others, half of them with the same tenant's prefixes.
+fn add_flex_requests(random: &mut impl Rng, scenario: &mut Scenario) {
+    // The baselines have no tiers, so to them this would only be overload.
+    scenario.config.policy.name = PolicyName::Kvfleet;
+    scenario
+        .config
+        .tenants
+        .entry("batch".into())
+        .or_default()
+        .weight = NonZeroU16::new(pick(random, &[1, 3]));
+    let workload = &mut scenario.workload;
+    let tenants = [
+        "chat:0.7",
+        "chat:0.3:5",
+        "chat:1:flex",
+        "batch:0.5:flex",
+        "batch:0.5:5:flex",
+    ];
+    workload.tenants = Vec::from(tenants.map(|text| text.parse().expect("the entries are valid")));
+    workload.load *= 3.0;
+    workload
+        .load_steps
+        .iter_mut()
+        .for_each(|step| step.load *= 3.0);
+    scenario.config.requests.flex_timeout = Duration::from_secs(pick(random, &[0, 120]));
+    // With less memory, flex sequences fill it and are preempted.
+    scenario.config.hardware.decode_memory_tokens = pick(random, &[2_000_000, 4_000_000]);
 }
 
 /// Makes the clients of a share of the seeds retry, with or without headers.

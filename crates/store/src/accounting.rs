@@ -24,6 +24,7 @@ pub(crate) struct Accounting {
     /// Free memory between small values, which only values of the same size can use.
     pub fragmented_bytes: u64,
     pub home_bytes: u64,
+    pub flex_bytes: u64,
     /// Home bytes in DRAM that have no SSD copy, and may get one.
     pub dirty_bytes: u64,
     pub memory_only_home_bytes: u64,
@@ -51,6 +52,9 @@ impl Accounting {
         adjust_total(&mut self.dram_bytes, Span::is_in_dram);
         adjust_total(&mut self.home_bytes, |span| span.dram == DramState::Home);
         adjust_total(&mut self.dirty_bytes, Span::is_dirty);
+        adjust_total(&mut self.flex_bytes, |span| {
+            span.is_flex && span.dram == DramState::Surplus
+        });
         adjust_total(&mut self.lifetime_bytes, Span::has_lifetime);
         adjust_total(&mut self.dirty_lifetime_bytes, |span| {
             span.has_lifetime() && span.is_dirty()
@@ -86,7 +90,7 @@ impl Accounting {
     }
 
     pub fn get_surplus_bytes(&self) -> u64 {
-        self.dram_bytes - self.home_bytes
+        self.dram_bytes - self.home_bytes - self.flex_bytes
     }
 }
 

@@ -16,6 +16,8 @@ use crate::ssd_space::SlotClassIndex;
 /// An extent with this many spans is not extended. Values of unequal sizes take a span each, and an
 /// operation on an extent takes time in proportion to its spans.
 pub(crate) const MAX_EXTENDABLE_SPANS: usize = 64;
+/// Flex copies give up their share of DRAM once they have been idle for this long.
+const FLEX_KEEP_FOR_MILLISECONDS: u32 = 600_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum DramState {
@@ -53,6 +55,8 @@ pub(crate) struct Span {
     /// That of the keys. Transient blocks are never home copies.
     pub class: BlockClass,
     pub dram: DramState,
+    /// The surplus copies have only been kept for flex requests.
+    pub is_flex: bool,
     pub ssd: SsdState,
     /// A deletion that the store does not know of may cover the blocks, so they take no new pin.
     pub is_unverified: bool,
@@ -120,10 +124,20 @@ impl Span {
 
     /// Keeps the blocks in DRAM at least as long as `retention` says.
     pub fn apply_retention(&mut self, retention: Retention) {
+        if retention == Retention::Flex && self.dram == DramState::Absent {
+            self.is_flex = self.class != BlockClass::Transient;
+        } else if retention != Retention::Flex && std::mem::take(&mut self.is_flex) {
+            self.keep_for_milliseconds = 0;
+        }
         match retention {
             _ if self.class == BlockClass::Transient => self.dram = DramState::Surplus,
             Retention::Home => self.dram = DramState::Home,
             Retention::Surplus { .. } if self.dram == DramState::Home => {}
+            Retention::Flex if self.is_in_dram() => {}
+            Retention::Flex => {
+                (self.dram, self.keep_for_milliseconds) =
+                    (DramState::Surplus, FLEX_KEEP_FOR_MILLISECONDS)
+            }
             Retention::Surplus { keep_for } => {
                 let milliseconds = u32::try_from(keep_for.as_millis()).unwrap_or(u32::MAX);
                 self.dram = DramState::Surplus;
@@ -144,7 +158,7 @@ impl Span {
             self.ssd = SsdState::Absent;
         }
         if self.dram != DramState::Surplus {
-            self.keep_for_milliseconds = 0;
+            (self.keep_for_milliseconds, self.is_flex) = (0, false);
         }
         if self.ssd == SsdState::Absent {
             (self.slot_offset, self.slot_class_index, self.needs_scrub) = (0, 0, false);

@@ -18,6 +18,8 @@ pub(crate) enum Queue {
     /// Unpinned surplus copies, by expiry. The other queues are by last use, plus any learned
     /// retention time where an eviction from the last tier loses the blocks.
     Surplus,
+    /// The same for flex copies, which are not in `Surplus`.
+    Flex,
     /// Unpinned home copies in DRAM with an SSD copy.
     CleanHome,
     /// Unpinned home copies in DRAM that may get one.
@@ -38,8 +40,9 @@ pub(crate) enum Queue {
     LifetimeDemotion,
 }
 
-const QUEUES: [Queue; 10] = [
+const QUEUES: [Queue; 11] = [
     Queue::Surplus,
+    Queue::Flex,
     Queue::CleanHome,
     Queue::DirtyHome,
     Queue::MemoryOnlyHome,
@@ -59,10 +62,14 @@ impl Queue {
         let is_unpinned = span.pin_count == 0;
         let is_home = span.dram == DramState::Home;
         let is_member = match self {
-            Self::Surplus if is_unpinned && span.dram == DramState::Surplus => {
+            Self::Surplus | Self::Flex
+                if is_unpinned
+                    && span.dram == DramState::Surplus
+                    && span.is_flex == matches!(self, Self::Flex) =>
+            {
                 return span.get_expiry();
             }
-            Self::Surplus => false,
+            Self::Surplus | Self::Flex => false,
             Self::CleanHome => is_unpinned && is_home && span.is_on_ssd(),
             Self::DirtyHome => is_unpinned && span.is_dirty(),
             Self::MemoryOnlyHome => is_unpinned && span.is_memory_only_home(),

@@ -385,7 +385,8 @@ impl<E: Engine> Worker<E> {
             running_context_tokens: engine_load.running_context_tokens,
             ..WorkerLoad::default()
         };
-        self.requests.fill_load(now, &mut load);
+        self.requests
+            .fill_load(now, engine_load.decode_steps, &mut load);
         self.blocks.fill_load(now, &mut load);
         load
     }
@@ -573,6 +574,10 @@ impl<E: Engine> Worker<E> {
     }
 
     fn advance_role_switch(&mut self, now: Timestamp) {
+        if self.role.is_emptying() {
+            let (requests, mut context) = self.borrow_requests(now);
+            requests.preempt_flex_attempts(&mut context, true);
+        }
         match self.role.poll_switch(now, self.requests.is_empty()) {
             None => {}
             Some(SwitchAction::MigrateSequences) => {

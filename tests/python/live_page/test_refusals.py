@@ -114,6 +114,17 @@ def exceed_rate_limit(start_cluster, reason):
     return cluster
 
 
+def fill_flex_queue(start_cluster, reason):
+    memory = "--set=hardware.decode_memory_tokens=30000"
+    cluster = start_cluster("--decode=1", memory, MANY_CONNECTIONS)
+    cluster.start_long_answer(range(20_000), 9_000)
+    options = {"headers": {"x-request-timeout-ms": "400"}, "service_tier": "flex"}
+    send_until_refused(
+        reason, lambda: cluster.send_prompt(range(20_000), **options), CLIENT_COUNT
+    )
+    return cluster
+
+
 def tighten_worker_target(start_cluster, reason):
     """Busy decode workers reject a gateway's four plans, by a target of their own."""
     cluster = start_cluster("--decode=4", MANY_CONNECTIONS)
@@ -197,6 +208,7 @@ SCENARIOS = {
     "decode_overload": fill_decode_memory,
     "over_fair_share": exceed_tenant_memory,
     "rate_limit_exceeded": exceed_rate_limit,
+    "no_spare_capacity": fill_flex_queue,
     "workers_busy": tighten_worker_target,
     "scheduler_overload": rewrite_scheduler_refusals,
 }

@@ -3,6 +3,7 @@
 mod ceiling;
 mod comparison;
 mod deadlines;
+mod flex;
 mod html;
 mod plot;
 mod prediction;
@@ -27,6 +28,7 @@ pub use ceiling::{Ceiling, Demand};
 pub(crate) use ceiling::{PromptTokens, get_token_rate};
 pub use comparison::{Comparison, RunSummary, read_run_summaries};
 pub use deadlines::DeadlineGroup;
+pub use flex::FlexReport;
 pub(crate) use plot::format_number;
 pub use prediction::PredictionReport;
 pub use recorder::{FleetObservations, Recorder};
@@ -69,6 +71,9 @@ pub struct Report {
     pub total: GroupReport,
     /// The arrivals of the whole scored time, if the other figures cover only the peak hour's.
     pub whole_day: Option<GroupReport>,
+    /// Present if the workload has flex requests. Only this, `by_tenant`, `check` and the figures of the workers include them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub flex: Option<FlexReport>,
     pub offered_requests_per_second: f64,
     pub good_requests_per_second: f64,
     pub good_input_tokens_per_second: f64,

@@ -10,6 +10,7 @@ use rustc_hash::FxHashSet;
 
 use super::ceiling::Demand;
 use super::deadlines::{self, DeadlineGroup};
+use super::flex::FlexStatistics;
 use super::prediction::PredictionErrors;
 use super::statistics::{GroupStatistics, LatencyHistogram, compute_share};
 use super::{AttemptReport, FleetUsage, NamedGroup, ProcessUsage, Report, SecondReport};
@@ -43,6 +44,7 @@ pub struct Recorder {
     total: GroupStatistics,
     /// Present if `total` covers only the peak hour.
     whole_day: Option<GroupStatistics>,
+    flex: Option<FlexStatistics>,
     by_class: BTreeMap<RequestClass, GroupStatistics>,
     by_length: [GroupStatistics; LENGTH_BUCKETS.len()],
     by_tenant: Vec<GroupStatistics>,
@@ -73,6 +75,11 @@ impl Recorder {
             fault_tracker: (!faults.is_empty()).then(|| FaultTracker::new(faults)),
             total: GroupStatistics::default(),
             whole_day: plan.peak_hour.is_some().then(GroupStatistics::default),
+            flex: (plan
+                .tenants
+                .iter()
+                .any(|tenant| tenant.service_tier.is_flex()))
+            .then(FlexStatistics::default),
             by_class: BTreeMap::new(),
             by_length: Default::default(),
             by_tenant: plan
@@ -104,6 +111,26 @@ impl Recorder {
         self.checker.check_record(record);
         let missed_target = record.find_missed_target(&self.plan);
         let is_good = missed_target.is_none();
+        if record.is_completed() {
+            self.useful_prefill_tokens +=
+                u64::from(record.prompt_tokens.saturating_sub(record.cached_tokens));
+        }
+        if let Some(flex) = &mut self.flex {
+            if is_good
+                && record
+                    .first_token_at
+                    .is_some_and(|time| self.scored_seconds.contains(&time))
+            {
+                flex.add_served_record(record, &self.plan);
+            }
+            if self.plan.is_flex_tenant(record.tenant_index) {
+                if self.scored_seconds.contains(&record.scheduled_at) {
+                    flex.requests.add_record(record, is_good);
+                    self.by_tenant[usize::from(record.tenant_index)].add_record(record, is_good);
+                }
+                return;
+            }
+        }
         if let Some(tracker) = &mut self.fault_tracker {
             tracker.add_record(record, is_good);
         }
@@ -116,8 +143,6 @@ impl Recorder {
         timeline.counts.add_record(record, is_good);
         if record.is_completed() {
             timeline.max_ttft = timeline.max_ttft.max(record.get_first_token_latency());
-            self.useful_prefill_tokens +=
-                u64::from(record.prompt_tokens.saturating_sub(record.cached_tokens));
         }
         if let Some(statistics) = &mut self.whole_day
             && convert_to_seconds(&self.plan.scored_time).contains(&record.scheduled_at)
@@ -203,19 +228,23 @@ impl Recorder {
         };
         let class_names = self.by_class.keys().map(super::get_variant_name);
         let length_names = LENGTH_BUCKETS.iter().map(|(name, _)| (*name).to_owned());
-        let tenant_names = self
-            .plan
-            .tenants
-            .iter()
-            .map(|tenant| match tenant.priority {
-                0 => tenant.name.clone(),
-                priority => format!("{}, priority {priority}", tenant.name),
-            });
+        let tenant_names = self.plan.tenants.iter().map(|tenant| {
+            let tier = if tenant.service_tier.is_flex() {
+                ", flex"
+            } else {
+                ""
+            };
+            match tenant.priority {
+                0 => format!("{}{tier}", tenant.name),
+                priority => format!("{}, priority {priority}{tier}", tenant.name),
+            }
+        });
         let wear = (observations.usage.as_ref()).and_then(|usage| usage.drive_writes_per_day);
         Report {
             is_simulated: Some(false),
             search: None,
             total: self.total.create_report(),
+            flex: (self.flex.as_ref()).map(|flex| flex.create_report(&self.plan, seconds)),
             whole_day: self.whole_day.as_ref().map(GroupStatistics::create_report),
             offered_requests_per_second: counts.offered as f64 / seconds,
             good_requests_per_second: counts.good as f64 / seconds,

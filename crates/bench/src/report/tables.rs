@@ -211,6 +211,18 @@ fn create_summary_table(report: &Report) -> Table {
         "wasted prefill",
         wasted_share.unwrap_or("not measured".to_owned()),
     );
+    if let Some(flex) = &report.flex {
+        let (rate, share) = (
+            flex.good_input_tokens_per_second / 1e6,
+            format_share(flex.fleet_ceiling_share),
+        );
+        add_row(
+            "flex",
+            format!(
+                "{rate:.2} million good input tokens/s; both tiers do {share} of the ceiling for their cache hits"
+            ),
+        );
+    }
     if let Some(ratio) = report.network_bytes_per_prompt_byte {
         add_row("network", format!("{ratio:.2} bytes for each prompt byte"));
     }
@@ -316,7 +328,8 @@ fn create_group_table(report: &Report) -> Table {
         .chain(tenants))
     .map(|group| (&*group.name, &group.report))
     .chain([("follow-up from SSD", &report.ssd_follow_ups)])
-    .chain(report.whole_day.iter().map(|day| ("whole day", day)));
+    .chain(report.whole_day.iter().map(|day| ("whole day", day)))
+    .chain(report.flex.iter().map(|flex| ("all flex", &flex.requests)));
     let rows = groups
         .filter(|(_, report)| report.counts.offered > 0)
         .map(|(name, report)| {

@@ -253,6 +253,7 @@ impl RequestOptions {
                 duration,
             }),
             is_prewarm: self.is_prewarm,
+            is_flex: false,
         }
     }
 

@@ -67,7 +67,13 @@ impl<C> RequestManager<C> {
             && request.get_refusal() != Refusal::WorkersBusy
             && now < request.get_failure_time()
             && self.is_ready();
-        if !is_booked && !self.can_use_credit(now, slot) {
+        if !is_booked && request.is_flex() && self.is_ready() {
+            return self.defer_flex_request(
+                now,
+                slot,
+                Refusal::Scheduler(RefusalReason::NoSpareCapacity),
+            );
+        } else if !is_booked && !self.can_use_credit(now, slot) {
             return self.refuse_request(now, slot, self.requests[slot].get_refusal());
         }
         if !is_booked && !self.charge_rate_limits(now, slot, None) {
@@ -102,6 +108,7 @@ impl<C> RequestManager<C> {
             .is_some_and(|credit| {
                 credit.can_admit(now, submission.scope.tenant, request.precedence)
             })
+            && !request.is_flex()
             && now + targets.first_token + decode_time <= request.get_failure_time()
             && self.is_ready()
     }

@@ -31,7 +31,10 @@ fn draw_delay(max_delay: Duration, random: &mut impl Rng) -> Duration {
 
 /// Returns what identifies the repeats of `submission`, or `None` if its headers say what it is.
 pub(super) fn compute_fingerprint(submission: &Submission) -> Option<u64> {
-    (submission.retry_count.is_none() && submission.resumption.is_none()).then(|| {
+    (submission.retry_count.is_none()
+        && submission.resumption.is_none()
+        && !submission.service_tier.is_flex())
+    .then(|| {
         let (prompt, mut hasher) = (&submission.prompt, std::hash::DefaultHasher::new());
         (submission.scope.tenant, prompt.chain.last(), &prompt.tail).hash(&mut hasher);
         hasher.finish()
@@ -74,6 +77,7 @@ impl ClientRetries {
     ) -> Precedence {
         let is_announced = submission.retry_count > Some(0) && submission.resumption.is_none();
         match is_announced || self.find_retry_time(now, fingerprint).is_some() {
+            _ if submission.service_tier.is_flex() => Precedence::Flex,
             true => Precedence::Retry,
             false => Precedence::FirstAttempt,
         }

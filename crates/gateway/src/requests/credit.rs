@@ -39,6 +39,10 @@ impl CreditAccount {
         now < self.expires_at && self.unplanned_tokens + self.planned_tokens < self.granted_tokens
     }
 
+    pub fn get_granted_tokens(&self) -> u64 {
+        self.granted_tokens
+    }
+
     pub fn has_unsettled_charge(&self) -> bool {
         self.unplanned_tokens > 0
     }

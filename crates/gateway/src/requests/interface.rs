@@ -46,6 +46,7 @@ pub struct Submission {
     /// Lower goes first.
     pub priority: i64,
     pub service_tier: ServiceTier,
+
     /// The deadline, from `arrived_at`.
     pub timeout: Duration,
     /// The client reads the tokens as they come, so they pass through the playout buffer.

@@ -16,6 +16,8 @@ mod deletions;
 mod deployments;
 mod epochs;
 mod execution;
+mod flex;
+mod flex_queue;
 mod interface;
 mod lease_search;
 mod leases;
@@ -36,10 +38,11 @@ mod tests;
 mod workers;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfleet_config::{Config, RequestsConfig};
+use kvfleet_config::{Config, RequestsConfig, TenantConfig};
 use kvfleet_protocol::{
     BlockKey, BlockOwner, CacheScope, DeletionRequest, DeploymentId, DeploymentState, FinishReason,
     GatewayState, Message, Namespace, NetworkCommand, NetworkEvent, NodeId, OutputLimits, Prompt,
@@ -53,6 +56,7 @@ pub(crate) use client_retries::draw_base_retry_delay;
 use credit::CreditAccount;
 use deletions::Deletions;
 pub use deletions::{DeletedScopes, DeletionOutcome};
+use flex_queue::FlexQueue;
 pub use interface::*;
 use lease_search::LeaseSearch;
 pub use leases::{Claim, LeaseTask};
@@ -74,6 +78,12 @@ const PROGRESS_TIMEOUT_TOKENS: u32 = 20;
 const MIN_PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 type CommandQueue = VecDeque<NetworkCommand>;
+
+fn list_weights(tenants: &BTreeMap<String, TenantConfig>) -> BTreeMap<TenantId, NonZeroU16> {
+    (tenants.iter())
+        .filter_map(|(name, config)| Some((TenantId::from_name(name), config.weight?)))
+        .collect()
+}
 
 /// Owns every open request. `C` is the driver's per-request context.
 pub struct RequestManager<C> {
@@ -97,6 +107,9 @@ pub struct RequestManager<C> {
     deletions: Deletions,
     retry_budget: RetryBudget,
     client_retries: ClientRetries,
+    flex_queues: BTreeMap<DeploymentId, FlexQueue>,
+    max_waiting_flex_requests: usize,
+    tenant_weights: BTreeMap<TenantId, NonZeroU16>,
     /// When a scheduler last said that a worker is switching to an empty pool.
     last_refill_notice_at: Timestamp,
     lease_search: LeaseSearch,
@@ -131,6 +144,12 @@ impl<C> RequestManager<C> {
             deletions: Deletions::default(),
             retry_budget: RetryBudget::default(),
             client_retries: ClientRetries::new(!seed),
+            tenant_weights: list_weights(&config.tenants),
+            flex_queues: BTreeMap::new(),
+            max_waiting_flex_requests: config
+                .gateway
+                .max_connections
+                .div_ceil(flex::CONNECTION_DIVISOR),
             last_refill_notice_at: Timestamp::ZERO,
             lease_search: LeaseSearch::default(),
             lease_tasks: VecDeque::new(),
@@ -284,6 +303,12 @@ impl<C> RequestManager<C> {
         }
     }
 
+    /// Applies reloaded limits and weights. What the tenants have used still counts.
+    pub fn set_tenants(&mut self, tenants: &BTreeMap<String, TenantConfig>) {
+        self.rate_limiter.set_limits(tenants);
+        self.tenant_weights = list_weights(tenants);
+    }
+
     /// Sets the length of the configured list of schedulers.
     pub fn set_scheduler_count(&mut self, scheduler_count: usize) {
         self.deletions.set_scheduler_count(scheduler_count);
@@ -400,6 +425,11 @@ impl<C> RequestManager<C> {
             self.rate_limiter.poll_timeout(),
             self.schedulers.poll_timeout(),
             self.deletions.poll_timeout(),
+            (self
+                .flex_queues
+                .values()
+                .filter_map(FlexQueue::poll_timeout))
+            .min(),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -509,6 +539,7 @@ impl<C> RequestManager<C> {
         }
         match phase {
             _ if now < ends_at => self.requests.enter_phase(now, slot, phase, ends_at),
+            Phase::Deferred => self.fail_request(now, slot, Failure::DeadlineExceeded),
             Phase::Attaching => self.fail_request(now, slot, Failure::StreamLost),
             Phase::Waiting => self.start_next_attempt(now, slot),
             Phase::Planning => self.handle_planning_timeout(now, slot),
@@ -539,7 +570,9 @@ impl<C> RequestManager<C> {
 
     /// The one terminal transition.
     fn finish_request(&mut self, now: Timestamp, slot: usize, event: QueuedEvent) {
-        if let QueuedEvent::Completed(..) = event {
+        if self.requests[slot].is_flex() {
+            // The summary is of the latency targets, and the request has none.
+        } else if let QueuedEvent::Completed(..) = event {
             let targets = self.get_targets(slot);
             (self.summary).record_completion(now, &self.requests[slot], targets);
         } else if let QueuedEvent::Failed(_) = event {

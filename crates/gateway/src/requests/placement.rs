@@ -32,6 +32,17 @@ const FIRST_TOKEN_SLACK: Duration = Duration::from_millis(250);
 impl<C> RequestManager<C> {
     /// Starts the next attempt of a request that has no live one.
     pub(super) fn request_plan(&mut self, now: Timestamp, slot: usize) {
+        match self.must_wait_for_turn(slot) {
+            true => self.defer_flex_request(
+                now,
+                slot,
+                Refusal::Scheduler(RefusalReason::NoSpareCapacity),
+            ),
+            false => self.send_plan_request(now, slot),
+        }
+    }
+
+    pub(super) fn send_plan_request(&mut self, now: Timestamp, slot: usize) {
         self.check_epoch(slot);
         let targets = self.get_targets(slot);
         let request = &mut self.requests[slot];
@@ -49,7 +60,11 @@ impl<C> RequestManager<C> {
         request.attempt.asked_at = now;
         let mut first_token_budget = (submission.arrived_at + targets.first_token) - now;
         first_token_budget = first_token_budget.saturating_sub(self.round_trip.predict_stall(now));
-        if request.is_admitted() {
+        // A flex request can always be deferred, so to a scheduler each of its attempts is a new request.
+        let is_admitted = request.is_admitted() && !request.is_flex();
+        if request.is_flex() {
+            first_token_budget = targets.first_token;
+        } else if is_admitted {
             first_token_budget = first_token_budget.max(RESUMED_FIRST_TOKEN_BUDGET);
         }
         let plan_request = PlanRequest {
@@ -59,6 +74,7 @@ impl<C> RequestManager<C> {
             salt: prompt.owner.scope.salt,
             deletion_epoch: prompt.owner.epoch,
             log_position: prompt.log_position.clone(),
+            tenant_weight: self.tenant_weights.get(&submission.scope.tenant).copied(),
             priority: submission.priority,
             precedence: request.precedence,
             chain: prompt.chain.clone(),
@@ -80,8 +96,8 @@ impl<C> RequestManager<C> {
             cache_hints: prompt.cache_hints,
             first_token_budget,
             deadline_after: request.get_failure_time() - now,
-            is_admitted: request.is_admitted(),
-            is_credited: request.is_admitted() && request.history.started_attempt_count == 0,
+            is_admitted,
+            is_credited: is_admitted && request.history.started_attempt_count == 0,
             round_trip: self.round_trip.get_mean(),
             excluded_workers: self.workers.get_excluded_workers().clone(),
             new_excluded_workers: None,
@@ -185,9 +201,11 @@ impl<C> RequestManager<C> {
         if !matches!(reply.result, Err(RefusalReason::Unavailable)) {
             self.client_retries.end_outage();
         }
+        let is_flex = request.submission.service_tier.is_flex();
         match reply.result {
             Ok(plan)
                 if is_overdue
+                    && !is_flex
                     && !is_admitted
                     && narrow_fits.contains(&plan.predicted_first_token_after) =>
             {
@@ -206,6 +224,9 @@ impl<C> RequestManager<C> {
                     return self.retry_placement(now, slot);
                 }
                 self.settle_credit(slot);
+                if is_flex {
+                    self.record_flex_decision(now, slot, true);
+                }
                 if self.charge_rate_limits(now, slot, Some(plan.cached_blocks)) {
                     self.reserve_workers(now, slot, plan);
                 }
@@ -215,6 +236,10 @@ impl<C> RequestManager<C> {
                 if !self.ask_next_scheduler(now, slot) && !is_reply_expected {
                     self.handle_refusal(now, slot, Refusal::Unavailable);
                 }
+            }
+            Err(reason) if is_flex => {
+                self.record_flex_decision(now, slot, false);
+                self.handle_refusal(now, slot, Refusal::Scheduler(reason));
             }
             // The scheduler did not know that the request has been admitted on credit since.
             Err(_) if is_admitted && !placement.plan_request.is_admitted => {
@@ -400,6 +425,7 @@ impl<C> RequestManager<C> {
 
     /// Frees all that the live attempt holds on schedulers and workers.
     pub(super) fn abandon_attempt(&mut self, now: Timestamp, slot: usize) {
+        self.leave_flex_queue(slot);
         if let Some(mut placement) = self.requests[slot].attempt.placement.take() {
             self.schedulers
                 .cancel_bookings(&mut placement, &mut self.commands);
@@ -438,7 +464,12 @@ impl<C> RequestManager<C> {
     fn handle_refusal(&mut self, now: Timestamp, slot: usize, refusal: Refusal) {
         let request = &self.requests[slot];
         let retry_at = now + EXCLUSION_RETRY_DELAY;
-        if request.is_admitted() {
+        if request.is_flex()
+            && refusal.is_overload()
+            && refusal != Refusal::Scheduler(RefusalReason::DeadlineTooShort)
+        {
+            self.defer_flex_request(now, slot, refusal);
+        } else if request.is_admitted() {
             self.retry_after_refusal(now, slot, refusal);
         } else if refusal != Refusal::Unavailable {
             self.refuse_request(now, slot, refusal);

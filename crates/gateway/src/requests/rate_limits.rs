@@ -112,7 +112,7 @@ impl RateLimiter {
         limiter
     }
 
-    fn set_limits(&mut self, tenants: &BTreeMap<String, TenantConfig>) {
+    pub fn set_limits(&mut self, tenants: &BTreeMap<String, TenantConfig>) {
         let mut old_states = std::mem::take(&mut self.tenants);
         for (name, config) in tenants {
             let tenant = TenantId::from_name(name);
@@ -290,11 +290,6 @@ impl RateLimiter {
 }
 
 impl<C> RequestManager<C> {
-    /// Applies reloaded limits. What the tenants have used still counts.
-    pub fn set_rate_limits(&mut self, tenants: &BTreeMap<String, TenantConfig>) {
-        self.rate_limiter.set_limits(tenants);
-    }
-
     /// Refuses a new request that would not fit whatever its plan says, so that it adds nothing to
     /// the schedulers' demand. Returns whether it did.
     pub(super) fn refuse_before_plan(&mut self, now: Timestamp, slot: usize) -> bool {

@@ -96,6 +96,7 @@ impl<C> RequestManager<C> {
                 return self.fail_request(now, slot, Failure::EngineFailed);
             }
             AbortReason::ObsoleteEpoch => self.assign_random_epoch(slot),
+            AbortReason::Preempted => request.history.starts_without_token = 0,
             AbortReason::EngineFailed | AbortReason::TooLate | AbortReason::Expired => {}
         }
         self.handle_participant_lost(now, slot, worker);
@@ -211,7 +212,8 @@ impl<C> RequestManager<C> {
     /// A request that has lost a started attempt waits for its turn in the retry budget.
     pub(super) fn start_next_attempt(&mut self, now: Timestamp, slot: usize) {
         let request = &self.requests[slot];
-        if request.history.started_attempt_count == 0 {
+        // A flex request would hold its turn until its first token, however long it yields.
+        if request.history.started_attempt_count == 0 || request.is_flex() {
             return self.request_plan(now, slot);
         }
         self.retry_budget.queue_resumption(request.submission.id);
@@ -220,6 +222,7 @@ impl<C> RequestManager<C> {
 
     #[inline]
     pub(super) fn resume_queued_requests(&mut self, now: Timestamp) {
+        self.start_flex_turns(now);
         while let Some(id) = (self.retry_budget).start_resumption(self.requests.get_open_count()) {
             match self.requests.find_slot(id) {
                 Some(slot) if self.requests[slot].phase == Phase::Queued => {

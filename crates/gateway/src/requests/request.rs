@@ -17,6 +17,8 @@ pub(super) enum Phase {
     Waiting,
     /// No attempt is live. The next one starts when the retry budget allows.
     Queued,
+    /// No attempt is live. The flex request waits in its queue, and fails at `phase_ends_at`.
+    Deferred,
     /// It looks for the lease of an answer that another request began.
     Attaching,
     Planning,

@@ -225,6 +225,7 @@ impl Planner {
         let promised_time = booking.get_promised_time(assignment);
         let job = PrefillJob {
             attempt: request.attempt,
+            rank: Some((request.tenant, request.priority)),
             compute_seconds,
             end_tokens,
             due_time: booking.origin_time + assignment.due_after.as_secs_f64(),

@@ -223,6 +223,8 @@ pub struct PlanContext<'a> {
     pub block_bytes: f64,
     pub first_token_target: f64,
     pub delays: Delays,
+    /// Only workers with spare capacity are candidates.
+    pub is_flex: bool,
     /// The part of the first-token budget that a plan leaves for the error of its prediction.
     pub margin_seconds: f64,
     /// The deployment's plans that have not started to decode.
@@ -309,6 +311,7 @@ impl PlanContext<'_> {
             && self.sources.is_usable(state)
             && !self.request.busy_workers.contains(&state.id)
             && self.fleet[worker].can_hold_request(self.request)
+            && (!self.is_flex || self.has_spare_capacity(worker))
     }
 
     /// Returns the candidates of `role`, the least loaded first.

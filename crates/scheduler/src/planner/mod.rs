@@ -8,6 +8,7 @@ mod book;
 mod bookings;
 mod context;
 pub mod control;
+mod flex;
 mod links;
 mod load;
 mod near_sources;
@@ -20,8 +21,8 @@ use std::time::Duration;
 
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
-    AttemptId, AttemptUpdate, Deployment, LatencyTargets, Plan, RefusalReason, Role, TenantId,
-    Timestamp, WorkerProfile, WorkerReport,
+    AttemptId, AttemptUpdate, Deployment, LatencyTargets, Plan, PlanRequest, Precedence,
+    RefusalReason, Role, TenantId, Timestamp, WorkerProfile, WorkerReport,
 };
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
@@ -136,6 +137,8 @@ pub struct Planner {
     fleet: Fleet,
     links: SharedLinks,
     bookings: Bookings,
+    /// Apart from `bookings`, so that only flex requests wait for these blocks in flight.
+    flex_bookings: Bookings,
     rng: PlannerRng,
 }
 
@@ -169,6 +172,7 @@ impl Planner {
             fleet: Fleet::new(config.policy.name == PolicyName::Kvfleet, rng.random()),
             links: SharedLinks::new(config.requests.first_token_target.as_secs_f64() / 2.0),
             bookings: Bookings::default(),
+            flex_bookings: Bookings::default(),
             rng,
         };
         planner.add_deployment(0, &config.model.get_deployment());
@@ -244,6 +248,11 @@ impl Planner {
         }
         // A booking ends once its decode worker has all blocks, which the index then lists.
         for update in &report.updates {
+            if let AttemptUpdate::DecodeStarted { attempt, .. }
+            | AttemptUpdate::Ended { attempt, .. } = *update
+            {
+                self.flex_bookings.remove(attempt);
+            }
             if !matches!(update, AttemptUpdate::Reserved { .. })
                 && let Some(booking) = self.bookings.remove(update.get_attempt())
             {
@@ -280,6 +289,7 @@ impl Planner {
         let sources = self.prepare_attempt(now, located, index);
         let min_weight = self.select_min_weight(now, located, &sources);
         let delays = Delays::new(request, self.forwarding_seconds);
+        let is_flex = self.is_flex(request);
         let fleet = self.fleet.get_view(deployment);
         let DeploymentPlanner { policy, accuracy } = &mut self.deployments[deployment as usize];
         let context = PlanContext {
@@ -289,6 +299,7 @@ impl Planner {
             block_bytes: fleet.block_bytes as f64,
             first_token_target: fleet.targets.first_token_seconds,
             delays,
+            is_flex,
             margin_seconds: accuracy.get_margin_seconds(),
             booking_count: self.bookings.get_deployment_count(deployment),
             is_backlogged: now - located.received_at > BACKLOGGED_WAIT,
@@ -303,6 +314,10 @@ impl Planner {
             self.localize_plan(now.as_secs_f64(), &mut plan, &sources);
         }
         let now = now.as_secs_f64();
+        if is_flex {
+            self.book_flex_plan(now, located, &plan, false);
+            return Ok(plan);
+        }
         let budget_seconds = f64::from(explanation.first_token_budget_seconds);
         let limit_seconds = explanation
             .first_token_limit_seconds
@@ -329,6 +344,9 @@ impl Planner {
     ) {
         let sources = self.prepare_attempt(now, located, index);
         let now = now.as_secs_f64();
+        if plan.service_tier.is_flex() {
+            return self.book_flex_plan(now, located, plan, true);
+        }
         let booking = self.book_plan(now, located, plan, &sources, PlanOrigin::Shared);
         self.bookings.insert(now, booking);
     }
@@ -336,7 +354,7 @@ impl Planner {
     fn release_booking(&mut self, now: Timestamp, attempt: AttemptId) {
         let now = now.as_secs_f64();
         let Some(booking) = self.bookings.remove(attempt) else {
-            return;
+            return self.release_flex_booking(attempt);
         };
         self.cancel_transfers(&booking);
         for participant in booking.participants {
@@ -363,6 +381,7 @@ impl Planner {
 
     pub fn handle_tick(&mut self, now: Timestamp) {
         self.bookings.remove_expired(now.as_secs_f64());
+        self.flex_bookings.remove_expired(now.as_secs_f64());
         self.links.handle_tick(now.as_secs_f64());
     }
 
@@ -378,7 +397,7 @@ impl Planner {
     }
 
     pub fn get_booking_count(&self) -> u64 {
-        self.bookings.get_count() as u64
+        (self.bookings.get_count() + self.flex_bookings.get_count()) as u64
     }
 
     fn sample_workers(
@@ -437,6 +456,14 @@ impl Planner {
         if self.uses_in_flight_blocks {
             sources.add_in_flight_blocks(&self.fleet, &self.bookings);
         }
+        if self.is_flex(&located.request) {
+            sources.add_in_flight_blocks(&self.fleet, &self.flex_bookings);
+        }
         sources
+    }
+
+    /// The baselines have no tiers, and plan a flex request like any other.
+    fn is_flex(&self, request: &PlanRequest) -> bool {
+        request.precedence == Precedence::Flex && self.config.policy.name == PolicyName::Kvfleet
     }
 }

@@ -135,7 +135,10 @@ impl Planner {
                 PlannerTask::BookShared(located, plan) => {
                     self.handle_shared(now, located, index, plan)
                 }
-                PlannerTask::Admit(attempt) => self.bookings.admit(*attempt),
+                PlannerTask::Admit(attempt) => {
+                    self.bookings.admit(*attempt);
+                    self.flex_bookings.admit(*attempt);
+                }
                 PlannerTask::Cancel(attempt) => self.release_booking(now, *attempt),
             }
         }

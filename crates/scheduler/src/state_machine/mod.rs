@@ -29,8 +29,8 @@ use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
     CacheScope, DeploymentId, DeploymentState, MembershipUpdate, Message, NetworkCommand,
     NetworkEvent, NodeId, NodeInfo, Plan, PlanReply, PlanRequest, PoolAnswer, PoolQuery, PoolScope,
-    RateLedger, RefusalReason, Role, RoleAuthority, ScopeAnswer, TenantId, Timestamp, TrafficRules,
-    WorkerReport, pack_rate_updates,
+    Precedence, RateLedger, RefusalReason, Role, RoleAuthority, ScopeAnswer, TenantId, Timestamp,
+    TrafficRules, WorkerReport, pack_rate_updates,
 };
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -217,8 +217,9 @@ impl Scheduler {
                 PlannerTask::Decide(gateway, decision) => {
                     self.complete_decision(now, gateway, decision)
                 }
-                PlannerTask::BookShared(located, _)
-                    if self.config.policy.name == PolicyName::Kvfleet =>
+                PlannerTask::BookShared(located, plan)
+                    if self.config.policy.name == PolicyName::Kvfleet
+                        && !plan.service_tier.is_flex() =>
                 {
                     if let Some(deployment) = self
                         .fleet
@@ -249,12 +250,15 @@ impl Scheduler {
         if let Some(prices) = &decision.prices
             && self.config.hardware.ssd_drive_writes_per_day.is_some()
             && request.attempt.number == 1
+            && request.precedence != Precedence::Flex
         {
             let settings = &mut self.stream_settings;
             let byte_count = request.chain.len() as u64 * prices.block_bytes as u64;
             settings.demand_bytes += byte_count / u64::from(settings.active_worker_count.max(1));
         }
-        if let (Ok(plan), Some(prices)) = (&mut decision.result, &decision.prices) {
+        if let (Ok(plan), Some(prices)) = (&mut decision.result, &decision.prices)
+            && !plan.service_tier.is_flex()
+        {
             (self.pool).prepare_plan(now, request, lookup, prices, self.fleet.get_workers(), plan);
         }
         let plan = decision.result.as_ref().map_err(|&reason| reason);
@@ -276,6 +280,13 @@ impl Scheduler {
         explanation: Option<Explanation>,
     ) {
         self.last_planned_at = now;
+        if request.precedence == Precedence::Flex {
+            // A gateway repeats the request until it has a plan. It is no demand for any role.
+            if plan.is_ok() || request.attempt.number == 1 {
+                (self.telemetry).record_decision(now, request, plan, explanation);
+            }
+            return;
+        }
         if plan.is_err() {
             self.fleet.record_refusal(now);
         }

@@ -117,6 +117,9 @@ fn describe_reason(reason: RefusalReason, explanation: Option<Explanation>) -> &
                 "the fleet was overloaded, and its tenant was over its fair share"
             }
         },
+        RefusalReason::NoSpareCapacity => {
+            "it was a flex request, and the fleet had no spare capacity"
+        }
         RefusalReason::DeadlineTooShort => "the answer could not end before its deadline",
         RefusalReason::SchedulerOverload => "requests arrived faster than it could plan them",
     }

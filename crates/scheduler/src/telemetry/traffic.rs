@@ -133,9 +133,12 @@ impl TrafficInterval {
 
     fn to_sample(&self) -> TrafficSample {
         let summary = self.summary;
-        // A tenant that exceeds its limits is no fault of the fleet.
+        // A tenant that exceeds its limits is no fault of the fleet, and flex requests have no targets.
+        let excluded_codes = [RATE_LIMIT_CODE, RefusalReason::NoSpareCapacity.as_str()];
         let refused_count = (self.refused_counts.iter())
-            .filter_map(|(reason, &count)| (reason != RATE_LIMIT_CODE).then_some(count))
+            .filter_map(|(reason, &count)| {
+                (!excluded_codes.contains(&reason.as_str())).then_some(count)
+            })
             .fold(0, u64::saturating_add);
         let ended_count = (summary.completed_count.saturating_add(refused_count))
             .saturating_add(self.failed_count);

@@ -120,6 +120,7 @@ impl Requests {
             },
             priority: 0,
             service_tier: Default::default(),
+
             timeout: Duration::from_secs(60),
             has_stop_condition: false,
             lease: None,

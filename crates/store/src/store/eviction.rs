@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use kvfleet_protocol::{Payload, Timestamp};
+use kvfleet_protocol::{FLEX_DRAM_SHARE, Payload, Timestamp};
 
 use super::{Store, StoreFull, UnindexedSlots};
 use crate::drives::DriveIndex;
@@ -35,15 +35,26 @@ impl<P: Payload> Store<P> {
             .accounting
             .get_surplus_bytes()
             .saturating_sub(surplus_limit);
-        let victim = match self.peek_queue(Queue::Surplus) {
-            Some(surplus) if surplus.time <= now => surplus,
-            Some(surplus) if over_share_bytes > 0 => {
+        // Reserved and new bytes may become flex copies too.
+        let over_flex_share_bytes =
+            (self.accounting.flex_bytes + self.accounting.reserved_bytes + excess_bytes)
+                .saturating_sub((self.options.dram_bytes as f64 * FLEX_DRAM_SHARE) as u64);
+        let flex = (self.accounting.flex_bytes > 0)
+            .then(|| self.peek_queue(Queue::Flex))
+            .flatten();
+        let victim = match (self.peek_queue(Queue::Surplus), flex) {
+            (Some(expired), _) | (_, Some(expired)) if expired.time <= now => expired,
+            (_, Some(flex)) if over_flex_share_bytes > 0 => {
+                return Some((flex, excess_bytes.min(over_flex_share_bytes)));
+            }
+            (Some(surplus), _) if over_share_bytes > 0 => {
                 return Some((surplus, excess_bytes.min(over_share_bytes)));
             }
-            surplus => (self.find_oldest_memory_only_home())
+            (surplus, flex) => (self.find_oldest_memory_only_home())
                 .or_else(|| self.peek_queue(Queue::CleanHome))
                 .or(surplus)
-                .or_else(|| self.peek_queue(Queue::DirtyHome))?,
+                .or_else(|| self.peek_queue(Queue::DirtyHome))
+                .or(flex)?,
         };
         Some((victim, excess_bytes))
     }

@@ -321,6 +321,11 @@ impl<P: Payload> Store<P> {
         self.table.extents.iter().map(|(_, extent)| extent.owner)
     }
 
+    /// Returns the DRAM that a reservation can have.
+    pub fn count_unpinned_bytes(&self) -> u64 {
+        self.options.dram_bytes - self.accounting.reserved_bytes - self.accounting.pinned_bytes
+    }
+
     /// Sets the fields of `load` that describe the tiers.
     pub fn fill_load(&mut self, now: Timestamp, load: &mut WorkerLoad) {
         let oldest_home = self
@@ -329,6 +334,7 @@ impl<P: Payload> Store<P> {
         load.oldest_home_age = now - oldest_home.map_or(now, |candidate| candidate.span.last_use);
         load.dram_used_bytes = self.accounting.get_charged_bytes() + self.accounting.reserved_bytes;
         load.dram_home_bytes = self.accounting.home_bytes;
+        load.dram_flex_bytes = self.accounting.flex_bytes;
         load.dram_dirty_bytes = self.accounting.dirty_bytes;
         load.dram_pinned_bytes = self.accounting.pinned_bytes + self.accounting.reserved_bytes;
         load.ssd_drive_writes_per_day = (self.iter_drive_statuses(now))

@@ -5,6 +5,7 @@ mod block_classes;
 mod collisions;
 mod disk;
 mod drives;
+mod flex;
 mod interleavings;
 mod learned_order;
 mod lifetimes;

@@ -47,6 +47,7 @@ impl ModelBlock {
                 let expiry = self.last_use + keep_for;
                 (if expiry <= now || is_over_share { 0 } else { 2 }, expiry)
             }
+            Retention::Flex => unreachable!("flex.rs tests these copies"),
             Retention::Home => (if self.is_on_ssd { 1 } else { 3 }, self.last_use),
         };
         (self.pin_count == 0).then_some(priority)

@@ -298,7 +298,10 @@ impl Acquisition {
         // The blocks of a finished prefill all exist, so its reader waits for no other prefill.
         let is_prefill_finished =
             matches!(waiter.options.fallback, Fallback::Handoff(_)) && !waiter.awaits_prefill;
-        if is_prefill_finished && self.awaits_prefill {
+        // An inherited priority would not reach the workers that a flex request waits for.
+        let would_wait_for_flex = self.options.retention == Retention::Flex
+            && waiter.options.retention != Retention::Flex;
+        if is_prefill_finished && self.awaits_prefill || would_wait_for_flex {
             return RangeSet::default();
         }
         let blocks = match is_earlier && !self.is_started {

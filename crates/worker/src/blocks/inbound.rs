@@ -426,10 +426,10 @@ impl<P: Payload> InboundStreams<P> {
             stream.last_received_at = now.min(stream.last_received_at + pause);
             stream.measured_since = now.min(stream.measured_since + pause);
             let urgency = get_urgency(stream);
-            let timeout = if urgency.is_last_source {
-                LAST_SOURCE_TIMEOUT
-            } else if urgency.priority.is_background {
+            let timeout = if urgency.priority.is_background {
                 BACKGROUND_SOURCE_TIMEOUT
+            } else if urgency.is_last_source {
+                LAST_SOURCE_TIMEOUT
             } else {
                 SOURCE_TIMEOUT
             };

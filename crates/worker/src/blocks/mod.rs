@@ -26,7 +26,7 @@ use kvfleet_config::Config;
 use kvfleet_protocol::{
     AbortReason, BlockOwner, BlockRange, CacheScope, Chain, FetchReply, FetchRequest, FetchSample,
     FlowMessage, HandoverOffer, NetworkCommand, NodeId, Payload, PoolOrder, RateEstimates,
-    RequestId, Role, Tier, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
+    RequestId, Retention, Role, Tier, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
 };
 use kvfleet_store::{SsdErasure, SsdWrite, Store};
 
@@ -145,16 +145,17 @@ impl<P: Payload> BlockManager<P> {
         self.store_acquired_blocks(now, id, first_index, blocks);
     }
 
-    /// Stores blocks that no acquisition has asked for as home copies, if DRAM can take them.
-    pub fn store_home_blocks(
+    /// Stores blocks that no acquisition has asked for, if DRAM can take them.
+    pub fn store_answer_blocks(
         &mut self,
         now: Timestamp,
         owner: BlockOwner,
         chain: &Chain,
         first_index: u32,
         blocks: &[P],
+        retention: Retention,
     ) {
-        _ = self.insert_home_blocks(now, Put::new(owner), chain, first_index, blocks);
+        _ = self.insert_put_blocks(now, Put::new(owner), chain, first_index, blocks, retention);
     }
 
     /// Keeps the acquisition's blocks under its retention, including those that it did not insert
@@ -206,15 +207,23 @@ impl<P: Payload> BlockManager<P> {
         }
     }
 
-    fn insert_home_blocks(
+    fn insert_put_blocks(
         &mut self,
         now: Timestamp,
         put: Put,
         chain: &Chain,
         first_index: u32,
         blocks: &[P],
+        retention: Retention,
     ) -> Result<(), PutError> {
-        put.insert_blocks(now, &mut self.storage.store, chain, first_index, blocks)?;
+        put.insert_blocks(
+            now,
+            &mut self.storage.store,
+            chain,
+            first_index,
+            blocks,
+            retention,
+        )?;
         self.distribute_blocks(now, chain, first_index, blocks);
         Ok(())
     }
@@ -361,7 +370,7 @@ impl<P: Payload> BlockManager<P> {
             self.cancel_put(put);
             return Err(error);
         }
-        self.insert_home_blocks(now, put, chain, first_index, blocks)?;
+        self.insert_put_blocks(now, put, chain, first_index, blocks, Retention::Home)?;
         self.counters.received_bytes += self.settings.count_payload_bytes(blocks);
         Ok(())
     }

@@ -92,13 +92,14 @@ impl Put {
         chain: &Chain,
         first_index: u32,
         blocks: &[P],
+        retention: Retention,
     ) -> Result<(), PutError> {
         let insertion = Insertion {
             chain,
             first_index,
             payloads: blocks,
             owner: Some(self.owner),
-            retention: Retention::Home,
+            retention,
         };
         let result = store.insert(now, insertion, &mut self.reserved);
         self.release(store);

@@ -107,6 +107,8 @@ pub enum EngineEvent<P> {
     /// followed by its answer.
     AnswerBlocks {
         owner: BlockOwner,
+        /// [`kvfleet_protocol::CacheHints::is_flex`].
+        is_flex: bool,
         log_position: Option<Arc<LogPosition>>,
         chain: Chain,
         first_index: u32,

@@ -111,13 +111,17 @@ impl Attempt {
         let late_after = (settings.first_token_target)
             .max(assignment.due_after)
             .max(predicted + tolerance);
+        let is_flex = plan.service_tier.is_flex();
         Some(Self {
             reservation,
             fence,
             prompt_tokens,
             phase: Phase::Reserved,
             segment_index,
-            late_at: first_token_limit_at.min(now + late_after),
+            late_at: match is_flex {
+                true => Timestamp::MAX,
+                false => first_token_limit_at.min(now + late_after),
+            },
             first_token_limit_at,
             start_limit_at: now + START_TIMEOUT,
             deadline_at,
@@ -142,13 +146,17 @@ impl Attempt {
         (self.segment_index).is_some_and(|index| index + 1 == self.reservation.plan.prefill.len())
     }
 
+    pub fn is_flex(&self) -> bool {
+        self.reservation.plan.service_tier.is_flex()
+    }
+
     pub fn is_admission_checked(&self) -> bool {
         self.reservation.plan.is_admission_checked
     }
 
     /// Returns whether the worker rejects the attempt for its load.
     pub fn is_rejectable(&self) -> bool {
-        self.is_admission_checked() && !self.reservation.is_admitted
+        self.is_admission_checked() && !self.reservation.is_admitted && !self.is_flex()
     }
 
     /// Returns whether no first-token budget limited the plan. Baseline policies plan admitted requests so.
@@ -172,7 +180,10 @@ impl Attempt {
                 Some(_) => Fallback::Compute,
                 None => Fallback::Handoff(last_segment.map(|segment| segment.worker)),
             },
-            priority: Priority::new(now, Some(assignment.due_after)),
+            priority: Priority {
+                is_background: self.is_flex(),
+                due_at: now + assignment.due_after,
+            },
             retention: assignment.retention,
             history: self.reservation.plan.history,
             owner: Some(self.reservation.prompt.owner),
@@ -183,6 +194,10 @@ impl Attempt {
     }
 
     pub fn create_reserved_update(&self) -> AttemptUpdate {
+        if self.is_flex() {
+            let attempt = self.get_id();
+            return AttemptUpdate::FlexReserved { attempt };
+        }
         AttemptUpdate::Reserved {
             attempt: self.get_id(),
             tenant: self.reservation.tenant,

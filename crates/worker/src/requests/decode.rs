@@ -1,5 +1,7 @@
 //! The decode requests of a worker, from their reservation to their last token.
 
+mod flex;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +16,7 @@ use super::decode_memory::{SequenceSize, select_overflow_victim};
 use super::estimator::Estimator;
 use super::gateways::{AttemptEnd, GatewayId, Gateways, RequestKey};
 use crate::blocks::AcquisitionId;
-use crate::engine::{DecodeId, DecodeInput, Engine};
+use crate::engine::{DecodeId, DecodeInput, Engine, EngineProfile};
 
 #[derive(Clone, Copy)]
 enum Stage {
@@ -59,24 +61,30 @@ impl DecodeRequest {
 
 pub(super) struct DecodeRequests {
     memory_tokens: u64,
+    max_sequences: usize,
     token_interval_target: Duration,
     requests: SlotMap<DecodeId, DecodeRequest>,
     /// Has the waiting requests only.
     owners: SecondaryMap<AcquisitionId, DecodeId>,
     /// The prompt tokens of the waiting requests.
     reserved_tokens: u64,
+    /// The flex requests. `reserved_tokens` excludes them.
+    flex_ids: Vec<DecodeId>,
     /// No request expires before this time.
     next_expiry_at: Timestamp,
 }
 
 impl DecodeRequests {
-    pub fn new(memory_tokens: u64, token_interval_target: Duration) -> Self {
+    pub fn new(profile: &EngineProfile, token_interval_target: Duration) -> Self {
         Self {
-            memory_tokens,
+            memory_tokens: profile.memory_tokens,
             token_interval_target,
+            max_sequences: (profile.capabilities.max_sequences)
+                .map_or(usize::MAX, |count| count as usize),
             requests: SlotMap::default(),
             owners: SecondaryMap::new(),
             reserved_tokens: 0,
+            flex_ids: Vec::new(),
             next_expiry_at: Timestamp::MAX,
         }
     }
@@ -212,7 +220,9 @@ impl DecodeRequests {
                 let preempted = sequences.filter(|sequence| sequence.tenant == tenant);
                 preempted.map(|sequence| sequence.context_tokens).sum()
             });
-        let running_tokens = load.running_context_tokens;
+        let running_tokens = load
+            .running_context_tokens
+            .saturating_sub(self.get_flex_load(load.decode_steps).running_tokens);
         self.check_admission(now, estimator, running_tokens, preempted_tokens, &attempt)?;
         (blocks.get_paths_mut()).add_sources(now, &attempt.get_assignment().remote_sources);
         let (acquisition, shortfall) =
@@ -224,7 +234,8 @@ impl DecodeRequests {
             return Err(RejectionReason::OutOfMemory);
         }
         blocks.record_dram_hits(acquisition);
-        self.reserved_tokens += u64::from(attempt.prompt_tokens);
+        let is_flex = attempt.is_flex();
+        self.reserved_tokens += u64::from(!is_flex) * u64::from(attempt.prompt_tokens);
         self.next_expiry_at = self.next_expiry_at.min(attempt.get_expiry_time());
         let id = self.requests.insert(DecodeRequest {
             attempt_id: attempt.get_id(),
@@ -238,6 +249,7 @@ impl DecodeRequests {
             attempt: Box::new(attempt),
         });
         self.owners.insert(acquisition, id);
+        self.flex_ids.extend(is_flex.then_some(id));
         Ok(id)
     }
 
@@ -315,7 +327,8 @@ impl DecodeRequests {
         let request = &self.requests[id];
         if let Stage::Waiting { acquisition, .. } = request.stage {
             self.owners.remove(acquisition);
-            self.reserved_tokens -= u64::from(request.attempt.prompt_tokens);
+            self.reserved_tokens -=
+                u64::from(!request.attempt.is_flex()) * u64::from(request.attempt.prompt_tokens);
             context.blocks.release_acquisition(context.now, acquisition);
         }
     }
@@ -346,6 +359,7 @@ impl DecodeRequests {
         }
         self.release_blocks(context, id);
         self.requests.remove(id);
+        self.flex_ids.retain(|&other| other != id);
         gateways.unregister_attempt(context.now, attempt, output_tokens, end);
         Some(output_tokens)
     }

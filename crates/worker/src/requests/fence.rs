@@ -9,6 +9,7 @@ use super::{Context, Requests};
 use crate::engine::Engine;
 
 /// The latest position of the log at which an attempt's epoch is known to be current.
+#[derive(Clone)]
 pub(super) struct EpochFence {
     owner: BlockOwner,
     position: Arc<LogPosition>,

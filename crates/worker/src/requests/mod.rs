@@ -21,8 +21,8 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    AbortReason, AttemptUpdate, FinishReason, Message, NodeId, RejectionReason, Reservation, Role,
-    Timestamp, WorkerLoad,
+    AbortReason, AttemptUpdate, FinishReason, Message, NodeId, RejectionReason, Reservation,
+    Retention, Role, Timestamp, WorkerLoad,
 };
 
 use attempt::{Attempt, AttemptSettings};
@@ -78,10 +78,7 @@ impl Requests {
             migration_pacer: MigrationPacer::new(config),
             estimator: Estimator::new(engine.cost),
             prefill: PrefillRequests::new(engine.block_tokens, first_token_target, engine.cost),
-            decode: DecodeRequests::new(
-                engine.memory_tokens,
-                config.requests.token_interval_target,
-            ),
+            decode: DecodeRequests::new(engine, config.requests.token_interval_target),
         }
     }
 
@@ -122,7 +119,7 @@ impl Requests {
             Message::Reserve(reservation) => {
                 let attempt = reservation.attempt;
                 let result = match is_accepting {
-                    true => self.reserve_attempt(context, gateway, *reservation),
+                    true => self.reserve_or_preempt(context, gateway, reservation.into()),
                     false => Err(RejectionReason::Draining),
                 };
                 if let Err(reason) = result {
@@ -135,7 +132,8 @@ impl Requests {
                 match self.gateways.find_attempt(attempt) {
                     Some(RequestKey::Prefill(id)) => self.prefill.start_request(context, id),
                     Some(RequestKey::Decode(id)) => {
-                        self.decode.start_request(context, id, is_activation)
+                        self.decode.start_request(context, id, is_activation);
+                        self.preempt_excess_sequences(context);
                     }
                     None => {
                         let message = Message::Aborted(attempt, AbortReason::Expired);
@@ -158,11 +156,70 @@ impl Requests {
         }
     }
 
+    /// Flex attempts give up the DRAM that they pin if another attempt needs it.
+    fn reserve_or_preempt<E: Engine>(
+        &mut self,
+        context: &mut Context<E>,
+        gateway: GatewayId,
+        mut reservation: Arc<Reservation>,
+    ) -> Result<(), RejectionReason> {
+        if reservation.plan.service_tier.is_flex() {
+            Arc::make_mut(&mut Arc::make_mut(&mut reservation).prompt)
+                .cache_hints
+                .is_flex = true;
+        }
+        let view = context.blocks.get_store().get_log_view();
+        let fence = EpochFence::admit_prompt(&mut Arc::make_mut(&mut reservation).prompt, view)?;
+        let result = self.reserve_attempt(context, gateway, reservation.clone(), fence.clone());
+        let lacks_dram = || {
+            let free_bytes = context.blocks.get_store().count_unpinned_bytes();
+            reservation.prompt.chain.len() as u64 * context.engine.get_profile().block_bytes
+                > free_bytes
+        };
+        if result == Err(RejectionReason::OutOfMemory)
+            && !reservation.plan.service_tier.is_flex()
+            && lacks_dram()
+            && self.preempt_flex_attempts(context, false)
+        {
+            return self.reserve_attempt(context, gateway, reservation, fence);
+        }
+        result
+    }
+
+    /// Returns the flex attempts to their gateways, and whether there was one. Without `includes_running`,
+    /// the sequences in the batch stay.
+    pub fn preempt_flex_attempts<E: Engine>(
+        &mut self,
+        context: &mut Context<E>,
+        includes_running: bool,
+    ) -> bool {
+        let prefills = (self.prefill.iter_attempts_mut())
+            .filter_map(|(id, attempt)| attempt.is_flex().then_some(RequestKey::Prefill(id)));
+        let sequences = self.decode.list_flex_requests(includes_running);
+        let keys = Vec::from_iter(prefills.chain(sequences.into_iter().map(RequestKey::Decode)));
+        for &key in &keys {
+            self.cancel_request(context, key, AttemptEnd::Aborted(AbortReason::Preempted));
+        }
+        !keys.is_empty()
+    }
+
+    fn preempt_excess_sequences<E: Engine>(&mut self, context: &mut Context<E>) {
+        let load = context.engine.get_load();
+        for id in (self.decode).select_yielding_sequences(context.now, &self.estimator, &load) {
+            self.cancel_request(
+                context,
+                RequestKey::Decode(id),
+                AttemptEnd::Aborted(AbortReason::Preempted),
+            );
+        }
+    }
+
     fn reserve_attempt<E: Engine>(
         &mut self,
         context: &mut Context<E>,
         gateway: GatewayId,
-        mut reservation: Reservation,
+        reservation: Arc<Reservation>,
+        fence: EpochFence,
     ) -> Result<(), RejectionReason> {
         if self.settings.role != Role::Prefill
             && let Some(input) = &reservation.prompt.engine_input
@@ -170,9 +227,6 @@ impl Requests {
         {
             return Err(RejectionReason::UnsupportedSampling);
         }
-        let view = context.blocks.get_store().get_log_view();
-        let fence = EpochFence::admit_prompt(&mut reservation.prompt, view)?;
-        let reservation = Arc::new(reservation);
         let min_step_time = self.estimator.get_decode_cost().get_decode_time(1, 0);
         let attempt = Attempt::parse(
             context.now,
@@ -338,7 +392,10 @@ impl Requests {
             }
             EngineEvent::MemoryShort { is_batch_too_large } => {
                 let step_count = context.engine.get_load().decode_steps;
-                if let Some(id) = self.decode.select_victim(step_count, is_batch_too_large) {
+                if let Some(id) = self.decode.select_flex_victim(is_batch_too_large) {
+                    let end = AttemptEnd::Aborted(AbortReason::Preempted);
+                    self.decode.cancel_request(context, gateways, id, end);
+                } else if let Some(id) = self.decode.select_victim(step_count, is_batch_too_large) {
                     let end = AttemptEnd::Aborted(AbortReason::OutOfMemory);
                     self.decode.cancel_request(context, gateways, id, end);
                 }
@@ -353,6 +410,7 @@ impl Requests {
             }
             EngineEvent::AnswerBlocks {
                 owner,
+                is_flex,
                 log_position,
                 chain,
                 first_index,
@@ -360,7 +418,19 @@ impl Requests {
             } => {
                 let view = context.blocks.get_store().get_log_view();
                 if !log_position.is_some_and(|position| view.is_obsolete(owner, &position)) {
-                    (context.blocks).store_home_blocks(now, owner, &chain, first_index, &blocks);
+                    let retention = if is_flex {
+                        Retention::Flex
+                    } else {
+                        Retention::Home
+                    };
+                    (context.blocks).store_answer_blocks(
+                        now,
+                        owner,
+                        &chain,
+                        first_index,
+                        &blocks,
+                        retention,
+                    );
                 }
             }
             EngineEvent::AnswerDeltas(mut deltas) => {
@@ -415,6 +485,7 @@ impl Requests {
         self.prefill.cost = self.estimator.get_prefill_cost();
         self.prefill.run_tick(context, &mut self.gateways);
         self.decode.expire_requests(context, &mut self.gateways);
+        self.preempt_excess_sequences(context);
         let sent_since = next_tick_at - self.heartbeat_interval;
         for gateway in self.gateways.check_liveness(context.now, pause, sent_since) {
             self.end_unleased_attempts(context, gateway, AttemptEnd::Aborted(AbortReason::Expired));
@@ -457,9 +528,13 @@ impl Requests {
         decode_silence.or_else(|| self.prefill.estimate_engine_silence())
     }
 
-    pub fn fill_load(&self, now: Timestamp, load: &mut WorkerLoad) {
+    pub fn fill_load(&self, now: Timestamp, step_count: u64, load: &mut WorkerLoad) {
         self.estimator.fill_load(self.settings.role, load);
         load.prefill_queue = self.prefill.list_queued(now);
+        load.flex = self.decode.get_flex_load(step_count);
+        self.prefill.add_flex_load(now, &mut load.flex);
+        load.spare_decode_tokens =
+            (self.decode).predict_spare_tokens(now, &self.estimator, step_count);
         load.reserved_context_tokens = self.decode.get_reserved_tokens();
     }
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    AbortReason, AttemptId, AttemptUpdate, BlockRange, Message, QueuedPrefill, RejectionReason,
-    Timestamp,
+    AbortReason, AttemptId, AttemptUpdate, BlockRange, FlexLoad, Message, QueuedPrefill,
+    RejectionReason, Timestamp,
 };
 use slotmap::{SecondaryMap, SlotMap};
 
@@ -365,6 +365,7 @@ impl PrefillRequests {
                 AttemptEnd::Aborted(
                     AbortReason::OutOfMemory
                         | AbortReason::Draining
+                        | AbortReason::Preempted
                         | AbortReason::EngineFailed
                         | AbortReason::ObsoleteEpoch
                 )
@@ -422,7 +423,7 @@ impl PrefillRequests {
     }
 
     pub fn estimate_recompute_time(&self, now: Timestamp) -> RecomputeTime {
-        let queued = self.order.iter().map(|entry| &self.requests[entry.1]);
+        let queued = self.iter_foreground().map(|entry| &self.requests[entry.1]);
         let mut block = PrefillWork::default();
         block.add_tokens(0, self.block_tokens);
         RecomputeTime {
@@ -453,7 +454,25 @@ impl PrefillRequests {
                 due_after: priority.due_at - now,
             }
         };
-        self.order.iter().map(describe_request).collect()
+        self.iter_foreground().map(describe_request).collect()
+    }
+
+    /// Yields the unfinished requests that are not flex, in service order.
+    fn iter_foreground(&self) -> impl Iterator<Item = (Priority, PrefillId)> {
+        self.order.iter().take_while(|entry| !entry.0.is_background)
+    }
+
+    pub fn add_flex_load(&self, now: Timestamp, load: &mut FlexLoad) {
+        for request in self
+            .requests
+            .values()
+            .filter(|request| request.attempt.is_flex())
+        {
+            load.pinned_tokens += u64::from(request.attempt.prompt_tokens);
+            load.prefill_tokens += request
+                .estimate_remaining_work(now, &self.cost, self.block_tokens)
+                .tokens;
+        }
     }
 
     /// Appends the updates that describe the live attempts.

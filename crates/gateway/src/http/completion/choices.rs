@@ -368,6 +368,7 @@ impl ChoiceSubmitter<'_> {
             scope: options.get_scope(&self.head.tenant),
             priority: options.priority,
             service_tier: options.service_tier,
+
             has_stop_condition: options.text.has_stop_condition(),
             is_streaming: options.is_streaming,
             resumption: self.head.resumption,

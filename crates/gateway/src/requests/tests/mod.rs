@@ -6,6 +6,7 @@ mod credit;
 mod engine_failures;
 mod epochs;
 mod estimates;
+mod flex;
 mod migration;
 mod playout;
 mod rate_limits;
@@ -215,6 +216,7 @@ impl Harness {
             decode: create_assignment(get_decode(worker_index)),
             cached_blocks: 0,
             history: Default::default(),
+            service_tier: Default::default(),
             is_admission_checked: true,
             preempted_tenant: None,
             predicted_first_token_after: Duration::from_millis(100),
@@ -287,6 +289,7 @@ impl Harness {
             scope: Default::default(),
             priority: 0,
             service_tier: Default::default(),
+
             has_stop_condition: false,
             is_streaming: true,
             timeout: Duration::from_secs(20),

@@ -209,6 +209,7 @@ const REFUSAL_CAUSES = {
   decode_overload: "No decode worker has the memory or the step time.",
   over_fair_share: "Other tenants or higher-ranked requests fill an overloaded resource.",
   deadline_too_short: "The request's own deadline cannot be met.",
+  no_spare_capacity: "A flex request would wait too long for spare capacity. It misses no target.",
   rate_limit_exceeded: "The tenant has reached a rate limit. The good share leaves these out.",
   workers_busy: "The planned workers rejected it.",
   scheduler_overload: "Requests arrive faster than the scheduler plans them.",

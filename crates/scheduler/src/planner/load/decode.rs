@@ -75,7 +75,7 @@ pub struct DecodeLoad {
     /// The sequences that no report has listed yet, with the time of their booking.
     unreported_sequences: Vec<(Sequence, AttemptId, f64)>,
     /// The sum of `final_tokens` over `unreported_sequences`.
-    unreported_tokens: u64,
+    pub unreported_tokens: u64,
     running_tokens: u64,
     reserved_tokens: u64,
     reported_steps: u64,
@@ -397,7 +397,8 @@ impl DecodeLoad {
     ) {
         self.report_time = report_time;
         self.reported_steps = report.counters.decode_steps;
-        self.running_tokens = report.load.running_context_tokens;
+        self.running_tokens =
+            (report.load.running_context_tokens).saturating_sub(report.load.flex.running_tokens);
         self.reserved_tokens = report.load.reserved_context_tokens;
         let mut has_unbooked_sequence = false;
         for update in &report.updates {
@@ -488,7 +489,7 @@ impl DecodeLoad {
                     cost.record_measurement(contention, tokens, step_seconds, seconds);
                 }
             }
-            AttemptUpdate::PrefillFinished { .. } => {}
+            AttemptUpdate::PrefillFinished { .. } | AttemptUpdate::FlexReserved { .. } => {}
         }
         false
     }

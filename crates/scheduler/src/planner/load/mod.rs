@@ -7,6 +7,7 @@ mod calendar;
 mod decode;
 mod deployment;
 mod first_step;
+mod flex;
 mod memory_forecast;
 mod output_lengths;
 mod pins;
@@ -24,6 +25,7 @@ pub use average::{DecayingRate, RecentSamples};
 pub use calendar::{Calendar, Transfer};
 pub use decode::{AnswerLength, BookedSequence, DecodeLoad, SAFE_DEVIATIONS};
 pub use deployment::{DeploymentLoad, FleetView};
+pub use flex::{FlexBooking, FlexView};
 pub use output_lengths::{HORIZON_STEPS, OutputLengths, get_certain_tokens};
 pub use pins::PinnedBlocks;
 pub use prefill::{PrefillJob, PrefillQueue};
@@ -109,6 +111,7 @@ pub struct WorkerView {
     pub pins: PinnedBlocks,
     pub prefill: PrefillQueue,
     pub decode: DecodeLoad,
+    pub flex: FlexView,
     /// The decode memory that a new sequence can have.
     pub available_tokens: f64,
     /// This worker's part of the fleet's totals.
@@ -276,6 +279,7 @@ impl Fleet {
             totals: FleetTotals::default(),
             prefill: PrefillQueue::new(speed),
             decode: DecodeLoad::new(now, profile, load.block_tokens, load.targets),
+            flex: FlexView::default(),
             egress: link.clone(),
             ingress: link,
             pins: PinnedBlocks::new(profile.dram_bytes / load.block_bytes),
@@ -329,6 +333,7 @@ impl Fleet {
         let decode_worker_count = deployment.count_workers(Role::Decode);
         self.update_worker(now, worker, |view, lengths| {
             let load = &report.load;
+            view.flex.reconcile_report(report_time, report);
             let counters = WorkCounters {
                 busy_seconds: report.counters.busy_time.as_secs_f64(),
                 prefill_charged_tokens: report.counters.prefill_charged_tokens,

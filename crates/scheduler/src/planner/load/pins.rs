@@ -17,6 +17,10 @@ impl PinnedBlocks {
         }
     }
 
+    pub fn get_capacity_blocks(&self) -> f64 {
+        self.capacity_blocks
+    }
+
     /// Returns the pinned share of the DRAM with `block_count` further blocks.
     pub fn predict_share(&self, now: f64, block_count: u32) -> f64 {
         let current = self.bookings.iter().filter(|(end_time, _)| *end_time > now);

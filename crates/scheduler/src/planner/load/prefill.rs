@@ -1,6 +1,6 @@
 //! A prefill worker's queue: the last report, extrapolated, and the bookings made since.
 
-use kvfleet_protocol::{AttemptId, AttemptUpdate, WorkerReport};
+use kvfleet_protocol::{AttemptId, AttemptUpdate, TenantId, WorkerReport};
 
 use super::UNCLAIMED_TIMEOUT_SECONDS;
 use super::speed::PrefillSpeed;
@@ -9,6 +9,8 @@ use crate::prefetch::prefetch_vector;
 #[derive(Clone, Copy, Debug)]
 pub struct PrefillJob {
     pub attempt: AttemptId,
+    /// The request's tenant and priority, unless only a report has shown it.
+    pub rank: Option<(TenantId, i64)>,
     pub compute_seconds: f64,
     /// The context at the job's last token.
     pub end_tokens: f64,
@@ -102,6 +104,7 @@ impl PrefillQueue {
             let due_time = report_time + queued.due_after.as_secs_f64();
             let job = old_job.unwrap_or(PrefillJob {
                 attempt: queued.attempt,
+                rank: None,
                 compute_seconds: 0.0,
                 end_tokens: 0.0,
                 due_time,

@@ -404,6 +404,7 @@ fn build_plan(
         ),
         cached_blocks: prefill.cached_blocks,
         history: Default::default(),
+        service_tier: Default::default(),
         is_admission_checked: false,
         preempted_tenant: None,
         predicted_first_token_after: convert_to_duration(predicted_seconds),

@@ -179,6 +179,7 @@ impl Fixture {
             decode: create_assignment(DECODE),
             cached_blocks: 0,
             history: Default::default(),
+            service_tier: Default::default(),
             is_admission_checked: true,
             preempted_tenant: None,
             predicted_first_token_after: Duration::from_millis(500),

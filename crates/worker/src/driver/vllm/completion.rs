@@ -146,6 +146,7 @@ impl CompletionRunner {
         self.send_result(JobResult::Block {
             id,
             owner: prompt.owner,
+            is_flex: prompt.cache_hints.is_flex,
             log_position: prompt.log_position.clone(),
             chain: prompt.chain.clone(),
             index: saved.next_index - 1,

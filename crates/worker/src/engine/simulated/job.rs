@@ -136,6 +136,7 @@ impl<P> Job<P> {
                     },
                     None => EngineEvent::AnswerBlocks {
                         owner: prompt.owner,
+                        is_flex: prompt.cache_hints.is_flex,
                         log_position: prompt.log_position.clone(),
                         chain: prompt.chain.clone(),
                         first_index,

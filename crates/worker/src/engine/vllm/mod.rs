@@ -67,6 +67,7 @@ pub enum JobResult {
     Block {
         id: CompletionId,
         owner: BlockOwner,
+        is_flex: bool,
         log_position: Option<Arc<LogPosition>>,
         chain: Chain,
         index: u32,
@@ -223,12 +224,14 @@ impl Engine for VllmEngine {
             JobResult::Block {
                 id: CompletionId::Answer(_),
                 owner,
+                is_flex,
                 log_position,
                 chain,
                 index,
                 block,
             } => outbox.events.push_back(EngineEvent::AnswerBlocks {
                 owner,
+                is_flex,
                 log_position,
                 chain,
                 first_index: index,

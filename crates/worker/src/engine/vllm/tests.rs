@@ -45,6 +45,7 @@ fn create_reservation() -> Arc<Reservation> {
             decode: assignment,
             cached_blocks: 0,
             history: Default::default(),
+            service_tier: Default::default(),
             is_admission_checked: true,
             preempted_tenant: None,
             predicted_first_token_after: Duration::ZERO,
@@ -112,6 +113,7 @@ fn return_blocks(engine: &mut VllmEngine, id: CompletionId, blocks: BlockRange) 
         let result = JobResult::Block {
             id,
             owner: prompt.owner,
+            is_flex: false,
             log_position: None,
             chain: prompt.chain.clone(),
             index,

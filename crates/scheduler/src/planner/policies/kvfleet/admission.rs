@@ -342,6 +342,7 @@ impl Admission {
         is_admitted: bool,
     ) {
         let request = context.request;
+        (self.demand.weights).record_outcome(request.tenant, request.prompt_tokens, is_admitted);
         self.subtract_estimated_cost(request);
         // Refused retries would count one request's demand many times.
         if is_admitted || precedence == Precedence::FirstAttempt {
@@ -481,6 +482,9 @@ impl Admission {
             cost,
             request.prompt_tokens,
         );
+        self.demand
+            .weights
+            .set_configured(request.tenant, request.tenant_weight);
     }
 
     /// Returns the workers that `resource` has for new requests.

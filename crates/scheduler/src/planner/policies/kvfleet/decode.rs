@@ -7,6 +7,7 @@ use super::candidate::{
     CandidateList, MAX_SCANNED_WORKERS, Search, extend_candidates, find_holders,
 };
 use super::cost::{Device, Prices, price_pins, price_utilization};
+use super::flex::price_flex_sequences;
 use super::paths::{Destination, DomainHoldings};
 use super::prefill::Segment;
 use crate::WorkerIndex;
@@ -379,7 +380,7 @@ impl DecodePlacer {
                 // A preemption is the last resort, short of a refusal.
                 + f64::from(dominant_tenant.is_some() || delays_others) * prices.price_delay(0.0, 2.0 * context.first_token_target)
                 + f64::from(is_infeasible) * prices.price_first_token(prices.latest_time.max(context.now) + context.first_token_target)
-                + overrun_share * context.first_token_target
+                + price_flex_sequences(context, work, worker) + overrun_share * context.first_token_target
                 + prices.price_transfer(view, Device::Ingress, received_blocks)
                 + price_pins(context, worker, received_blocks),
         }

@@ -3,6 +3,7 @@
 use kvfleet_protocol::TenantId;
 use rustc_hash::FxHashMap;
 
+use super::weights::TenantWeights;
 use crate::planner::ShedCause;
 
 /// The rates are refreshed this many times in one averaging window.
@@ -63,7 +64,7 @@ struct ClassDemand {
 /// Where a request stands among all offered demand, as a number of busy workers.
 #[derive(Clone, Copy, Debug)]
 pub struct Rank {
-    /// The demand that max-min fairness admits before this request.
+    /// The demand that weighted max-min fairness admits before this request.
     pub request: f64,
     /// The same for the last request of its tenant.
     pub tenant: f64,
@@ -107,12 +108,21 @@ impl MemoryDemand {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+struct TenantRate {
+    rate_per_weight: f64,
+    /// These sums include the tenants before this one.
+    rate_sum: f64,
+    weight_sum: f64,
+}
+
 #[derive(Debug, Default)]
 pub struct DemandTable {
     /// Each tenant's classes, in order.
     tenants: FxHashMap<TenantId, Vec<ClassDemand>>,
-    /// The tenants' rates in ascending order, each with the sum of the lower ones.
-    sorted_rates: PerResource<Vec<(f64, f64)>>,
+    pub weights: TenantWeights,
+    /// In ascending order of `rate_per_weight`.
+    sorted_rates: PerResource<Vec<TenantRate>>,
     refresh_time: f64,
     window_seconds: f64,
     /// The cost in decode memory of all requests since `refresh_time`.
@@ -184,11 +194,14 @@ impl DemandTable {
         let priority_index =
             classes.partition_point(|demand| demand.class.priority < class.priority);
         Rank {
-            priority: self
-                .sum_capped_rates(resource, sum_rates(&classes[..priority_index], resource)),
+            priority: self.sum_capped_rates(
+                resource,
+                tenant,
+                sum_rates(&classes[..priority_index], resource),
+            ),
             within_tenant: earlier_rate,
-            request: self.sum_capped_rates(resource, earlier_rate),
-            tenant: self.sum_capped_rates(resource, sum_rates(classes, resource)),
+            request: self.sum_capped_rates(resource, tenant, earlier_rate),
+            tenant: self.sum_capped_rates(resource, tenant, sum_rates(classes, resource)),
         }
     }
 
@@ -196,19 +209,19 @@ impl DemandTable {
     pub fn get_priority_rank(&self, resource: Resource, tenant: TenantId, priority: i64) -> f64 {
         let classes = self.tenants.get(&tenant).map_or(&[][..], |classes| classes);
         let end = classes.partition_point(|demand| demand.class.priority <= priority);
-        self.sum_capped_rates(resource, sum_rates(&classes[..end], resource))
+        self.sum_capped_rates(resource, tenant, sum_rates(&classes[..end], resource))
     }
 
     /// Returns the demand of all tenants, as a number of busy workers.
     pub fn get_total_rate(&self, now: f64, resource: Resource) -> f64 {
         // Only requests cause refreshes, so the rates of an idle fleet decay here.
         let idle_windows = (now - self.refresh_time) / self.window_seconds - 1.0;
-        self.sum_capped_rates(resource, f64::MAX) * (-idle_windows.max(0.0)).exp()
+        self.sum_all_rates(resource) * (-idle_windows.max(0.0)).exp()
     }
 
     /// Returns [`MemoryDemand::rate`] for all tenants.
     pub fn get_total_memory_rate(&self) -> f64 {
-        self.sum_capped_rates(Resource::DecodeMemory, f64::MAX)
+        self.sum_all_rates(Resource::DecodeMemory)
             + self.memory_cost_since_refresh / self.window_seconds
     }
 
@@ -219,8 +232,8 @@ impl DemandTable {
         capacity: f64,
     ) -> impl Iterator<Item = TenantId> {
         (self.tenants.iter())
-            .filter(move |(_, classes)| {
-                self.sum_capped_rates(resource, sum_rates(classes, resource)) > capacity
+            .filter(move |&(&tenant, classes)| {
+                self.sum_capped_rates(resource, tenant, sum_rates(classes, resource)) > capacity
             })
             .map(|(&tenant, _)| tenant)
     }
@@ -247,7 +260,11 @@ impl DemandTable {
             }
         });
         let sum = demands.fold(MemoryDemand::default(), MemoryDemand::add_demand);
-        (self.sum_capped_rates(resource, sum.rate).max(sum.rate) <= capacity).then_some(sum)
+        (self
+            .sum_capped_rates(resource, tenant, sum.rate)
+            .max(sum.rate)
+            <= capacity)
+            .then_some(sum)
     }
 
     /// Returns the demand of all tenants that are within their fair shares of `capacity`.
@@ -264,12 +281,20 @@ impl DemandTable {
         self.memory_within_shares.0
     }
 
-    /// Returns the total demand if no tenant could have more than `cap`.
-    fn sum_capped_rates(&self, resource: Resource, cap: f64) -> f64 {
-        let rates = &self.sorted_rates[resource as usize];
-        let position = rates.partition_point(|&(rate, _)| rate <= cap);
-        let lower_sum = (rates[..position].last()).map_or(0.0, |(rate, sum)| rate + sum);
-        lower_sum + cap * (rates.len() - position) as f64
+    fn sum_all_rates(&self, resource: Resource) -> f64 {
+        (self.sorted_rates[resource as usize].last()).map_or(0.0, |last| last.rate_sum)
+    }
+
+    /// Returns the total demand if no tenant could have more for its weight than `tenant` has with `cap`.
+    fn sum_capped_rates(&self, resource: Resource, tenant: TenantId, cap: f64) -> f64 {
+        let (rates, cap) = (
+            &self.sorted_rates[resource as usize],
+            cap / self.weights.get_weight(tenant),
+        );
+        let position = rates.partition_point(|rate| rate.rate_per_weight <= cap);
+        let (lower_rate, lower_weight) =
+            (rates[..position].last()).map_or((0.0, 0.0), |last| (last.rate_sum, last.weight_sum));
+        lower_rate + cap * (rates.last().map_or(0.0, |last| last.weight_sum) - lower_weight)
     }
 
     fn refresh_rates(&mut self, now: f64) {
@@ -286,19 +311,29 @@ impl DemandTable {
             });
             !classes.is_empty()
         });
-        for (resource, rates) in Resource::ALL.into_iter().zip(&mut self.sorted_rates) {
+        (self.weights).correct_weights(retained, |tenant| self.tenants.contains_key(&tenant));
+        for resource in Resource::ALL {
+            let mut rates = std::mem::take(&mut self.sorted_rates[resource as usize]);
             rates.clear();
-            rates.extend(
-                self.tenants
-                    .values()
-                    .map(|classes| (sum_rates(classes, resource), 0.0)),
-            );
-            rates.sort_unstable_by(|first, second| first.0.total_cmp(&second.0));
-            let mut sum = 0.0;
-            for (rate, lower_sum) in rates {
-                *lower_sum = sum;
-                sum += *rate;
+            rates.extend(self.tenants.iter().map(|(&tenant, classes)| {
+                let (rate, weight) = (
+                    sum_rates(classes, resource),
+                    self.weights.get_weight(tenant),
+                );
+                TenantRate {
+                    rate_per_weight: rate / weight,
+                    rate_sum: rate,
+                    weight_sum: weight,
+                }
+            }));
+            rates.sort_unstable_by(|first, second| {
+                first.rate_per_weight.total_cmp(&second.rate_per_weight)
+            });
+            for index in 1..rates.len() {
+                rates[index].rate_sum += rates[index - 1].rate_sum;
+                rates[index].weight_sum += rates[index - 1].weight_sum;
             }
+            self.sorted_rates[resource as usize] = rates;
         }
     }
 }

@@ -9,6 +9,7 @@ mod cost;
 mod counted_costs;
 mod decode;
 mod demand;
+mod flex;
 mod paths;
 mod prefill;
 mod reception;
@@ -16,6 +17,7 @@ mod retry_forecast;
 mod routes;
 mod split;
 mod stalled;
+mod weights;
 
 use kvfleet_config::{Config, SplitMode};
 use kvfleet_protocol::{BlockRange, Plan, RefusalReason, Role, TenantId, Tier};
@@ -323,6 +325,7 @@ impl KvfleetPolicy {
             budget.get_latest_time(context.now),
             1.5 * step_seconds + context.delays.message_seconds,
         );
+
         for candidate in prefill.list.iter().chain(&decode) {
             context.fleet.prefetch_arrays(candidate.worker);
         }
@@ -373,7 +376,7 @@ impl KvfleetPolicy {
             compute_seconds > context.first_token_target * MAX_UNSPLIT_TARGET_SHARE
                 || !self.admission.has_prompt_length_share(context)
         };
-        self.can_split && (!is_saturated || unsplit.is_late && is_needed())
+        self.can_split && !context.is_flex && (!is_saturated || unsplit.is_late && is_needed())
     }
 
     /// Returns the cheapest of `unsplit`, its splits, and the same with slow sources replaced by
@@ -674,6 +677,7 @@ impl KvfleetPolicy {
             decode: create_assignment(context, decode.worker, &decode_routes, blocks, times),
             cached_blocks: explanation.cached_blocks,
             history: Default::default(),
+            service_tier: Default::default(),
             is_admission_checked: true,
             preempted_tenant: (decode.dominant_tenant)
                 .filter(|&tenant| tenant != context.request.tenant),
@@ -690,6 +694,9 @@ impl Policy for KvfleetPolicy {
         rng: &mut PlannerRng,
         explanation: &mut Explanation,
     ) -> Result<Plan, RefusalReason> {
+        if context.is_flex {
+            return self.plan_flex_request(context, rng, explanation);
+        }
         let search = match context.is_stalled() {
             true => Search::Wide,
             false if context.is_backlogged => Search::Minimal,

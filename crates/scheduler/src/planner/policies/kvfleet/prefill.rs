@@ -474,7 +474,8 @@ impl PrefillPlacer<'_> {
     }
 
     /// Returns the cheapest position for a job that gains nothing by ending before `receive_time`.
-    /// It delays no job beyond its promise, or, for a stalled or urgent request, beyond its budget.
+    /// It delays no job beyond its promise, or, for a stalled or urgent request or a better priority
+    /// of the same tenant, beyond its budget.
     fn find_position(
         &self,
         worker: WorkerIndex,
@@ -507,14 +508,20 @@ impl PrefillPlacer<'_> {
         let (mut best, mut delay_cost) = (evaluate_position(jobs.len(), 0.0), 0.0);
         for (index, job) in jobs.iter().enumerate().rev().take(MAX_OVERTAKEN_JOBS) {
             let finish_time = job.finish_time + compute_seconds;
+            let outranks_job = (job.rank).is_some_and(|(tenant, priority)| {
+                tenant == context.request.tenant && context.request.priority < priority
+            });
             let latest_time = match context.is_stalled() {
                 true => job.latest_finish_time,
-                false => job.promised_time + f64::from(self.is_urgent) * job.lendable_seconds,
+                false => {
+                    job.promised_time
+                        + f64::from(self.is_urgent || outranks_job) * job.lendable_seconds
+                }
             };
             if finish_time > latest_time || job.due_time < start_time + DUE_TIME_RESOLUTION {
                 break;
             }
-            if !context.is_stalled() {
+            if !context.is_stalled() && !outranks_job {
                 // One due time orders compute and transfers, so these would overtake booked ones.
                 if job.due_time < receive_time {
                     break;

@@ -21,6 +21,7 @@ fn get_max_pressure(precedence: Precedence) -> Option<f64> {
     match precedence {
         Precedence::FirstAttempt => None,
         Precedence::Retry => Some(MAX_RETRY_PRESSURE),
+        Precedence::Flex => Some(1.0),
     }
 }
 
@@ -29,7 +30,7 @@ impl Admission {
     /// before the order of attempts.
     pub fn select_precedence(&self, context: &PlanContext) -> Precedence {
         let is_promoted = match context.request.precedence {
-            Precedence::FirstAttempt => false,
+            Precedence::FirstAttempt | Precedence::Flex => false,
             Precedence::Retry => {
                 self.retry_share.predict_rate(context.now, 0.0) < MIN_RETRY_SHARE
                     || self.outranks_overload(context)
@@ -104,6 +105,7 @@ impl Admission {
         let (now, cost) = (context.now, self.convert_to_pool_seconds(context, demand));
         match context.request.precedence {
             Precedence::FirstAttempt => self.retry_forecast.record_first_attempt(now, cost),
+            Precedence::Flex => {}
             Precedence::Retry => {
                 (self.retry_share).add_amount(now, cost.into_iter().fold(0.0, f64::max))
             }

@@ -41,6 +41,13 @@ impl Bottleneck {
         links.max_by(|first, second| sum_seconds(first).total_cmp(&sum_seconds(second)))
     }
 
+    /// Returns whether flex requests may use the link. It has no priorities, so they leave it mostly idle.
+    pub fn has_spare_capacity(&self, context: &PlanContext) -> bool {
+        self.backlog_seconds == 0.0
+            && (context.links[self.link].calendar).predict_utilization(context.now, 0.0)
+                < OVERLOAD_QUEUE_SHARE
+    }
+
     /// Returns the backlog over the level at which shedding starts. That is half of a worker's queue in
     /// overload, and at the whole nearly every request is shed.
     fn get_pressure(&self, context: &PlanContext) -> f64 {
@@ -82,6 +89,9 @@ impl LinkAdmission {
             cost,
             request.prompt_tokens,
         );
+        self.demand
+            .weights
+            .set_configured(request.tenant, request.tenant_weight);
         // Later transfers will share the link too. They may take as long as the booked ones, and
         // further ones arrive during the plan's own.
         let utilization = context.links[bottleneck.link]

@@ -1,0 +1,208 @@
+//! The flex requests of one deployment that wait for spare capacity, in weighted fair order of their
+//! tenants. See `journal/flex-tier.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kvfleet_protocol::{RequestId, TenantId, Timestamp};
+
+/// The time between two plan requests while the fleet has no spare capacity.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The time over which the rate of started tokens is averaged.
+const RATE_WINDOW_SECONDS: f64 = 30.0;
+/// The prior rate counts like a measurement of this length.
+const PRIOR_SECONDS: f64 = 1.0;
+
+/// Covers the requests that start in one round trip, while their followers are deferred.
+const MAX_STARTED_PREFIXES: usize = 16;
+
+/// The order within a tenant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct QueueKey {
+    /// A preempted request goes first, while its blocks are in the pool.
+    pub is_new: bool,
+    pub priority: i64,
+    pub arrived_at: Timestamp,
+    pub id: RequestId,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct QueueEntry {
+    pub tenant: TenantId,
+    /// That of the tenant.
+    pub weight: f64,
+    /// Those of the prompt.
+    pub tokens: u64,
+    /// Requests with the same one share over half of their blocks.
+    pub prefix: Option<u64>,
+}
+
+#[derive(Default)]
+struct TenantQueue {
+    weight: f64,
+    /// Its started tokens over its weight. The tenant with the least goes next.
+    virtual_time: f64,
+    requests: BTreeMap<QueueKey, QueueEntry>,
+    tokens_by_priority: BTreeMap<i64, u64>,
+    keys_by_prefix: BTreeMap<u64, BTreeSet<QueueKey>>,
+    /// The prefixes of requests that have started in their turn, each with that time, the last first.
+    started_prefixes: Vec<(u64, Timestamp)>,
+}
+
+impl TenantQueue {
+    /// Flex blocks stay cached for seconds, so the requests that were waiting with the prefix of a started one
+    /// go before others of their priority.
+    fn select_request(&self) -> Option<RequestId> {
+        let first = self.requests.first_key_value()?.0;
+        let follower = (self
+            .started_prefixes
+            .iter()
+            .filter_map(|entry| self.find_follower(entry)))
+        .find(|key| first.is_new && key.priority == first.priority);
+        Some(follower.unwrap_or(first).id)
+    }
+
+    fn find_follower(&self, (prefix, started_at): &(u64, Timestamp)) -> Option<&QueueKey> {
+        (self.keys_by_prefix.get(prefix)?.first()).filter(|key| key.arrived_at <= *started_at)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct FlexQueue {
+    /// Those with a request.
+    tenants: BTreeMap<TenantId, TenantQueue>,
+    /// That of the last tenant that had a turn.
+    virtual_time: f64,
+    /// The requests that may ask for a plan now.
+    turn_count: u32,
+    polled_at: Timestamp,
+    /// Decaying sums of the time for which requests have waited, and of the tokens that started in it.
+    backlog_seconds: f64,
+    started_tokens: f64,
+    /// When a scheduler last planned or deferred a request.
+    pub decided_at: Timestamp,
+}
+
+impl FlexQueue {
+    pub fn is_empty(&self) -> bool {
+        self.tenants.is_empty()
+    }
+
+    pub fn count_requests(&self) -> usize {
+        self.tenants
+            .values()
+            .map(|queue| queue.requests.len())
+            .sum()
+    }
+
+    /// Returns whether a new request is predicted to wait at most `max_wait`, and its tenant has under its
+    /// share of `max_count` requests. `prior_rate` estimates the spare tokens per second.
+    pub fn has_room(
+        &self,
+        entry: QueueEntry,
+        priority: i64,
+        max_wait: Duration,
+        max_count: usize,
+        prior_rate: f64,
+    ) -> bool {
+        let Some(queue) = self.tenants.get(&entry.tenant) else {
+            return true;
+        };
+        let share = queue.weight / self.tenants.values().map(|queue| queue.weight).sum::<f64>();
+        let rate = (self.started_tokens + prior_rate * PRIOR_SECONDS)
+            / (self.backlog_seconds + PRIOR_SECONDS);
+        let earlier_tokens: u64 = queue
+            .tokens_by_priority
+            .range(..=priority)
+            .map(|entry| entry.1)
+            .sum();
+        // A request starts with the earliest that has its prefix.
+        let has_leader = (entry
+            .prefix
+            .and_then(|prefix| queue.keys_by_prefix.get(&prefix)?.first()))
+        .is_some_and(|key| key.priority <= priority);
+        (has_leader || earlier_tokens as f64 <= share * rate * max_wait.as_secs_f64())
+            && (queue.requests.len() as f64) < share * max_count as f64
+    }
+
+    pub fn insert(&mut self, now: Timestamp, entry: QueueEntry, key: QueueKey) {
+        if self.is_empty() {
+            self.decay_sums(now);
+            self.turn_count = 0;
+        }
+        let queue = self.tenants.entry(entry.tenant).or_default();
+        (queue.weight, queue.virtual_time) =
+            (entry.weight, queue.virtual_time.max(self.virtual_time));
+        queue.requests.insert(key, entry);
+        if let Some(prefix) = entry.prefix {
+            queue.keys_by_prefix.entry(prefix).or_default().insert(key);
+        }
+        *queue.tokens_by_priority.entry(key.priority).or_default() += entry.tokens;
+    }
+
+    pub fn remove(&mut self, tenant: TenantId, key: QueueKey) {
+        let Some(queue) = self.tenants.get_mut(&tenant) else {
+            return;
+        };
+        let Some(QueueEntry { tokens, prefix, .. }) = queue.requests.remove(&key) else {
+            return;
+        };
+        if let Some((prefix, keys)) =
+            prefix.and_then(|prefix| Some((prefix, queue.keys_by_prefix.get_mut(&prefix)?)))
+            && keys.remove(&key)
+            && keys.is_empty()
+        {
+            queue.keys_by_prefix.remove(&prefix);
+        }
+        match queue.tokens_by_priority.get_mut(&key.priority) {
+            Some(sum) if *sum > tokens => *sum -= tokens,
+            _ => _ = queue.tokens_by_priority.remove(&key.priority),
+        }
+        if queue.requests.is_empty() {
+            self.tenants.remove(&tenant);
+        }
+    }
+
+    /// Each plan gives two more turns, so that the queue follows a large gain of capacity within a few round
+    /// trips. Only a request that `is_new` counts for the rate, since the predicted wait is for those.
+    pub fn record_plan(&mut self, now: Timestamp, entry: QueueEntry, key: QueueKey) {
+        let is_new = key.is_new;
+        if !self.is_empty() {
+            self.turn_count += 2;
+            self.started_tokens += f64::from(is_new) * entry.tokens as f64;
+        }
+        if let Some(queue) = self.tenants.get_mut(&entry.tenant).filter(|_| is_new) {
+            queue.virtual_time += entry.tokens as f64 / entry.weight;
+            if queue.requests.range(..key).all(|(other, _)| !other.is_new) {
+                (queue.started_prefixes).splice(..0, entry.prefix.map(|prefix| (prefix, now)));
+                queue.started_prefixes.truncate(MAX_STARTED_PREFIXES);
+            }
+        }
+    }
+
+    /// Returns the request that may ask for a plan now. The caller removes it.
+    pub fn take_turn(&mut self, now: Timestamp) -> Option<RequestId> {
+        if self.poll_timeout()? <= now {
+            self.backlog_seconds += self.decay_sums(now);
+            self.turn_count = self.turn_count.max(1);
+        }
+        self.turn_count = self.turn_count.checked_sub(1)?;
+        let queue = (self.tenants.values())
+            .min_by(|first, second| first.virtual_time.total_cmp(&second.virtual_time))?;
+        self.virtual_time = queue.virtual_time;
+        queue.select_request()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        (!self.is_empty()).then_some(self.polled_at + POLL_INTERVAL)
+    }
+
+    /// Returns the seconds since the last call.
+    fn decay_sums(&mut self, now: Timestamp) -> f64 {
+        let seconds = (now - std::mem::replace(&mut self.polled_at, now)).as_secs_f64();
+        let factor = (-seconds / RATE_WINDOW_SECONDS).exp();
+        self.backlog_seconds *= factor;
+        self.started_tokens *= factor;
+        seconds
+    }
+}

@@ -1,0 +1,156 @@
+//! The queue of flex requests.
+
+use super::*;
+
+const NO_SPARE_CAPACITY: Observed =
+    Observed::Refused(Refusal::Scheduler(RefusalReason::NoSpareCapacity));
+
+/// Returns a gateway whose credit stands for `tokens_per_second` of spare capacity.
+fn create_harness(tokens_per_second: u64) -> Harness {
+    let mut config = Config::default();
+    config.worker.stream_interval = Duration::ZERO;
+    config.tenants.entry("heavy".into()).or_default().weight = NonZeroU16::new(3);
+    let mut harness = Harness::with_config(&config);
+    let credit = AdmissionCredit {
+        prefill_tokens: tokens_per_second,
+        decode_tokens: tokens_per_second,
+        valid_for: AdmissionCredit::LIFETIME,
+        ..Default::default()
+    };
+    harness.receive(get_scheduler(0), Message::Credit(credit.into()));
+    harness
+}
+
+/// The scheduler defers request 0, so the later ones find a queue. `document` selects the prompt.
+fn submit_flex(harness: &mut Harness, id: u64, tenant: &str, priority: i64, document: u64) {
+    let tokens = [document as u32; PROMPT_TOKENS as usize];
+    let submission = Submission {
+        service_tier: ServiceTier::Flex,
+        scope: CacheScope::new(tenant, None),
+        priority,
+        prompt: build_prompt(Namespace::default(), &tokens, 512).into(),
+        ..harness.create_submission(RequestId(id))
+    };
+    harness.manager.submit(harness.now, submission, ());
+    harness.collect_outputs();
+    if id == 0 {
+        let attempt = harness.get_last_plan_request().1.attempt;
+        harness.receive_refusal(0, attempt, RefusalReason::NoSpareCapacity);
+    }
+}
+
+/// Answers plan requests until `count` have plans, with capacity for one at each poll. Returns their ids.
+fn start_requests(harness: &mut Harness, count: usize) -> Vec<u64> {
+    let mut ids = Vec::new();
+    while ids.len() < count {
+        harness.commands.clear();
+        while list_plan_requests(harness).is_empty() {
+            harness.advance_milliseconds(1);
+        }
+        let attempt = list_plan_requests(harness)[0];
+        harness.commands.clear();
+        harness.accept_attempt(attempt, 0);
+        ids.push(attempt.request.0);
+        defer_requests(harness);
+    }
+    ids
+}
+
+fn list_plan_requests(harness: &Harness) -> Vec<AttemptId> {
+    Vec::from_iter(harness.commands.iter().filter_map(|command| match command {
+        NetworkCommand::Send(_, Message::PlanRequest(request)) => Some(request.attempt),
+        _ => None,
+    }))
+}
+
+fn defer_requests(harness: &mut Harness) {
+    let attempts = list_plan_requests(harness);
+    harness.commands.clear();
+    for attempt in attempts {
+        harness.receive_refusal(0, attempt, RefusalReason::NoSpareCapacity);
+    }
+}
+
+#[test]
+fn requests_start_by_priority_then_with_their_prefix_then_by_arrival() {
+    let mut harness = create_harness(1_000_000);
+    for (id, priority, document) in [
+        (0, 0, 0),
+        (1, 0, 1),
+        (2, 5, 0),
+        (3, 0, 0),
+        (4, -1, 4),
+        (5, 0, 5),
+    ] {
+        submit_flex(&mut harness, id, "batch", priority, document);
+    }
+    assert_eq!(harness.events, vec![Observed::Admitted; 6]);
+    assert_eq!(start_requests(&mut harness, 6), [4, 0, 3, 1, 5, 2]);
+}
+
+#[test]
+fn tenants_start_in_proportion_to_their_weights() {
+    let mut harness = create_harness(1_000_000);
+    for id in 0..80 {
+        submit_flex(
+            &mut harness,
+            id,
+            ["light", "heavy"][id as usize / 40],
+            0,
+            id,
+        );
+    }
+    let ids = start_requests(&mut harness, 40);
+    assert_eq!(ids.iter().filter(|&&id| id >= 40).count(), 30);
+}
+
+#[test]
+fn a_request_is_refused_if_its_predicted_wait_exceeds_a_quarter_of_its_timeout() {
+    // In 5 s, this starts two and a half prompts.
+    let mut harness = create_harness(u64::from(PROMPT_TOKENS) / 2);
+    (0..4).for_each(|id| submit_flex(&mut harness, id, "batch", 0, id));
+    assert_eq!(harness.events[2..], [Observed::Admitted, NO_SPARE_CAPACITY]);
+    submit_flex(&mut harness, 4, "batch", -1, 4);
+    submit_flex(&mut harness, 5, "other", 0, 5);
+    assert_eq!(
+        harness.events[4..],
+        [Observed::Admitted, Observed::Admitted]
+    );
+}
+
+#[test]
+fn a_request_that_has_not_started_fails_after_three_quarters_of_its_timeout() {
+    let mut harness = create_harness(0);
+    submit_flex(&mut harness, 0, "batch", 0, 0);
+    while harness.events.len() == 1 {
+        harness.advance_milliseconds(1);
+        defer_requests(&mut harness);
+    }
+    assert_eq!(
+        harness.events[1],
+        Observed::Failed(Failure::DeadlineExceeded)
+    );
+    assert_eq!(
+        harness.last_event_at - Timestamp::ZERO,
+        Duration::from_millis(14_901)
+    );
+    harness.assert_idle();
+}
+
+#[test]
+fn preemptions_use_up_no_attempts() {
+    let mut harness = create_harness(0);
+    submit_flex(&mut harness, 0, "batch", 0, 0);
+    harness.advance_milliseconds(10);
+    for _ in 0..20 {
+        let request = harness.get_last_plan_request().1;
+        assert!(!request.is_admitted && request.precedence == Precedence::Flex);
+        harness.prefill_attempt(request.attempt, 0);
+        harness.receive(
+            get_decode(0),
+            Message::Aborted(request.attempt, AbortReason::Preempted),
+        );
+        assert_ne!(harness.get_last_plan_request().1.attempt, request.attempt);
+    }
+    assert_eq!(harness.events, [Observed::Admitted]);
+}

@@ -1,0 +1,92 @@
+"""`service_tier: "flex"` with the official SDKs, against `kvfleet up`."""
+
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+import anthropic
+import openai
+import pytest
+from test_openai import IGNORE_EOS, MODEL, Cluster, start_cluster
+
+pytestmark = pytest.mark.filterwarnings("ignore:^deprecated$:DeprecationWarning")
+
+# The decode worker holds one such prompt, but not two.
+PROMPT_TOKENS = 20_000
+MEMORY_FLAG = "--set=hardware.decode_memory_tokens=30000"
+FLEX = {**IGNORE_EOS, "service_tier": "flex"}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with start_cluster(tmp_path_factory.mktemp("cluster"), MEMORY_FLAG) as cluster:
+        yield cluster
+
+
+def open_stream(
+    cluster: Cluster, token: int, max_tokens: int, extra_body: object
+) -> openai.Stream[openai.types.Completion]:
+    return cluster.client.completions.create(
+        model=MODEL,
+        prompt=[token] * PROMPT_TOKENS,
+        max_tokens=max_tokens,
+        stream=True,
+        stream_options={"include_usage": True},
+        extra_body=extra_body,
+    )
+
+
+def read_text(chunks: Iterator[openai.types.Completion]) -> str:
+    return "".join(choice.text for chunk in chunks for choice in chunk.choices)
+
+
+def test_every_api_names_the_tier_and_gives_the_same_answer(cluster: Cluster) -> None:
+    client = cluster.client
+    request = {"model": MODEL, "messages": [{"role": "user", "content": "Hello"}]}
+    request["max_tokens"] = 8
+    flex, default = (
+        client.chat.completions.create(**request, service_tier=tier)
+        for tier in ("flex", "auto")
+    )
+    assert (flex.service_tier, default.service_tier) == ("flex", None)
+    assert flex.choices[0].message == default.choices[0].message
+    stream = client.chat.completions.create(**request, service_tier="flex", stream=True)
+    assert {chunk.service_tier for chunk in stream} == {"flex"}
+    response = client.responses.create(
+        model=MODEL, input="Hello", max_output_tokens=8, service_tier="flex"
+    )
+    assert response.service_tier == "flex"
+    assert response.output_text == flex.choices[0].message.content
+    with anthropic.Anthropic(base_url=cluster.url, api_key="unused") as other_client:
+        message = other_client.messages.create(
+            **request, extra_body={"service_tier": "flex"}
+        )
+    assert message.usage.service_tier == "batch"
+
+
+def test_a_flex_answer_yields_and_continues_from_the_pool(cluster: Cluster) -> None:
+    def read_to_end(chunks: Iterator[openai.types.Completion]) -> tuple[str, float]:
+        return read_text(chunks), time.monotonic()
+
+    flex = open_stream(cluster, 1, 400, FLEX)
+    first_text = next(flex).choices[0].text
+    with ThreadPoolExecutor(1) as reader:
+        rest = reader.submit(read_to_end, flex)
+        # Without a preemption, this would be refused or would end after the flex answer.
+        _, other_end_time = read_to_end(open_stream(cluster, 2, 100, IGNORE_EOS))
+        rest_text, flex_end_time = rest.result()
+    assert other_end_time < flex_end_time
+    assert first_text + rest_text == read_text(open_stream(cluster, 1, 400, IGNORE_EOS))
+
+
+def test_a_flex_request_waits_until_there_is_spare_capacity(cluster: Cluster) -> None:
+    client = cluster.client.with_options(max_retries=0)
+    with open_stream(cluster, 3, 9_000, IGNORE_EOS) as other:
+        next(other)
+        with ThreadPoolExecutor(1) as sender:
+            request = {"model": MODEL, "prompt": [4] * PROMPT_TOKENS}
+            flex = sender.submit(client.completions.create, **request, extra_body=FLEX)
+            with pytest.raises(TimeoutError):
+                flex.result(timeout=2.5)
+            other.close()
+            assert flex.result().usage.completion_tokens == 16
