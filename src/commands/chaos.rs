@@ -189,8 +189,9 @@ async fn record_run(args: &Args) -> anyhow::Result<Report> {
     read_usage_records(usage_directory.path(), &mut |record| {
         usage_records.push(record)
     })?;
+    // A drain that is cut short ends with SIGKILL. A pause loses no record.
     faults.retain(|fault| {
-        ["kill", "power-loss"]
+        ["kill", "power-loss", "drain"]
             .iter()
             .any(|kind| fault.description.starts_with(kind))
     });

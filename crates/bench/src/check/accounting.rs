@@ -61,7 +61,10 @@ impl CheckReport {
                     if !(faults.iter())
                         .any(|fault| fault.excuses_attempt(attempt, ended_at + MAX_WRITE_SECONDS))
                     {
-                        report_violation(format!("request {id} has no record"));
+                        report_violation(format!(
+                            "request {id} to gateway {} at {:.3} s has no record",
+                            attempt.gateway_index, attempt.started_at
+                        ));
                     }
                     lost_count += u64::from(is_completed);
                     continue;
