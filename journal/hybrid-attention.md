@@ -33,6 +33,9 @@ Transfers end in random order, loads fail, and requests are preempted and aborte
 The two deadlocks are in vLLM's code for every asynchronous connector. I found neither by reading, and the real servers passed their test with both.
 With all remedies, 150 seeds of each case passed.
 
+`test_vllm_hybrid.py` compares real servers with plain vLLM. CI runs its Gemma 4. It also passed once with Mistral, and once with Gemma 3 under n-gram speculation. A smaller comparison passed with two ranks,
+and with unequal layers under `--disable-hybrid-kv-cache-manager`. With that flag, plain vLLM does not start a Gemma 4 whose layers share caches.
+
 The first design held references to the blocks of each save. A reset of the cache then fails, since it expects a preemption to free everything, and a window
 smaller than the pool's block is freed before that block is complete. Delaying the window's own release has neither problem.
 
@@ -43,6 +46,12 @@ their common prefix. The cost: a prefix that the pool has evicted is not stored 
 
 A request takes blocks in proportion to its length, plus its windows. The scheduler has only a token count, so the connector reports what is left after the windows of
 `--max-num-seqs` requests, or the count for full allocation if that is larger. A cost for each request in the planner would be exact, and was not built.
+
+## LMCache
+
+LMCache's connector has its own support for groups. With windows of 128 and 257 tokens, its answers equalled plain vLLM's for all three test models. It stops at the first store if a window
+is smaller than its chunk and no multiple of the block size. Reading it against the table above showed two hazards after a failed load, which were not reproduced on servers:
+with one windowed group it reports failed blocks and not the request, and it then stores chunks that lack part of their window. `corrections.py` prevents both, and the deadlocks.
 
 ## Still refused
 

@@ -3,11 +3,19 @@
 from unittest.mock import MagicMock, Mock
 
 import pytest
+from kvfleet.vllm.lmcache import KvfleetLMCacheConnector
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
-from test_vllm_configuration import base_config, config  # noqa: F401
+from lmcache.integration.vllm.lmcache_mp_metadata import (
+    LMCacheMPRequestMetadata,
+    LMCacheMPRequestState,
+)
+from test_vllm_configuration import GEOMETRY, base_config, build_cache_config, config  # noqa: F401
 from test_vllm_requests import BLOCK_TOKENS, build_request, pool_config  # noqa: F401
 from test_vllm_steps import lmcache_scheduler, wait_for_tracker  # noqa: F401
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.v1.core.kv_cache_manager import KVCacheBlocks
 from vllm.v1.core.sched.output import SchedulerOutput
+from vllm.v1.kv_cache_interface import SlidingWindowSpec
 
 
 def run_prefill_steps(
@@ -85,3 +93,43 @@ def test_a_request_that_reads_no_cache_waits_for_its_lookup(
     assert not request.skip_reading_prefix_cache
     lmcache_scheduler.build_connector_meta(MagicMock())
     assert request.skip_reading_prefix_cache
+
+
+@pytest.mark.parametrize(
+    ("window_blocks", "block_ids", "first_chunk"),
+    [
+        (3, [1, 2, 3, 4, 5, 6, 7, 8], 0),
+        (3, [0, 0, 0, 4, 5, 6, 7, 8], 2),
+        (3, [0, 0, 3, 4, 5, 6, 7, 8], 1),
+        # No hit reads the first block of a chunk.
+        (1, [0, 0, 0, 4, 5, 6, 7, 8], 1),
+    ],
+)
+def test_no_chunk_is_stored_without_its_window_after_a_failed_load(
+    lmcache_scheduler,  # noqa: F811
+    window_blocks: int,
+    block_ids: list[int],
+    first_chunk: int,
+) -> None:
+    spec = SlidingWindowSpec(**GEOMETRY, sliding_window=window_blocks * BLOCK_TOKENS)
+    scheduler = KvfleetLMCacheConnector(
+        lmcache_scheduler._vllm_config,
+        KVConnectorRole.SCHEDULER,
+        build_cache_config(spec),
+    )
+    chunk_tokens = 2 * BLOCK_TOKENS
+    scheduler.scheduler_adapter.lmcache_tokens_per_chunk = chunk_tokens
+    scheduler._mamba_relocation_window = 0
+    scheduler.on_new_request(request := build_request(8))
+    tracker = wait_for_tracker(scheduler, request)
+    tracker.state = LMCacheMPRequestState.BYPASS_LMCACHE
+    blocks = KVCacheBlocks(([Mock(block_id=block_id) for block_id in block_ids],))
+    scheduler.update_state_after_alloc(request, blocks, 0)
+    tracker.num_engine_computed_tokens = request.num_tokens
+    store = LMCacheMPRequestMetadata.GetStoreMetadata(
+        tracker, chunk_tokens, [BLOCK_TOKENS]
+    )
+    assert store.op.start == first_chunk * chunk_tokens
+    # The same connector in a rank fails the whole request, although it has one group.
+    scheduler.worker_adapter = Mock(get_block_ids_with_load_errors=lambda: {4})
+    assert scheduler.get_block_ids_with_load_errors() == set()

@@ -19,7 +19,7 @@ from vllm.v1.kv_cache_interface import (
 from kvfleet._paged_cache import ABSENT_ID, BlockId, view_pages
 
 # A block table has this id where a sliding window has no block.
-_NULL_BLOCK_ID = 0
+NULL_BLOCK_ID = 0
 
 
 class BlockGeometry:
@@ -56,7 +56,7 @@ class BlockGeometry:
         if self.has_one_dense_table:
             return tables[0][indices.start : indices.stop]
         columns = (
-            [ABSENT_ID if id_ == _NULL_BLOCK_ID else id_ for id_ in column]
+            [ABSENT_ID if id_ == NULL_BLOCK_ID else id_ for id_ in column]
             for column in self._list_columns(tables, indices)
         )
         return list(zip(*columns, strict=True))

@@ -1,19 +1,41 @@
-"""Corrects two bugs of `LMCacheMPConnector`: stores of uncomputed chunks, and a crash after an aborted load."""
+"""Corrects `LMCacheMPConnector`: stores of uncomputed chunks, a crash after an aborted load, and failed loads of sliding windows."""
 
+import math
 from typing import Any
 
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
+from vllm.v1.kv_cache_interface import SlidingWindowSpec
 from vllm.v1.request import RequestStatus
+
+from kvfleet.vllm.geometry import NULL_BLOCK_ID, get_layer_specs
+from kvfleet.vllm.windows import prevent_load_deadlocks
 
 
 class CorrectedLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
-    def __init__(self, *args: Any) -> None:
-        super().__init__(*args)
+    def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
+        super().__init__(vllm_config, role, kv_cache_config)
+        self._window_specs: dict[int, SlidingWindowSpec] = {}
+        if kv_cache_config:
+            specs = get_layer_specs(kv_cache_config)
+            self._window_specs = {
+                index: spec
+                for index, group in enumerate(kv_cache_config.kv_cache_groups)
+                for name in group.layer_names[:1]
+                if isinstance(spec := specs[name], SlidingWindowSpec)
+            }
+        if self._window_specs:
+            # With one group, vLLM would resume at the first failed block, whose window it lacks.
+            self._report_request_errors = True
         self._loading_ids: set[str] = set()
         # The requests that were aborted during their loads since the last step.
         self._aborted_load_ids: set[str] = set()
         # The requests that vLLM has admitted since the last step without a load from LMCache.
         self._allocated_requests: list[Any] = []
+
+    def bind_kv_cache_manager(self, kv_cache_manager: Any) -> None:
+        super().bind_kv_cache_manager(kv_cache_manager)
+        if self._window_specs:
+            prevent_load_deadlocks(kv_cache_manager)
 
     def update_state_after_alloc(
         self, request: Any, blocks: Any, num_external_tokens: int
@@ -22,6 +44,24 @@ class CorrectedLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         if not num_external_tokens:
             self._allocated_requests.append(request)
             self._record_external_loads([request])
+            self._skip_chunks_before_windows(request)
+
+    def _skip_chunks_before_windows(self, request: Any) -> None:
+        """A hit in vLLM's own cache has only its last window.
+
+        After a failed load, LMCache stores from the start, and skips only a chunk without any block.
+        """
+        for index, spec in self._window_specs.items():
+            tracker = self.request_trackers[request.request_id]
+            chunk_tokens = self.scheduler_adapter.lmcache_tokens_per_chunk
+            null_count = tracker.allocated_block_ids.get(index, []).count(NULL_BLOCK_ID)
+            # A hit ends with a chunk, so it reads at most a window of each.
+            unread_tokens = max(0, chunk_tokens - spec.sliding_window)
+            missing_tokens = null_count * spec.block_size - unread_tokens
+            tracker.num_stored_tokens = max(
+                tracker.num_stored_tokens,
+                math.ceil(missing_tokens / chunk_tokens) * chunk_tokens,
+            )
 
     def _record_external_loads(self, requests: list[Any]) -> None:
         """Record the loads of a `MultiConnector`'s other parts.
