@@ -35,4 +35,4 @@ server, and `test_a_deletion_covers_a_running_request_beside_a_later_one` in `te
 **Cost.** SGLang's scheduler hashes each page once more, and each store asks for a scope. With LMCache's own connector and after a deletion, LMCache stores no
 answers of the covered salts in the pool until its server restarts; a prompt that contains one stores it when it is computed.
 `KvfleetLMCacheConnector` makes two or more calls to its server for each request. `test_lmcache_separates_adapters_and_resets` in
-`tests/engines/test_vllm_variants.py` runs it with real servers.
+`tests/engines/test_vllm_lora.py` runs it with real servers.

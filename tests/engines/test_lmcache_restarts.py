@@ -39,8 +39,7 @@ from lmcache.v1.multiprocess.modules.management import ManagementModule
 from lmcache.v1.multiprocess.transfer_context import worker_transfer
 from lmcache.v1.multiprocess.transfer_context.inline import EngineDrivenContextInline
 from lmcache.v1.multiprocess.transport.zmq_impl.mq import MessageQueueClient
-from test_vllm_configuration import base_config, config  # noqa: F401
-from test_vllm_variants import (
+from small_engines import (
     CORE_SETS,
     FLAGS,
     PROMPT,
@@ -48,6 +47,7 @@ from test_vllm_variants import (
     start_lmcache_server,
     wait_for_hit,
 )
+from test_vllm_configuration import base_config, config  # noqa: F401
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 
 SHM_NAME = f"kvfleet-test-{os.getpid()}"

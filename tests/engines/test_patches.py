@@ -23,9 +23,9 @@ from kvfleet.vllm.windows import prevent_load_deadlocks
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from lmcache.v1.multiprocess import engine_context  # noqa: F401 (it marks an LMCache server)
 from patch_probe import find_patched_attributes
+from small_engines import CORE_SETS, create_model
 from test_sglang import create_backend
 from test_vllm_configuration import base_config, build_cache_config, config  # noqa: F401
-from test_vllm_variants import CORE_SETS, create_model
 from vllm.config import KVTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.v1.executor import Executor

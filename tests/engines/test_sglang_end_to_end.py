@@ -20,7 +20,7 @@ from harness import (
     start_process,
     wait_until,
 )
-from test_vllm_variants import create_model
+from small_engines import create_model
 
 PAGE_TOKENS = 64
 PAGE_COUNT = 5

@@ -30,8 +30,8 @@ from harness import (
     wait_until,
 )
 from hybrid_models import WINDOW_TOKENS, create_hybrid_model
+from small_engines import CLUSTER_FLAGS
 from test_vllm_cluster import find_decoding_worker
-from test_vllm_variants import CLUSTER_FLAGS
 
 FLAGS = [
     *("--max-model-len", 1100, "--max-num-batched-tokens", 192, "--max-num-seqs", 4),

@@ -32,7 +32,7 @@ from harness import (
     wait_until,
 )
 from kvfleet.vllm import frontend_adapters
-from test_vllm_variants import (
+from small_engines import (
     CLUSTER_FLAGS,
     CORE_SETS,
     FLAGS,

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from harness import Cluster, start_vllm_cluster, wait_until
 from slow_steps import SLOW_STEP_SECONDS, SLOW_TOKEN
-from test_vllm_variants import create_model
+from small_engines import create_model
 
 
 def is_admitted(

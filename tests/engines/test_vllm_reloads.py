@@ -20,7 +20,7 @@ from harness import (
     start_engines,
     wait_until,
 )
-from test_vllm_variants import (
+from small_engines import (
     CORE_SETS,
     FLAGS,
     HIDDEN_SIZE,

@@ -32,7 +32,7 @@ from harness import (
 )
 from safetensors.torch import load_file, save_file
 from slow_grammar import ENGINE_TIMEOUT_SECONDS, SLOW_PATTERN
-from test_vllm_variants import CLUSTER_FLAGS, PROMPT, create_model
+from small_engines import CLUSTER_FLAGS, PROMPT, create_model
 from tool_calls import WEATHER_TOOL, is_equal
 from transformers import AutoTokenizer
 

@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 from harness import BLOCK_TOKENS, Cluster, read_metric, start_vllm_cluster
 from slow_step import SLOW_SEED, TOKEN_INTERVAL_TARGET_MILLISECONDS
+from small_engines import CLUSTER_FLAGS, create_model
 from test_vllm_sidecar import get_role_engine, request_answer
-from test_vllm_variants import CLUSTER_FLAGS, create_model
 
 # With so few tokens, an earlier n-gram gives a draft for every step.
 ALLOWED_TOKENS = list(range(2000, 2004))

@@ -25,8 +25,8 @@ from kvfleet.vllm.fingerprint import identify_weights
 from kvfleet.vllm.reloads import observe_reloads
 from kvfleet.vllm.weights import get_weights_digest, observe_loads
 from safetensors.torch import load_file, save_file
+from small_engines import FLAGS, PROMPT, create_model
 from test_vllm_configuration import base_config, build_cache_config, config  # noqa: F401
-from test_vllm_variants import FLAGS, PROMPT, create_model
 from vllm import EngineArgs
 from vllm.config import KVTransferConfig, VllmConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole

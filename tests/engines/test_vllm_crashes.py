@@ -1,0 +1,72 @@
+"""Requests that crash their engines."""
+
+import os
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import openai
+import pytest
+from crashing_worker import DEVICE_FAULT_TOKEN, FATAL_TOKEN
+from harness import (
+    MODEL,
+    is_healthy,
+    start_vllm_cluster,
+    wait_until,
+)
+from small_engines import (
+    CLUSTER_FLAGS,
+    PROMPT,
+    create_model,
+)
+
+
+@pytest.fixture(scope="module", params=["prefill", "decode"])
+def crash_outcomes(
+    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
+) -> dict[int, tuple[str, int, int]]:
+    """Return each fatal token's error code, its crash count and the next answer's token count."""
+    role, directory = request.param, tmp_path_factory.mktemp("crash")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(Path(__file__).parent), prepend=os.pathsep)
+        with start_vllm_cluster(
+            directory,
+            *(f"--{role}", 4, *CLUSTER_FLAGS),
+            cache_blocks=4,
+            engine_flags=["--worker-cls", "crashing_worker.CrashingWorker"],
+            model=create_model(directory),
+        ) as cluster:
+            # The client keeps its default retries, which would crash further engines.
+            client = openai.OpenAI(base_url=f"{cluster.get_url()}/v1", api_key="unused")
+            engines, outcomes = cluster.read_manifest()["engines"], {}
+            for token in (FATAL_TOKEN, DEVICE_FAULT_TOKEN):
+                engines = [engine for engine in engines if is_healthy(engine["url"])]
+                # Only the decode engine gets the tokens after the last full block.
+                prompt = [token, *PROMPT] if role == "prefill" else [*PROMPT, token]
+                with pytest.raises(openai.APIStatusError) as failure:
+                    client.completions.create(model=MODEL, prompt=prompt)
+                answer = client.completions.create(
+                    model=MODEL, prompt=PROMPT, max_tokens=1
+                )
+                # The error can precede the end of the engine.
+                wait_until("an engine has crashed", partial(count_crashes, engines))
+                outcomes[token] = (
+                    failure.value.code,
+                    count_crashes(engines),
+                    answer.usage.completion_tokens,
+                )
+            return outcomes
+
+
+def count_crashes(engines: list[dict[str, Any]]) -> int:
+    return sum(not is_healthy(engine["url"]) for engine in engines)
+
+
+def test_a_request_stops_after_it_has_crashed_two_engines(crash_outcomes) -> None:
+    assert crash_outcomes[DEVICE_FAULT_TOKEN] == ("engine_failed", 2, 1)
+
+
+def test_a_request_that_raises_an_input_error_crashes_one_engine(
+    crash_outcomes,
+) -> None:
+    assert crash_outcomes[FATAL_TOKEN] == ("engine_failed", 1, 1)
