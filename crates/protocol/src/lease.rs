@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::{AttemptId, CacheLifetime, FinishReason, OutputLimits, Prompt, RequestId};
+use crate::{AttemptId, CacheLifetime, DeploymentId, FinishReason, OutputLimits, Prompt, RequestId};
 
 /// How long a worker continues to generate an answer whose gateway is lost.
 pub const LEASE_DURATION: Duration = Duration::from_secs(10);
@@ -143,9 +143,11 @@ pub enum LeaseMessage {
         round: u64,
         queries: Arc<[LeaseQuery]>,
     },
-    /// Moves the lease to the sender, under the new id `attempt`, if `fencing_token` exceeds its own.
+    /// Moves the lease to the sender, under the new id `attempt`, if `fencing_token` exceeds its own
+    /// and the worker runs `deployment`.
     Attach {
         attempt: AttemptId,
+        deployment: DeploymentId,
         stream: StreamKey,
         fencing_token: u32,
     },

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbortReason, AdmissionCredit, AnswerDeltas, AttemptId, DeletionMessage, DeploymentState,
+    AbortReason, AdmissionCredit, AnswerDeltas, AttemptId, DeletionMessage, DeploymentId, DeploymentState,
     DescriptionPart, FetchTrace, GatewayReport, HandoverMessage, LeaseMessage, LookupMessage,
     MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest, PoolOrder, RateUpdate, RejectionReason,
     Reservation, RoleAuthority, RoleProposal, SchedulerHeartbeat, TokenBatch, TrafficRules,
@@ -58,11 +58,12 @@ pub enum Message {
 
     // Gateway to worker.
     Reserve(Box<Reservation>),
-    /// The request is admitted: fetch and compute.
-    Start(AttemptId),
+    /// The request is admitted: fetch and compute. This and `Activate` name the deployment with which
+    /// it was admitted, and a worker of another one aborts the attempt.
+    Start(AttemptId, DeploymentId),
     /// To the decode worker: every prefill segment has finished, so the sequence may run as soon
     /// as the worker holds every block.
-    Activate(AttemptId),
+    Activate(AttemptId, DeploymentId),
     /// Frees all that the attempt holds. A prefill worker gets it at the first token, and keeps
     /// its blocks pinned for the handoff until then.
     Release(AttemptId),

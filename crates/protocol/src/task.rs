@@ -59,6 +59,8 @@ pub enum AbortReason {
     ObsoleteEpoch,
     /// The flex attempt has yielded its memory to other requests.
     Preempted,
+    /// The request was admitted with another deployment than the worker's.
+    WrongDeployment,
     /// The reservation was not started, the gateway went silent, or the deadline passed.
     #[serde(other)]
     Expired,

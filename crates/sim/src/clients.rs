@@ -12,7 +12,7 @@ use kvfleet_gateway::requests::{
 };
 use kvfleet_model::{extend_prompt, mix};
 use kvfleet_protocol::{
-    AttachCondition, BlockKey, CacheScope, FinishReason, LeaseTerms, NodeId, OutputLimits, Plan,
+    AttachCondition, BlockKey, CacheScope, DeploymentId, FinishReason, LeaseTerms, NodeId, OutputLimits, Plan,
     RequestId, Reservation, Role, StreamPosition, Timestamp, TokenBatch,
 };
 use rand::{Rng, SeedableRng};
@@ -86,6 +86,8 @@ struct Client {
     opened_at: Timestamp,
     /// The plan of the latest attempt.
     plan: Option<Arc<Plan>>,
+    /// That of the workers in `plan`.
+    reserved_deployment: DeploymentId,
     lease: Option<LeaseTerms>,
     /// The request that began the answer.
     first_id: RequestId,
@@ -417,7 +419,15 @@ impl Clients {
         }
     }
 
-    pub fn check_start(&mut self, id: RequestId) {
+    pub fn check_start(&mut self, id: RequestId, deployment: DeploymentId) {
+        // The workers abort such an attempt, so no answer would show the gateway's defect.
+        if self.request_ids[get_slot(id)] == Some(id)
+            && self.clients[get_slot(id)].reserved_deployment != deployment
+        {
+            self.violations.add_violation(ViolationKind::WrongToken, || {
+                format!("request {id} started on workers of another deployment than {deployment}")
+            });
+        }
         if self.streams.is_superseded(id) {
             let describe = || {
                 format!("request {id} started an attempt after another had attached to its answer")
@@ -477,6 +487,7 @@ impl Clients {
             let Client {
                 record,
                 plan,
+                reserved_deployment,
                 versions,
                 ..
             } = &mut self.clients[get_slot(id)];
@@ -497,6 +508,7 @@ impl Clients {
                 record.predicted_first_token_at = Some(call.get_start() + predicted_seconds);
             }
             *plan = Some(reservation.plan.clone());
+            *reserved_deployment = reservation.deployment;
         }
     }
 
@@ -614,6 +626,7 @@ impl Clients {
             limits: arrival.limits,
             is_scored,
             plan: None,
+            reserved_deployment: DeploymentId::default(),
             lease: None,
             first_id: RequestId(0),
             replayed_count: 0,

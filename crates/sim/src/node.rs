@@ -423,7 +423,7 @@ impl<E: PayloadMode> Shard<E> {
                     if let Some(clients) = &mut self.clients {
                         clients.record_plan(&reservation);
                     }
-                    let attempt = reservation.attempt;
+                    let (attempt, deployment) = (reservation.attempt, reservation.deployment);
                     self.execute_command(
                         node,
                         NetworkCommand::Send(peer, Message::Reserve(reservation)),
@@ -431,15 +431,15 @@ impl<E: PayloadMode> Shard<E> {
                     if self.setup.scenario.planted_bug == Some(PlantedBug::StartBeforeAdmission) {
                         self.execute_command(
                             node,
-                            NetworkCommand::Send(peer, Message::Start(attempt)),
+                            NetworkCommand::Send(peer, Message::Start(attempt, deployment)),
                         );
                     }
                 }
                 Output::Network(command) => {
-                    if let (NetworkCommand::Send(_, Message::Start(attempt)), Some(clients)) =
+                    if let (NetworkCommand::Send(_, Message::Start(attempt, deployment)), Some(clients)) =
                         (&command, &mut self.clients)
                     {
-                        clients.check_start(attempt.request);
+                        clients.check_start(attempt.request, *deployment);
                     }
                     self.execute_command(node, command);
                 }

@@ -133,7 +133,7 @@ impl AttemptSpans {
                     spans.enter_stage(Stage::Reserve, "reserve", [None]);
                 }
             }
-            &Message::Start(attempt) => {
+            &Message::Start(attempt, _) => {
                 let spans = self.find_attempt(attempt)?;
                 if let Some(plan) = spans.plan.take() {
                     let workers = plan
@@ -144,7 +144,7 @@ impl AttemptSpans {
                 }
                 return Some(Message::TraceFetches(attempt));
             }
-            &Message::Activate(attempt) => {
+            &Message::Activate(attempt, _) => {
                 (self.find_attempt(attempt)?).enter_stage(Stage::Handoff, "handoff", [Some(peer)])
             }
             _ => {}

@@ -1,6 +1,7 @@
 //! The deployments that schedulers list, and the choice of a request's version.
 //!
-//! Invariant: a request's version is fixed at its admission, so no answer mixes two.
+//! Invariant: a request's version is fixed at its admission, which clears `other_versions`. `Start`,
+//! `Activate` and `Attach` name that version, and workers check it, so no answer has tokens of another.
 
 use std::mem::swap;
 use std::sync::Arc;

@@ -41,8 +41,9 @@ impl<C> RequestManager<C> {
                     return self.finish_request(now, slot, event);
                 }
                 let decode_worker = request.attempt.participants[0].worker;
+                let message = Message::Activate(attempt, request.submission.deployment);
                 self.open_lease(now, slot, true);
-                self.send_to_worker(now, decode_worker, Message::Activate(attempt));
+                self.send_to_worker(now, decode_worker, message);
             }
         }
     }

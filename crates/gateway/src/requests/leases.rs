@@ -299,6 +299,7 @@ impl<C> RequestManager<C> {
         {
             let message = LeaseMessage::Attach {
                 attempt: request.attempt.id,
+                deployment: request.submission.deployment,
                 stream,
                 fencing_token,
             };

@@ -399,7 +399,7 @@ impl<C> RequestManager<C> {
             return;
         }
         let request = &mut self.requests[slot];
-        let attempt = request.attempt.id;
+        let (attempt, deployment) = (request.attempt.id, request.submission.deployment);
         let Some(placement) = &mut request.attempt.placement else {
             return;
         };
@@ -412,7 +412,7 @@ impl<C> RequestManager<C> {
             let participant = &mut self.requests[slot].attempt.participants[index];
             participant.is_pending = index > 0;
             let worker = participant.worker;
-            self.send_to_worker(now, worker, Message::Start(attempt));
+            self.send_to_worker(now, worker, Message::Start(attempt, deployment));
         }
         self.open_lease(now, slot, false);
         if let Some(placement) = &mut self.requests[slot].attempt.placement {

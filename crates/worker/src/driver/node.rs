@@ -295,7 +295,7 @@ impl<E: ProcessEngine> Node<E> {
             let Poll::Ready(event) = endpoint.poll_receive(context) else {
                 break;
             };
-            if let (Role::Decode, NetworkEvent::Received(_, Message::Start(attempt))) =
+            if let (Role::Decode, NetworkEvent::Received(_, Message::Start(attempt, _))) =
                 (core.worker.get_role(), &event)
             {
                 self.append_audit_line(attempt.request);

@@ -37,8 +37,14 @@ impl Requests {
             }
             LeaseMessage::Attach {
                 attempt,
+                deployment,
+                ..
+            } if deployment != self.settings.deployment => LeaseMessage::Attached(attempt, None),
+            LeaseMessage::Attach {
+                attempt,
                 stream,
                 fencing_token,
+                ..
             } => LeaseMessage::Attached(
                 attempt,
                 self.attach_gateway(context, gateway, attempt, stream, fencing_token),

@@ -127,9 +127,14 @@ impl Requests {
                 }
                 (self.gateways).send_message(now, gateway, Message::ReserveReply(attempt, result));
             }
-            Message::Start(attempt) | Message::Activate(attempt) => {
-                let is_activation = matches!(message, Message::Activate(_));
+            Message::Start(attempt, deployment) | Message::Activate(attempt, deployment) => {
+                let is_activation = matches!(message, Message::Activate(..));
                 match self.gateways.find_attempt(attempt) {
+                    Some(key) if deployment != self.settings.deployment => {
+                        tracing::error!(request_id = %attempt.request, %deployment, "a gateway started an attempt for another deployment");
+                        let end = AttemptEnd::Aborted(AbortReason::WrongDeployment);
+                        self.cancel_request(context, key, end);
+                    }
                     Some(RequestKey::Prefill(id)) => self.prefill.start_request(context, id),
                     Some(RequestKey::Decode(id)) => {
                         self.decode.start_request(context, id, is_activation);

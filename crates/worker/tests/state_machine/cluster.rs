@@ -73,6 +73,8 @@ pub struct Cluster {
     /// Of the workers that start from now on.
     pub speed_factor: f64,
     pub handover_message_count: usize,
+    /// What the gateway's `Start` and `Activate` name.
+    pub admitted_deployment: DeploymentId,
     model: RealBlocks,
     prefill_count: usize,
     requests: BTreeMap<AttemptId, (Request, Record)>,
@@ -86,6 +88,7 @@ impl Cluster {
     pub fn new(config: Config, prefill_count: usize, decode_count: usize) -> Self {
         let mut cluster = Self {
             model: RealBlocks::new(&config.model),
+            admitted_deployment: config.get_deployment().get_id(),
             config,
             now: Timestamp(1_000_000_000),
             nodes: Vec::new(),
@@ -590,6 +593,7 @@ impl Cluster {
     }
 
     fn handle_gateway_message(&mut self, message: Message) {
+        let deployment = self.admitted_deployment;
         match message {
             Message::ReserveReply(attempt, result) => {
                 let (request, record) = self.requests.get_mut(&attempt).unwrap();
@@ -600,7 +604,7 @@ impl Cluster {
                     self.cancel_attempt(attempt);
                 } else if record.accepted_count == workers.len() {
                     workers.into_iter().for_each(|worker| {
-                        self.send_message(GATEWAY, worker, Message::Start(attempt))
+                        self.send_message(GATEWAY, worker, Message::Start(attempt, deployment))
                     });
                 }
             }
@@ -613,7 +617,7 @@ impl Cluster {
                 record.finished_segment_count += 1;
                 if record.finished_segment_count == request.plan.prefill.len() {
                     let decode = to_index(request.plan.decode.worker);
-                    self.send_message(GATEWAY, decode, Message::Activate(attempt));
+                    self.send_message(GATEWAY, decode, Message::Activate(attempt, deployment));
                 }
             }
             Message::Tokens(batch) => {

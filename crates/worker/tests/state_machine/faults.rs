@@ -122,7 +122,7 @@ fn decode_never_runs_on_a_partial_handoff() {
         let mut cluster = Cluster::new(Config::default(), 1, 1);
         let attempt = cluster.submit_request(create_reader(0, &[], 1));
         cluster.run_for(milliseconds(300));
-        cluster.send_message(GATEWAY, 1, Message::Activate(attempt));
+        cluster.send_message(GATEWAY, 1, Message::Activate(attempt, Default::default()));
         if is_killed {
             cluster.restart_worker(0);
         } else {

@@ -3,7 +3,7 @@
 use super::*;
 
 fn is_start(message: &Message) -> bool {
-    matches!(message, Message::Start(_))
+    matches!(message, Message::Start(..))
 }
 
 #[test]

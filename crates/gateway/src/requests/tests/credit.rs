@@ -35,7 +35,7 @@ fn a_late_plan_serves_a_request_that_was_admitted_on_credit() {
     harness.advance_milliseconds(90);
     assert_eq!(harness.events, [Observed::Admitted]);
     harness.accept_attempt(get_attempt(1), 0);
-    let started = harness.find_recipients(|message| matches!(message, Message::Start(_)));
+    let started = harness.find_recipients(|message| matches!(message, Message::Start(..)));
     assert_eq!(started, [get_decode(0), get_prefill(0)]);
     assert_eq!(harness.events, [Observed::Admitted]);
 }

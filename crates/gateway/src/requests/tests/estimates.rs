@@ -27,7 +27,7 @@ fn an_estimate_stays_booked_and_is_renewed_before_its_reservations_expire() {
         assert_eq!((request.prompt_tokens, request.is_credited), (9000, true));
         harness.accept_attempt(request.attempt, 0);
         assert_eq!(
-            harness.find_recipients(|message| matches!(message, Message::Start(_))),
+            harness.find_recipients(|message| matches!(message, Message::Start(..))),
             []
         );
     }
@@ -42,7 +42,7 @@ fn a_prompt_replaces_an_estimate_that_is_moving_from_a_lost_worker() {
     harness.accept_attempt(get_attempt(3), 1);
     for expected in [
         Message::Release(get_attempt(2)),
-        Message::Start(get_attempt(3)),
+        Message::Start(get_attempt(3), Default::default()),
     ] {
         assert_eq!(
             harness

@@ -62,7 +62,7 @@ fn count_started_requests_with_varying_delays(
                     replies.push((due_at, peer, rank, request.attempt))
                 }
                 Message::Reserve(request) => replies.push((due_at, peer, rank, request.attempt)),
-                Message::Start(attempt) if [get_decode(0), get_decode(1)].contains(&peer) => {
+                Message::Start(attempt, _) if [get_decode(0), get_decode(1)].contains(&peer) => {
                     started_count += usize::from(attempt.request.0 >= 200);
                     harness.manager.cancel(harness.now, attempt.request);
                 }
