@@ -6,7 +6,7 @@ use kvfleet_bench::{ModelShare, RolloutPeriod};
 use rand::Rng;
 
 use super::{FAULT_PHASE, pick};
-use crate::Scenario;
+use crate::{FaultKind, FaultLevel, FaultTarget, FaultTrigger, Scenario, ScriptedFault};
 
 /// Adds a rollout, a second deployment or both.
 pub(super) fn add_deployments(random: &mut impl Rng, scenario: &mut Scenario) {
@@ -45,4 +45,28 @@ pub(super) fn add_deployments(random: &mut impl Rng, scenario: &mut Scenario) {
         options.rollback = has_rollback.then(|| random.random_range((start + end) / 2..end));
         options.rollout_downtime = Some(Duration::from_millis(pick(random, &[10, 500, 2000])));
     }
+    if random.random_ratio(1, 3) {
+        add_late_reservations(scenario);
+    }
+}
+
+/// Imitates starved cores. Old reports cause rejections, and short stalls make the next reservation
+/// outlast the refusal cutoff, at which a request's version is fixed.
+fn add_late_reservations(scenario: &mut Scenario) {
+    scenario.network.report_delay = Duration::from_millis(300);
+    let length = Duration::from_millis(20);
+    let fault = ScriptedFault {
+        trigger: FaultTrigger::Time(Duration::ZERO),
+        kind: FaultKind::Stalls,
+        level: FaultLevel::Stalls {
+            length,
+            period: 2 * length,
+        },
+        target: FaultTarget::Nodes {
+            names: vec!["workers".to_owned()],
+            peers: Vec::new(),
+        },
+        duration: FAULT_PHASE,
+    };
+    scenario.faults.insert(0, fault);
 }
