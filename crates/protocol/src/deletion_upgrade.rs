@@ -14,20 +14,14 @@ impl BlockOwner {
 }
 
 impl DeletionLog {
-    /// Returns the owner for blocks that were stored with `owner`, and may be values of any salt.
+    /// Returns the owner for blocks that a release up to 0.3.0 stored with `owner`, and may be values of any salt.
     ///
-    /// `has_values` says that their size is not the model's, and `is_released` that a release up to
-    /// 0.3.0 wrote them.
-    pub fn convert_released_owner(
-        &self,
-        owner: BlockOwner,
-        has_values: bool,
-        is_released: bool,
-    ) -> BlockOwner {
+    /// `has_values` says that their size is not the model's.
+    pub fn convert_released_owner(&self, owner: BlockOwner, has_values: bool) -> BlockOwner {
         let ambiguous = owner.with_salt(CacheScope::AMBIGUOUS_SALT);
         match owner.scope.salt {
             0 | CacheScope::UNKNOWN_SALT | CacheScope::AMBIGUOUS_SALT
-                if is_released && self.may_have_deleted_salt(owner.scope.tenant) =>
+                if self.may_have_deleted_salt(owner.scope.tenant) =>
             {
                 // The log covers any other epoch than its own. Unlike the stored epoch, this one
                 // does not match again once the record is truncated.

@@ -112,10 +112,11 @@ pub(crate) struct RecoveredExtent {
 impl RecoveredExtent {
     /// Applies [`DeletionLog::convert_released_owner`] if release 0.3.0 may have written the extent.
     fn convert_released_owner(&mut self, log: &DeletionLog, block_bytes: u64) {
-        let has_values = (self.runs.iter()).any(|run| u64::from(run.slot_bytes) != block_bytes);
-        if has_values || self.is_released {
-            self.owner = (self.owner)
-                .map(|owner| log.convert_released_owner(owner, has_values, self.is_released));
+        // Later releases give every value a salt. Their slots of another size with salt 0 are another
+        // deployment's blocks.
+        if self.is_released {
+            let has_values = (self.runs.iter()).any(|run| u64::from(run.slot_bytes) != block_bytes);
+            self.owner = (self.owner).map(|owner| log.convert_released_owner(owner, has_values));
         }
     }
 }

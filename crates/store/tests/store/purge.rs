@@ -60,9 +60,9 @@ fn values_without_a_recorded_salt_are_covered_by_any_salt() {
     let mut log = DeletionLog::default();
     delete_scope(&mut tiers, &mut log, CacheScope::new("a", None));
     let request_chain = write_scope(&mut tiers, &log, CacheScope::new("a", None), 1);
-    let [unrecorded_chain, unsalted_chain] = [0, NO_POOL_SALT].map(|salt| {
+    let [unrecorded_chain, unsalted_chain] = [CacheScope::UNKNOWN_SALT, NO_POOL_SALT].map(|salt| {
         let chain = extend_chain(&[], 2 + salt, 1);
-        tiers.owner.scope.salt = salt;
+        tiers.owner = log.get_owner(tiers.owner.with_salt(salt).scope);
         tiers.write_values(&chain, &[create_block(chain[0], 5000)]);
         chain
     });

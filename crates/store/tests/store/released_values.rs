@@ -87,6 +87,21 @@ fn a_salts_deletion_covers_model_sized_blocks_until_a_request_uses_them() {
 }
 
 #[test]
+fn a_salts_deletion_spares_the_unsalted_blocks_of_another_deployment_after_a_restart() {
+    let (directory, mut log) = (tempdir().unwrap(), DeletionLog::default());
+    let (mut tiers, chain) = (open_tiers(directory.path()), extend_chain(&[], 2, 1));
+    write_scope(&mut tiers, &log, CacheScope::new("a", None), 1);
+    tiers.write_values(&chain, &[create_block(chain[0], 5000)]);
+    tiers.purge();
+    drop(tiers);
+    for (salt, expected) in [(Some("x"), true), (None, false)] {
+        log.append(1, CacheScope::new("a", salt));
+        send_log(&mut open_tiers(directory.path()), &log, 1);
+        assert_eq!(is_on_disk(directory.path(), &chain), expected);
+    }
+}
+
+#[test]
 fn an_upgrade_applies_the_records_that_the_old_worker_has_saved() {
     for (is_truncated, expected) in [(false, [false, false, true]), (true, [false; 3])] {
         let (directory, mut log) = (tempdir().unwrap(), DeletionLog::default());
