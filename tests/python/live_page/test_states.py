@@ -188,3 +188,19 @@ def test_refused_deletions_and_a_lost_log_are_shown(start_cluster, page):
     save_screenshot(page, "lost-log")
     assert cluster.run_command("confirm-roster").returncode == 0
     expect(problems).not_to_contain_text("deletion", ignore_case=True)
+
+
+def test_the_table_of_deployments_compares_a_canary(start_cluster, page):
+    cluster = start_cluster("--prefill=2", "--decode=2", "--models=m@v1:1,m@v2:1")
+    page.goto(cluster.get_page_url())
+    assert cluster.run_command("traffic", "m@v2", "--share=25%").returncode == 0
+    for label, shares in [("m@v1", ["75.0%", "–"]), ("m@v2", ["25.0%", "25.0%"])]:
+        cells = find_row(page, "deployments", label).locator("td")
+        for index, text in enumerate([label, "1+1", *shares]):
+            expect(cells.nth(index)).to_have_text(text)
+        tokens = count()
+        with repeat_in_background(
+            lambda tokens=tokens: cluster.send_prompt([next(tokens)], model="m"), 0.05
+        ):
+            expect(cells.nth(7)).to_contain_text("ms")
+    save_screenshot(page, "deployments")
