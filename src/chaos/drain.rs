@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use kvfleet_config::Config;
-use kvfleet_protocol::{GatewayState, Role};
+use kvfleet_protocol::{GatewayState, Role, WorkerState};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::pins::check_pin_violations;
@@ -18,7 +18,8 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_OPEN_REQUEST_TIME: Duration = Duration::from_secs(300);
 
 /// Waits for the exit of `node`, which has just got SIGTERM. Fails if the exit is overdue or its
-/// status is not 0. A gateway's time starts when it has no open request.
+/// status is not 0. A gateway's time starts when it has no open request, and so does a worker's
+/// among several deployments, where it may have to finish its answers.
 pub async fn wait_for_drain(
     cluster: &RefCell<&mut LocalCluster>,
     node: usize,
@@ -26,6 +27,7 @@ pub async fn wait_for_drain(
 ) -> anyhow::Result<()> {
     let process = cluster.borrow().get_manifest().processes[node].clone();
     let client = cluster.borrow().admin_client.clone();
+    let has_several_deployments = cluster.borrow().has_several_deployments();
     let exit_timeout = EXIT_TIMEOUT
         + match process.role {
             Role::Scheduler => Duration::ZERO,
@@ -46,13 +48,28 @@ pub async fn wait_for_drain(
                 started_at.elapsed()
             ),
         }
-        if process.role == Role::Gateway && started_at.elapsed() < MAX_OPEN_REQUEST_TIME {
-            let get_state = client.get_json::<GatewayState>(&process.admin_url, "/state");
-            if let Ok(Ok(state)) = timeout(POLL_INTERVAL, get_state).await
-                && state.open_request_count > 0
-            {
-                last_busy_at = Instant::now();
-            }
+        let url = &process.admin_url;
+        let count_requests = async {
+            anyhow::Ok(match process.role {
+                Role::Gateway => {
+                    client
+                        .get_json::<GatewayState>(url, "/state")
+                        .await?
+                        .open_request_count
+                }
+                role if role.is_worker() && has_several_deployments => {
+                    client
+                        .get_json::<WorkerState>(url, "/state")
+                        .await?
+                        .reservation_count
+                }
+                _ => 0,
+            })
+        };
+        if started_at.elapsed() < MAX_OPEN_REQUEST_TIME
+            && let Ok(Ok(1..)) = timeout(POLL_INTERVAL, count_requests).await
+        {
+            last_busy_at = Instant::now();
         }
         if process.role.is_worker() {
             check_pin_violations(&client, &process.admin_url).await?;

@@ -116,6 +116,7 @@ pub struct Layout {
     pub advertised_addresses: Vec<SocketAddr>,
     /// The first model of each worker.
     pub worker_models: Vec<ModelConfig>,
+    pub has_several_deployments: bool,
     _reservations: AddressReservations,
 }
 
@@ -300,6 +301,7 @@ pub fn build_layout(
         manifest,
         advertised_addresses,
         worker_models,
+        has_several_deployments: deployments.rollout.is_some() || deployments.models.len() > 1,
         _reservations: reservations,
     })
 }

@@ -80,6 +80,10 @@ impl Rollout {
 }
 
 impl LocalCluster {
+    pub fn has_several_deployments(&self) -> bool {
+        self.layout.has_several_deployments
+    }
+
     /// Returns an index in the manifest's processes.
     pub fn find_replaced_node(&self, replacement: Replacement) -> usize {
         self.args.get_topology().get_workers().start + replacement.worker_index

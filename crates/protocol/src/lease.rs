@@ -7,7 +7,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::{AttemptId, CacheLifetime, DeploymentId, FinishReason, OutputLimits, Prompt, RequestId};
+use crate::{
+    AttemptId, CacheLifetime, DeploymentId, FinishReason, OutputLimits, Prompt, RequestId,
+};
 
 /// How long a worker continues to generate an answer whose gateway is lost.
 pub const LEASE_DURATION: Duration = Duration::from_secs(10);

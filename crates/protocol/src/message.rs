@@ -6,11 +6,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbortReason, AdmissionCredit, AnswerDeltas, AttemptId, DeletionMessage, DeploymentId, DeploymentState,
-    DescriptionPart, FetchTrace, GatewayReport, HandoverMessage, LeaseMessage, LookupMessage,
-    MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest, PoolOrder, RateUpdate, RejectionReason,
-    Reservation, RoleAuthority, RoleProposal, SchedulerHeartbeat, TokenBatch, TrafficRules,
-    TrafficSummary, WorkerReport,
+    AbortReason, AdmissionCredit, AnswerDeltas, AttemptId, DeletionMessage, DeploymentId,
+    DeploymentState, DescriptionPart, FetchTrace, GatewayReport, HandoverMessage, LeaseMessage,
+    LookupMessage, MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest, PoolOrder, RateUpdate,
+    RejectionReason, Reservation, RoleAuthority, RoleProposal, SchedulerHeartbeat, TokenBatch,
+    TrafficRules, TrafficSummary, WorkerReport,
 };
 
 /// The blocks of a snapshot that the first report of a stream carries.
@@ -115,8 +115,8 @@ pub enum Message {
         /// The scheduler's gateways, each of which dials the worker.
         gateway_count: usize,
         authority: RoleAuthority,
-        /// The worker's deployment takes no requests, and another version of its model does.
-        is_superseded: bool,
+        /// A drain that has requests lasts at least this long, because a rollout leaves them no other worker.
+        min_drain_timeout: Duration,
     },
     /// The prompt bytes that the scheduler was offered since its last ping, for each active worker.
     /// Sent only with a wear budget, which follows them.

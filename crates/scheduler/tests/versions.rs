@@ -100,6 +100,36 @@ impl Fleet {
         Some(version)
     }
 
+    /// Stops the old version's last prefill and decode worker, until the scheduler has removed them.
+    fn remove_last_pair(&mut self, pair_count: u16) {
+        let port = get_first_port(OLD) + 2 * (pair_count - 1);
+        self.harness.disconnect(port);
+        self.harness.disconnect(port + 1);
+        let timeout = self.harness.config.scheduler.worker_removal_timeout;
+        self.harness.advance_time(timeout + Duration::from_secs(1));
+    }
+
+    /// Books the prefill of `block_count` blocks on the old version.
+    fn load_old_version(&mut self, block_count: usize) {
+        let mut request = self
+            .harness
+            .create_request(&create_chain(OLD, &[(99, block_count)]));
+        Arc::make_mut(&mut request).deployment = self.ids[OLD];
+        self.harness.plan_request(request).unwrap();
+    }
+
+    fn get_min_drain_seconds(&mut self, version: usize) -> u64 {
+        self.harness.advance_time(Duration::from_secs(2));
+        let messages = self.harness.get_messages_to(get_first_port(version) + 1);
+        let timeouts = messages.filter_map(|message| match message {
+            Message::FleetSize {
+                min_drain_timeout, ..
+            } => Some(min_drain_timeout.as_secs()),
+            _ => None,
+        });
+        timeouts.last().unwrap()
+    }
+
     /// Returns how many of 200 new sessions that start with `prefix` get the new version.
     fn count_new_sessions(&mut self, prefix: &[(u64, usize)]) -> usize {
         (1000..1200)
@@ -123,6 +153,47 @@ fn new_sessions_follow_the_capacities_unless_a_share_is_fixed() {
     ] {
         fleet.set_share(NEW, share);
         assert_eq!(fleet.count_new_sessions(&[]), expected, "{share:?}");
+    }
+}
+
+#[test]
+fn a_busy_shrinking_version_gets_no_new_sessions_until_its_rollout_pauses() {
+    let mut fleet = Fleet::new([2, 1]);
+    fleet.remove_last_pair(2);
+    assert_eq!(fleet.count_new_sessions(&[]), 100);
+    fleet.load_old_version(20);
+    assert_eq!(fleet.count_new_sessions(&[]), 200);
+    fleet.harness.advance_time(Duration::from_secs(300));
+    fleet.load_old_version(20);
+    assert!(fleet.count_new_sessions(&[]) <= 100);
+}
+
+#[test]
+fn a_session_leaves_a_crowded_version_only_if_that_shrinks() {
+    for (is_shrinking, block_count, expected) in
+        [(false, 250, OLD), (true, 20, OLD), (true, 250, NEW)]
+    {
+        let mut fleet = Fleet::new([1 + u16::from(is_shrinking), 1]);
+        if is_shrinking {
+            fleet.remove_last_pair(2);
+        }
+        fleet.store_blocks(OLD, &[(1, 20)]);
+        fleet.load_old_version(block_count);
+        assert_eq!(fleet.select_version(&[(1, 21)], None), Some(expected));
+    }
+}
+
+#[test]
+fn the_last_workers_of_a_replaced_version_keep_their_answers_in_a_drain() {
+    let mut fleet = Fleet::new([2, 1]);
+    assert_eq!(fleet.get_min_drain_seconds(OLD), 0);
+    for (port, expected) in [(2, 60), (0, 3600)] {
+        fleet
+            .harness
+            .get_worker_mut(get_first_port(OLD) + port)
+            .is_draining = true;
+        assert_eq!(fleet.get_min_drain_seconds(OLD), expected);
+        assert_eq!(fleet.get_min_drain_seconds(NEW), 0);
     }
 }
 

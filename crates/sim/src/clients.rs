@@ -12,8 +12,8 @@ use kvfleet_gateway::requests::{
 };
 use kvfleet_model::{extend_prompt, mix};
 use kvfleet_protocol::{
-    AttachCondition, BlockKey, CacheScope, DeploymentId, FinishReason, LeaseTerms, NodeId, OutputLimits, Plan,
-    RequestId, Reservation, Role, StreamPosition, Timestamp, TokenBatch,
+    AttachCondition, BlockKey, CacheScope, DeploymentId, FinishReason, LeaseTerms, NodeId,
+    OutputLimits, Plan, RequestId, Reservation, Role, StreamPosition, Timestamp, TokenBatch,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -424,9 +424,12 @@ impl Clients {
         if self.request_ids[get_slot(id)] == Some(id)
             && self.clients[get_slot(id)].reserved_deployment != deployment
         {
-            self.violations.add_violation(ViolationKind::WrongToken, || {
-                format!("request {id} started on workers of another deployment than {deployment}")
-            });
+            self.violations
+                .add_violation(ViolationKind::WrongToken, || {
+                    format!(
+                        "request {id} started on workers of another deployment than {deployment}"
+                    )
+                });
         }
         if self.streams.is_superseded(id) {
             let describe = || {

@@ -26,6 +26,7 @@ const CLIENT_TIMEOUT: Duration = Duration::from_secs(1);
 const CONNECTION_TIMEOUT: Duration = Duration::from_millis(2500);
 /// How long a worker of `--restarts-per-minute` is down.
 const RESTART_DOWNTIME: Duration = Duration::from_secs(2);
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the virtual time that a run waits for its last fault to end.
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(3600);
 /// The share of a disk's slots that one fault damages.
@@ -50,6 +51,8 @@ pub(crate) struct FaultState<P> {
     nodes: Vec<NodeIndex>,
     peers: Vec<NodeIndex>,
     is_healed: bool,
+    /// It lasts beyond its duration while its worker drains.
+    waits_for_exit: bool,
     /// The disks of `nodes` as they were at an earlier time.
     old_disks: Vec<Drives<P>>,
 }
@@ -116,6 +119,8 @@ impl<E: PayloadMode> Simulation<E> {
                 duration: step.downtime,
             };
             self.schedule_fault(script, vec![node], Vec::new());
+            let fault = self.faults.last_mut().expect("a fault was just added");
+            fault.waits_for_exit = !self.setup.scenario.kills_replaced_workers;
         }
         let workers = topology.get_workers();
         let restarts_per_second =
@@ -177,6 +182,7 @@ impl<E: PayloadMode> Simulation<E> {
             nodes,
             peers,
             is_healed: false,
+            waits_for_exit: false,
             old_disks: Vec::new(),
         });
     }
@@ -220,6 +226,16 @@ impl<E: PayloadMode> Simulation<E> {
                     .into_iter()
                     .for_each(|node| self.heal_running_node(node, FaultKind::Pause));
                 self.unblock_traffic();
+            }
+            FaultStage::End
+                if self.faults[index].waits_for_exit
+                    && (self.get_node(nodes[0]).get_worker())
+                        .is_some_and(|worker| worker.is_draining()) =>
+            {
+                self.schedule_event(
+                    self.now + EXIT_POLL_INTERVAL,
+                    GlobalEvent::Fault(index, stage),
+                );
             }
             FaultStage::End => self.heal_fault(index),
         }

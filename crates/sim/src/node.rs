@@ -436,8 +436,10 @@ impl<E: PayloadMode> Shard<E> {
                     }
                 }
                 Output::Network(command) => {
-                    if let (NetworkCommand::Send(_, Message::Start(attempt, deployment)), Some(clients)) =
-                        (&command, &mut self.clients)
+                    if let (
+                        NetworkCommand::Send(_, Message::Start(attempt, deployment)),
+                        Some(clients),
+                    ) = (&command, &mut self.clients)
                     {
                         clients.check_start(attempt.request, *deployment);
                     }

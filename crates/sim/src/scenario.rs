@@ -27,6 +27,8 @@ pub struct Scenario {
     /// The shares of new sessions that an operator has set, by label.
     pub fixed_shares: Vec<(String, f64)>,
     pub faults: Vec<ScriptedFault>,
+    /// A replaced worker is killed after its downtime. Otherwise its restart waits for its drain.
+    pub kills_replaced_workers: bool,
     /// The share of the workers that are killed and restarted in each minute.
     pub restart_share_per_minute: f64,
     /// No such restart begins after this time.
@@ -111,6 +113,7 @@ impl Scenario {
             session_shares: Vec::new(),
             fixed_shares: Vec::new(),
             faults: Vec::new(),
+            kills_replaced_workers: false,
             restart_share_per_minute: 0.0,
             restarts_end: Duration::MAX,
             has_real_payloads: false,

@@ -20,11 +20,11 @@ fn a_rollout_fails_no_request_and_moves_no_session_twice() {
     (scenario.workload.load, scenario.has_real_payloads) = (0.4, false);
     scenario.config.worker.stream_interval = std::time::Duration::from_millis(100);
     scenario.workload.deployments.rollout = "10s:290s".parse().ok();
+    scenario.workload.deployments.even_rollout = true;
     let report = run_scenario(&scenario);
     report.require_no_violations().unwrap();
     let figures = &report.figures;
-    // A quarter of this fleet is down at a time, so it refuses some requests.
-    assert!(report.total.good_share >= 0.95, "{:?}", report.total);
+    assert!(report.total.good_share >= 0.99, "{:?}", report.total);
     assert_eq!(report.total.counts.get_failed_count(), 0);
     assert!(figures["session_moves"] > 0.0, "{figures:?}");
     assert_eq!(figures["repeated_session_moves"], 0.0);

@@ -12,8 +12,6 @@ use crate::engine::EngineLoad;
 const MIN_DRAIN_TIME: Duration = Duration::from_millis(100);
 /// After a drain has returned its requests, other workers get this long to finish their fetches.
 const FINAL_FETCH_TIMEOUT: Duration = Duration::from_millis(500);
-/// The answers of a superseded version cannot move, so its last workers drain for at least this long.
-const SUPERSEDED_DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 /// Work may take this many times its expected time, plus `worker.engine_timeout`, before the
 /// engine counts as hung.
 const ENGINE_SLOWDOWN_LIMIT: u32 = 4;
@@ -42,8 +40,8 @@ pub(crate) struct Lifecycle {
     drain_timeout: Duration,
     engine_timeout: Duration,
     drain: DrainState,
-    /// As of a scheduler's last ping.
-    pub has_superseded_answers: bool,
+    /// As of a scheduler's last ping. Zero for a worker without requests.
+    pub min_drain_timeout: Duration,
     is_engine_available: bool,
     engine_progress: EngineProgress,
     /// When the engine last showed progress or had no work.
@@ -56,7 +54,7 @@ impl Lifecycle {
             drain_timeout: config.worker.drain_timeout,
             engine_timeout: config.worker.engine_timeout,
             drain: DrainState::Serving,
-            has_superseded_answers: false,
+            min_drain_timeout: Duration::ZERO,
             is_engine_available: true,
             engine_progress: EngineProgress::Load(EngineLoad::default()),
             engine_progress_at: now,
@@ -65,6 +63,10 @@ impl Lifecycle {
 
     pub fn is_accepting(&self) -> bool {
         self.drain == DrainState::Serving && self.is_engine_available
+    }
+
+    pub fn is_draining(&self) -> bool {
+        matches!(self.drain, DrainState::Draining { .. })
     }
 
     /// Returns false during a drain, in which the engine may be stopped on purpose.
@@ -91,8 +93,7 @@ impl Lifecycle {
     }
 
     fn get_drain_timeout(&self) -> Duration {
-        self.drain_timeout
-            .max(SUPERSEDED_DRAIN_TIMEOUT * u32::from(self.has_superseded_answers))
+        self.drain_timeout.max(self.min_drain_timeout)
     }
 
     /// Returns whether the remaining requests must move to other workers.

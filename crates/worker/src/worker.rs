@@ -170,6 +170,10 @@ impl<E: Engine> Worker<E> {
         });
     }
 
+    pub fn is_draining(&self) -> bool {
+        self.lifecycle.is_draining()
+    }
+
     pub fn handle_fetch_reply(
         &mut self,
         now: Timestamp,
@@ -521,11 +525,12 @@ impl<E: Engine> Worker<E> {
         if let Message::FleetSize {
             gateway_count,
             authority,
-            is_superseded,
+            min_drain_timeout,
             ..
         } = message
         {
-            self.lifecycle.has_superseded_answers = is_superseded && self.requests.has_attempts();
+            self.lifecycle.min_drain_timeout =
+                min_drain_timeout * u32::from(self.requests.has_attempts());
             self.startup.record_gateway_count(now, gateway_count);
             self.role.set_scheduler_authority(scheduler, authority);
         }

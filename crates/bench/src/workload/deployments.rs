@@ -14,6 +14,11 @@ use super::options::{parse_positive, scale_time};
 use super::{FleetSize, MAX_RUN_DURATION, ScheduledRequest};
 
 const DEFAULT_DOWNTIME: Duration = Duration::from_secs(60);
+/// The share of the prefill workers that a rollout replaces at twice the rate of the decode workers. The
+/// new version can then take all new sessions early, and most old ones end before their workers leave.
+const LEADING_PREFILL_SHARE: f64 = 0.8;
+/// The higher rate is limited so that it keeps at most this share of the prefill workers down.
+const MAX_DOWN_SHARE: f64 = 0.1;
 
 /// A deployment and its share of the workers, written `NAME[@VERSION]:SHARE[:BLOCK_TOKENS]`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -96,17 +101,19 @@ pub struct DeploymentOptions {
         value_delimiter = ','
     )]
     pub models: Vec<ModelShare>,
-    /// Replace every worker with one of a new version, at even intervals
+    /// Replace every worker with one of a new version. Most prefill workers go ahead of the decode workers
     #[arg(long, value_name = "START:DURATION")]
     pub rollout: Option<RolloutPeriod>,
-    /// Replace prefill workers ahead of decode workers, and slow down toward the end
+    // It shows what an orchestrator without pacing does. It is off because it refuses requests above
+    // load 0.8 with fixed roles (journal/rollouts.md).
+    /// Replace both roles at the same rate, one worker at a time
     #[arg(long, requires = "rollout")]
     #[serde(default)]
-    pub taper_rollout: bool,
+    pub even_rollout: bool,
     /// From this time on, prefer the old version, and restore its workers at the same intervals
     #[arg(long, value_name = "TIME", requires = "rollout", value_parser = parse_run_time)]
     pub rollback: Option<Duration>,
-    /// The time from a replaced worker's SIGTERM to its restart [default: 60s, or 6s in a short run]
+    /// The time from a replaced worker's SIGTERM to its restart, if it has drained by then [default: 60s, or 6s in a short run]
     #[arg(long, value_name = "TIME", requires = "rollout", value_parser = parse_run_time)]
     pub rollout_downtime: Option<Duration>,
 }
@@ -213,41 +220,44 @@ impl DeploymentOptions {
         (self.rollout_downtime).unwrap_or(scale_time(DEFAULT_DOWNTIME, is_short_run))
     }
 
-    /// Returns the replacements in time order. Both roles advance at the same rate. Their last workers
-    /// stop together, since neither can serve alone, and restart at the end of the period.
+    /// Returns the replacements in time order. The last workers of both roles stop together, since
+    /// neither can serve alone, and restart at the end of the period.
     /// A rollback undoes the replacements from the first one on.
     pub fn plan_replacements(&self, fleet: FleetSize, is_short_run: bool) -> Vec<Replacement> {
         let Some(RolloutPeriod { start, duration }) = self.rollout else {
             return Vec::new();
         };
+        let downtime = self.get_downtime(is_short_run);
+        let period = duration.saturating_sub(downtime);
         let list_progress = |count: u32| {
             (0..count).map(move |index| {
                 1.0 - f64::from(count - 1 - index) / f64::from((count - 1).max(1))
             })
         };
-        // A taper lets the old version's sessions end on it, so a fleet at load 0.9 refuses none. It is off
-        // by default because Kubernetes replaces workers evenly. Use it above load 0.8 (journal/rollouts.md).
-        let taper = |progress: f64, delayed_share: f64, exponent| {
-            let share = f64::from(self.taper_rollout) * delayed_share;
-            (1.0 - share) * progress + share * progress.powi(exponent)
+        // An elastic fleet gives each version the roles that it needs.
+        let is_even = self.even_rollout || fleet.is_elastic;
+        let time_scale = match is_even {
+            true => 1.0,
+            false => (downtime.div_duration_f64(period) / MAX_DOWN_SHARE).clamp(0.5, 1.0),
         };
-        let worker_indices = (list_progress(fleet.prefill_workers)
-            .map(|progress| taper(progress, 0.25, 12))
-            .chain(list_progress(fleet.decode_workers)))
-        .enumerate()
-        .sorted_by(|left, right| left.1.total_cmp(&right.1))
-        .map(|(worker_index, _)| worker_index);
-        let downtime = self.get_downtime(is_short_run);
+        let advance_prefill = |progress: f64| {
+            let lead = (progress / LEADING_PREFILL_SHARE)
+                .min((1.0 - progress) / (1.0 - LEADING_PREFILL_SHARE));
+            progress - lead * LEADING_PREFILL_SHARE * (1.0 - time_scale)
+        };
+        let order = (list_progress(fleet.prefill_workers).map(advance_prefill))
+            .chain(list_progress(fleet.decode_workers))
+            .enumerate()
+            .sorted_by(|left, right| left.1.total_cmp(&right.1));
         let last_position = fleet.get_worker_count() - 2;
-        let interval = duration.saturating_sub(downtime) / last_position.max(1);
-        let mut replacements: Vec<_> = (worker_indices.zip(0..))
-            .map(|(worker_index, position)| Replacement {
+        let interval = period / last_position.max(1);
+        let mut replacements: Vec<_> = (order.zip(0..))
+            .map(|((worker_index, progress), position)| Replacement {
                 at: start
-                    + (interval * last_position).mul_f64(taper(
-                        f64::from(last_position.min(position)) / f64::from(last_position.max(1)),
-                        0.3,
-                        6,
-                    )),
+                    + match is_even {
+                        true => interval * last_position.min(position),
+                        false => period.mul_f64(progress.max(0.0)),
+                    },
                 downtime,
                 worker_index,
                 is_upgrade: true,
@@ -256,7 +266,7 @@ impl DeploymentOptions {
             .collect();
         if let Some(rollback) = self.rollback {
             // A worker runs for at least its downtime between its two replacements.
-            let delay = (interval * replacements.len() as u32)
+            let delay = (interval * replacements.len() as u32 * u32::from(is_even))
                 .max(rollback.saturating_sub(start))
                 .max(2 * downtime);
             let upgrades = replacements.clone();
@@ -301,11 +311,42 @@ mod tests {
     }
 
     #[test]
-    fn a_rollout_interleaves_the_roles_and_a_rollback_restores_the_replaced_workers() {
+    fn prefill_workers_lead_unless_too_many_would_be_down() {
+        let count_by_half_time = |period: &str| {
+            let options = DeploymentOptions {
+                rollout: period.parse().ok(),
+                ..DeploymentOptions::default()
+            };
+            let fleet = FleetSize {
+                prefill_workers: 40,
+                decode_workers: 60,
+                ..FLEET
+            };
+            let (steps, duration) = (
+                options.plan_replacements(fleet, false),
+                options.rollout.unwrap().duration,
+            );
+            assert!(steps.is_sorted_by_key(|step| step.at));
+            assert_eq!(
+                [98, 99].map(|index| steps[index].at + DEFAULT_DOWNTIME),
+                [duration; 2]
+            );
+            let counts = (steps.iter())
+                .filter(|step| step.at < (duration - DEFAULT_DOWNTIME) / 2)
+                .counts_by(|step| step.worker_index < 40);
+            [counts[&true], counts[&false]]
+        };
+        assert_eq!(count_by_half_time("0s:30m"), [33, 30]);
+        assert_eq!(count_by_half_time("0s:10m"), [20, 30]);
+    }
+
+    #[test]
+    fn an_even_rollout_interleaves_the_roles_and_a_rollback_restores_the_replaced_workers() {
         let list_replacements = |rollback: Option<u64>| {
             let options = DeploymentOptions {
                 rollout: "100s:360s".parse().ok(),
                 rollback: rollback.map(Duration::from_secs),
+                even_rollout: true,
                 ..DeploymentOptions::default()
             };
             (options.plan_replacements(FLEET, false).iter())

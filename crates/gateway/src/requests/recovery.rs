@@ -97,7 +97,10 @@ impl<C> RequestManager<C> {
             }
             AbortReason::ObsoleteEpoch => self.assign_random_epoch(slot),
             AbortReason::Preempted => request.history.starts_without_token = 0,
-            AbortReason::EngineFailed | AbortReason::TooLate | AbortReason::WrongDeployment | AbortReason::Expired => {}
+            AbortReason::EngineFailed
+            | AbortReason::TooLate
+            | AbortReason::WrongDeployment
+            | AbortReason::Expired => {}
         }
         self.handle_participant_lost(now, slot, worker);
     }

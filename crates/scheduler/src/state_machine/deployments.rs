@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kvfleet_protocol::{
     DeploymentState, Message, NodeInfo, Role, RoleAuthority, Timestamp, TrafficRules,
@@ -13,13 +14,16 @@ use super::roles::RoleObserver;
 use crate::DeploymentIndex;
 use crate::status::DeploymentStatus;
 use crate::telemetry::TrafficHistory;
-use crate::versions::{VersionInput, VersionShare, compute_shares};
+use crate::versions::{
+    ShrinkDetector, VersionInput, VersionShare, compute_shares, select_drain_timeout,
+};
+use crate::workers::WorkerState;
 
 pub(super) struct DeploymentControl {
     pub roles: RoleObserver,
     pub authority: RoleAuthority,
-    /// It takes no requests, and another version of its model does.
-    pub is_superseded: bool,
+    pub min_drain_timeout: Duration,
+    shrink_detector: ShrinkDetector,
     pub last_planned_at: Timestamp,
     pub traffic: TrafficHistory,
     totals: TrafficSummary,
@@ -75,7 +79,8 @@ impl Scheduler {
                 .or_insert_with(|| DeploymentControl {
                     roles: RoleObserver::new(&self.config, index, now),
                     authority: RoleAuthority::default(),
-                    is_superseded: false,
+                    min_drain_timeout: Duration::ZERO,
+                    shrink_detector: ShrinkDetector::default(),
                     last_planned_at: now,
                     traffic: TrafficHistory::new(now),
                     totals: TrafficSummary::default(),
@@ -83,6 +88,7 @@ impl Scheduler {
             // A deployment that has left and returned since the last tick can have another index.
             control.roles.deployment = index;
             control.traffic.handle_tick(now);
+            (control.shrink_detector).record_worker_count(now, entry.worker_count);
             control.roles.handle_tick(
                 now,
                 control.last_planned_at,
@@ -166,6 +172,8 @@ impl Scheduler {
                     fixed_share: self.traffic_rules.get_fixed_share(&entry.label),
                     capacities: usage.capacities,
                     growth_rank: entry.growth_rank,
+                    is_shrinking: (self.controls.get(&entry.id))
+                        .is_some_and(|control| control.shrink_detector.is_shrinking(now)),
                 };
                 models
                     .entry(&entry.deployment.name)
@@ -173,16 +181,29 @@ impl Scheduler {
                     .extend([(index, input)]);
             }
         }
-        for (index, entry) in deployments.iter() {
-            if let Some(control) = self.controls.get_mut(&entry.id) {
-                control.is_superseded = models
-                    .get(&*entry.deployment.name)
-                    .is_some_and(|(indices, _)| !indices.contains(&index));
+        for (indices, inputs) in models.values() {
+            for (&index, share) in indices.iter().zip(compute_shares(inputs)) {
+                shares[index as usize] = share;
             }
         }
-        for (indices, inputs) in models.into_values() {
-            for (index, share) in indices.into_iter().zip(compute_shares(&inputs)) {
-                shares[index as usize] = share;
+        for (index, entry) in deployments.iter() {
+            let has_successor = models.contains_key(&*entry.deployment.name)
+                && !shares[index as usize].is_destination;
+            let count_available = |role| {
+                let is_available = |state: &WorkerState| {
+                    (state.deployment, state.role) == (index, role) && state.can_take_attempts()
+                };
+                let available = workers.iter().filter(|(_, state)| is_available(state));
+                available.take(2).count()
+            };
+            if let Some(control) = self.controls.get_mut(&entry.id) {
+                control.min_drain_timeout = match has_successor {
+                    true => select_drain_timeout(
+                        planner.get_usage(now, index),
+                        count_available(Role::Prefill).min(count_available(Role::Decode)) > 1,
+                    ),
+                    false => Duration::ZERO,
+                };
             }
         }
         planner.versions.set_shares(&shares);

@@ -603,7 +603,8 @@ impl Scheduler {
             let deployment = fleet.get_deployments()[fleet.get_workers()[worker].deployment].id;
             let control = self.controls.get(&deployment);
             let settings = StreamSettings {
-                is_superseded: control.is_some_and(|control| control.is_superseded),
+                min_drain_timeout: control
+                    .map_or(Duration::ZERO, |control| control.min_drain_timeout),
                 authority: control.map_or_else(RoleAuthority::default, |control| control.authority),
                 ..self.stream_settings
             };

@@ -27,7 +27,7 @@ pub(super) struct StreamSettings {
     pub active_worker_count: u32,
     pub gateway_count: usize,
     pub authority: RoleAuthority,
-    pub is_superseded: bool,
+    pub min_drain_timeout: Duration,
     /// The total of [`Message::FleetDemand`] since the start.
     pub demand_bytes: u64,
 }
@@ -127,7 +127,7 @@ impl ReportStream {
                 active_worker_count: worker_count,
                 gateway_count,
                 authority,
-                is_superseded,
+                min_drain_timeout,
                 demand_bytes,
             } = settings;
             let sent_bytes = self
@@ -144,7 +144,7 @@ impl ReportStream {
                 worker_count,
                 gateway_count,
                 authority,
-                is_superseded,
+                min_drain_timeout,
             });
             send(Message::Ping(now.0));
         }

@@ -6,6 +6,7 @@
 
 mod estimates;
 mod prefixes;
+mod retirement;
 mod shares;
 
 use kvfleet_protocol::{BlockKey, RefusalReason, Timestamp};
@@ -17,10 +18,15 @@ use crate::planner::control::DeploymentUsage;
 use crate::planner::{Decision, LocatedRequest, Planner};
 pub use estimates::EstimateHistory;
 use prefixes::PrefixTable;
+pub use retirement::{ShrinkDetector, select_drain_timeout};
 pub use shares::{VersionInput, VersionShare, compute_shares};
 
 /// A version with a lower load takes its share whatever the others' loads are.
 const MAX_UNCONTENDED_LOAD: f64 = 0.7;
+/// A retiring version gets new sessions only while the destination's load exceeds this and its own.
+const MAX_DESTINATION_LOAD: f64 = 0.8;
+/// Below this load, a retiring version keeps its share, since the fleet can compute all of its sessions again.
+const MAX_IDLE_LOAD: f64 = 0.2;
 /// The most sessions by which a version can be behind or ahead of its share.
 const MAX_DEFICIT: f64 = 20.0;
 
@@ -43,6 +49,17 @@ struct Candidate {
     cached_share: f64,
     /// The hash of that prefix.
     prefix_key: Option<u64>,
+}
+
+impl Candidate {
+    /// Returns the load by which it competes for new sessions. Those of a retiring version would return
+    /// when it has fewer workers.
+    fn get_ranked_load(&self) -> f64 {
+        match self.share.is_retiring && self.load > MAX_IDLE_LOAD {
+            true => self.load.max(MAX_DESTINATION_LOAD),
+            false => self.load.max(MAX_UNCONTENDED_LOAD),
+        }
+    }
 }
 
 type Candidates = SmallVec<[Candidate; 2]>;
@@ -161,7 +178,10 @@ fn order_for_session(holder: Candidate, candidates: &Candidates) -> Candidates {
     let mut order = Candidates::from_iter([holder]);
     if let Some(destination) = find_destination(candidates).filter(|_| !holder.share.is_destination)
     {
-        let should_move = holder.share.fraction == 0.0 && destination.load < MAX_UNCONTENDED_LOAD;
+        // A move while the destination has room spares one after a refusal, when it may have none.
+        let is_crowded = holder.share.is_retiring && holder.load > MAX_UNCONTENDED_LOAD;
+        let should_move =
+            (holder.share.fraction == 0.0 || is_crowded) && destination.load < MAX_UNCONTENDED_LOAD;
         order.insert(usize::from(!should_move), destination);
     }
     order
@@ -182,7 +202,7 @@ fn order_for_new_session(candidates: &Candidates) -> Candidates {
     let get_rank = |candidate: &Candidate| {
         (
             candidate.share.fraction == 0.0,
-            candidate.load.max(MAX_UNCONTENDED_LOAD),
+            candidate.get_ranked_load(),
             -get_claim(candidate),
         )
     };

@@ -7,6 +7,8 @@ pub struct VersionInput {
     pub capacities: [f64; 2],
     /// Highest for the version that has gained workers last.
     pub growth_rank: u64,
+    /// It has recently lost a worker, and gained none since.
+    pub is_shrinking: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -15,6 +17,8 @@ pub struct VersionShare {
     pub is_fixed: bool,
     /// Sessions that must leave another version move to this one.
     pub is_destination: bool,
+    /// It shrinks in a rollout that follows the capacities, so its sessions may have to move.
+    pub is_retiring: bool,
 }
 
 /// Versions without a fixed share divide the rest by the capacity of their scarcer pools.
@@ -56,5 +60,12 @@ pub fn compute_shares(versions: &[VersionInput]) -> Vec<VersionShare> {
         },
         is_fixed: versions[index].fixed_share.is_some(),
         is_destination: destination == Some(index),
+        is_retiring: versions[index].is_shrinking
+            && destination.is_some_and(|destination| {
+                destination != index
+                    && [destination, index]
+                        .iter()
+                        .all(|&index| versions[index].fixed_share.is_none())
+            }),
     }))
 }

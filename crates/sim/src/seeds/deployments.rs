@@ -44,6 +44,7 @@ pub(super) fn add_deployments(random: &mut impl Rng, scenario: &mut Scenario) {
         });
         options.rollback = has_rollback.then(|| random.random_range((start + end) / 2..end));
         options.rollout_downtime = Some(Duration::from_millis(pick(random, &[10, 500, 2000])));
+        (options.even_rollout, scenario.kills_replaced_workers) = (true, true);
     }
     if random.random_ratio(1, 3) {
         add_late_reservations(scenario);

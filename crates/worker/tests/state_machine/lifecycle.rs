@@ -129,6 +129,25 @@ fn an_attachment_for_another_deployment_leaves_the_answer_with_its_gateway() {
 }
 
 #[test]
+fn a_drain_finishes_long_answers_within_the_schedulers_minimum_timeout() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let attempt = cluster.submit_request(create_reader(0, &[], 1).with_max_tokens(1000));
+    cluster.run_for(milliseconds(1000));
+    let message = Message::FleetSize {
+        min_drain_timeout: milliseconds(60_000),
+        worker_count: 2,
+        gateway_count: 1,
+        authority: RoleAuthority::Standby,
+    };
+    cluster.send_message(SCHEDULER, 1, message);
+    let started_at = cluster.now;
+    cluster.nodes[1].worker.start_drain(started_at);
+    cluster.expect_answer(attempt);
+    cluster.run_until(|cluster| cluster.nodes[1].is_drained);
+    assert_milliseconds(cluster.now - started_at, 10_000..13_000);
+}
+
+#[test]
 fn drain_finishes_short_requests_and_hands_over_long_ones() {
     let mut config = Config::default();
     config.worker.stream_interval = milliseconds(100);
@@ -215,7 +234,7 @@ fn a_new_worker_is_healthy_once_the_gateways_have_connected_or_had_the_time_to()
     assert_eq!(list_health(&mut cluster, 100), [false, false]);
     for (worker, gateway_count) in [(0, 1), (1, 2)] {
         let message = Message::FleetSize {
-            is_superseded: false,
+            min_drain_timeout: Default::default(),
             worker_count: 2,
             gateway_count,
             authority: RoleAuthority::Standby,

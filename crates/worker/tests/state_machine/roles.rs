@@ -266,7 +266,7 @@ fn authority_overrides_rank_until_a_ping_is_missed() {
         let mut cluster = create_cluster_with_standby();
         for (scheduler, authority) in [SCHEDULER, STANDBY].into_iter().zip(authorities) {
             let message = Message::FleetSize {
-                is_superseded: false,
+                min_drain_timeout: Default::default(),
                 worker_count: 1,
                 gateway_count: 1,
                 authority,
