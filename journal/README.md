@@ -7,6 +7,7 @@ the code of their time, and [the docs](../docs/architecture.md) describe the pre
 
 - [cost-model](cost-model.md): Separate thresholds fitted one workload and lost 80 of 256 random runs to a baseline. One calendar and one price for each resource replaced them.
 - [admission](admission.md): Refusing only what would be late starves long prompts. Shedding must keep the queues short.
+- [flex-tier](flex-tier.md): Interactive plans ignore batch work, and workers make it yield. Resource shares of 3:1 give tokens of 4:1.
 - [admission-credit](admission-credit.md): Only a refusal has to be quick, so a gateway may admit on credit while a plan is late.
 - [load-view](load-view.md): A report is a thousand decisions old, so the planner replays its own bookings on top of it.
 - [prefill-placement](prefill-placement.md): Due times that follow each job's length let short jobs go first, without size classes.

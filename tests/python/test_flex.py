@@ -90,3 +90,24 @@ def test_a_flex_request_waits_until_there_is_spare_capacity(cluster: Cluster) ->
                 flex.result(timeout=2.5)
             other.close()
             assert flex.result().usage.completion_tokens == 16
+
+
+def test_a_waiting_background_response_can_be_streamed(cluster: Cluster) -> None:
+    responses = cluster.client.with_options(max_retries=0).responses
+    with open_stream(cluster, 5, 9_000, IGNORE_EOS) as other:
+        next(other)
+        response = responses.create(
+            model=MODEL,
+            input=" ".join(map(str, range(3_000))),
+            max_output_tokens=8,
+            background=True,
+            service_tier="flex",
+        )
+        with ThreadPoolExecutor(1) as reader:
+            events = reader.submit(
+                lambda: list(responses.retrieve(response.id, stream=True))
+            )
+            with pytest.raises(TimeoutError):
+                events.result(timeout=2.5)
+            other.close()
+            assert events.result()[-1].response.usage.output_tokens > 0

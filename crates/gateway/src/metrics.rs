@@ -136,7 +136,9 @@ const HTTP_GAUGES: [StatusMetric<GatewayStatus>; 4] = [
 ];
 
 #[rustfmt::skip]
-const MANAGER_GAUGES: [StatusMetric<ManagerStatus>; 5] = [
+const MANAGER_GAUGES: [StatusMetric<ManagerStatus>; 6] = [
+    ("waiting_flex_requests", "Admitted flex requests that wait for spare capacity.",
+        |manager| manager.waiting_flex_count as u64),
     ("open_requests", "Submitted requests without an outcome.",
         |manager| manager.state.open_request_count),
     ("connected_workers", "Workers with a control connection.",
@@ -149,13 +151,15 @@ const MANAGER_GAUGES: [StatusMetric<ManagerStatus>; 5] = [
 ];
 
 #[rustfmt::skip]
-const REQUEST_COUNTERS: [StatusMetric<RequestCounters>; 6] = [
+const REQUEST_COUNTERS: [StatusMetric<RequestCounters>; 7] = [
     ("credited_requests", "Requests admitted on credit.", |counters| counters.credited_count),
     ("hedges", "Plan requests repeated to another scheduler.", |counters| counters.hedge_count),
     ("failed_reservations", "Reservations that a worker rejected or did not answer.",
         |counters| counters.failed_reservation_count),
     ("migrations", "Started requests that moved to other workers.",
         |counters| counters.migration_count),
+    ("flex_preemptions", "Migrations of flex requests that yielded their memory.",
+        |counters| counters.preemption_count),
     ("attachments", "Requests that attached to the lease of an earlier one's answer.",
         |counters| counters.attachment_count),
     ("worker_failures", "Workers lost while they had requests.",

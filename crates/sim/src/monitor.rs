@@ -192,6 +192,10 @@ impl<E: PayloadMode> Simulation<E> {
                 sum_counters(|counters| counters.failed_reservation_count),
             ),
             (
+                "flex_preemptions",
+                sum_counters(|counters| counters.preemption_count),
+            ),
+            (
                 "migrations",
                 sum_counters(|counters| counters.migration_count),
             ),

@@ -57,7 +57,7 @@ fn flex_sequences_yield_decode_memory_when_the_other_load_rises() {
     }];
     let report = run_checked(&scenario);
     assert_eq!(report.total.good_share, 1.0);
-    assert!(report.figures["migrations"] > 10.0);
+    assert!(report.figures["flex_preemptions"] > 10.0);
     assert!(report.wasted_prefill_share < Some(0.03));
 }
 
@@ -85,6 +85,21 @@ fn tenants_get_tokens_in_proportion_to_their_weights() {
             heavy / light
         );
     }
+}
+
+#[test]
+fn an_urgent_priority_overtakes_in_overload() {
+    let report = run_checked(&create_tenant_scenario(
+        8,
+        80,
+        2.0,
+        &["chat:1", "chat:9:100"],
+    ));
+    let [urgent, other] = [0, 1].map(|index| report.by_tenant[index].report.completed_ttft.p99);
+    assert!(
+        urgent < Some(1.4) && other > Some(1.4),
+        "{urgent:?}, {other:?}"
+    );
 }
 
 #[test]

@@ -35,7 +35,7 @@ pub(crate) struct SavedOptions {
     text: Arc<TextOptions>,
     priority: i64,
     #[serde(default)]
-    service_tier: ServiceTier,
+    pub service_tier: ServiceTier,
     salt: u64,
     cache_policy: CachePolicy,
     is_prewarm: bool,

@@ -40,6 +40,8 @@ impl<C> RequestManager<C> {
                 .map_or(1, |weight| weight.get())
                 .into(),
             tokens: submission.count_prompt_tokens().into(),
+            byte_count: (submission.prompt.engine_input.as_ref())
+                .map_or(0, |input| size_of_val(&input.token_ids[..]) as u64),
             prefix: (chain.len().checked_ilog2())
                 .map(|bits| chain[(1 << bits) - 1].to_head_fingerprint()),
         }
@@ -90,6 +92,13 @@ impl<C> RequestManager<C> {
         (self.requests).enter_phase(now, slot, Phase::Deferred, latest_start_at);
     }
 
+    pub(super) fn count_waiting_flex_requests(&self) -> usize {
+        self.flex_queues
+            .values()
+            .map(|queue| queue.count_requests())
+            .sum()
+    }
+
     fn has_flex_room(&self, now: Timestamp, slot: usize) -> bool {
         let request = &self.requests[slot];
         let submission = &request.submission;
@@ -98,13 +107,14 @@ impl<C> RequestManager<C> {
             .map_or(0, |credit| credit.get_granted_tokens());
         let prior_rate =
             2.0 * credit_tokens as f64 / self.get_targets(slot).first_token.as_secs_f64();
-        let waiting_count: usize = self
-            .flex_queues
-            .values()
-            .map(|queue| queue.count_requests())
-            .sum();
         now < request.get_failure_time() - submission.timeout / TIMEOUT_DIVISOR
-            && waiting_count < self.max_waiting_flex_requests
+            && self
+                .flex_queues
+                .values()
+                .map(|queue| queue.byte_count)
+                .sum::<u64>()
+                < self.max_waiting_flex_bytes
+            && self.count_waiting_flex_requests() < self.max_waiting_flex_requests
             && (self.flex_queues.get(&submission.deployment)).is_none_or(|queue| {
                 queue.has_room(
                     self.create_queue_entry(slot),

@@ -33,6 +33,8 @@ pub(super) struct QueueEntry {
     pub weight: f64,
     /// Those of the prompt.
     pub tokens: u64,
+    /// The gateway's memory for the token ids that a real engine needs.
+    pub byte_count: u64,
     /// Requests with the same one share over half of their blocks.
     pub prefix: Option<u64>,
 }
@@ -79,6 +81,8 @@ pub(super) struct FlexQueue {
     /// Decaying sums of the time for which requests have waited, and of the tokens that started in it.
     backlog_seconds: f64,
     started_tokens: f64,
+    /// The sum over its entries.
+    pub byte_count: u64,
     /// When a scheduler last planned or deferred a request.
     pub decided_at: Timestamp,
 }
@@ -134,6 +138,7 @@ impl FlexQueue {
         (queue.weight, queue.virtual_time) =
             (entry.weight, queue.virtual_time.max(self.virtual_time));
         queue.requests.insert(key, entry);
+        self.byte_count += entry.byte_count;
         if let Some(prefix) = entry.prefix {
             queue.keys_by_prefix.entry(prefix).or_default().insert(key);
         }
@@ -144,7 +149,13 @@ impl FlexQueue {
         let Some(queue) = self.tenants.get_mut(&tenant) else {
             return;
         };
-        let Some(QueueEntry { tokens, prefix, .. }) = queue.requests.remove(&key) else {
+        let Some(QueueEntry {
+            tokens,
+            prefix,
+            byte_count,
+            ..
+        }) = queue.requests.remove(&key)
+        else {
             return;
         };
         if let Some((prefix, keys)) =
@@ -158,6 +169,7 @@ impl FlexQueue {
             Some(sum) if *sum > tokens => *sum -= tokens,
             _ => _ = queue.tokens_by_priority.remove(&key.priority),
         }
+        self.byte_count -= byte_count;
         if queue.requests.is_empty() {
             self.tenants.remove(&tenant);
         }

@@ -249,6 +249,8 @@ pub struct RequestCounters {
     pub failed_reservation_count: u64,
     /// Started attempts that were abandoned for a new plan.
     pub migration_count: u64,
+    /// Those of them that were flex attempts, and yielded.
+    pub preemption_count: u64,
     /// Requests that attached to the lease of an answer.
     pub attachment_count: u64,
     /// Workers that went silent or disconnected while they had attempts.
@@ -265,6 +267,7 @@ pub struct ManagerStatus {
     /// The most tokens, prompt and answer together, that the workers can hold for one request, or 0
     /// until a scheduler knows.
     pub max_context_tokens: u32,
+    pub waiting_flex_count: usize,
     pub state: GatewayState,
     pub counters: RequestCounters,
 }

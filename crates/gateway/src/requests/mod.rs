@@ -109,6 +109,7 @@ pub struct RequestManager<C> {
     client_retries: ClientRetries,
     flex_queues: BTreeMap<DeploymentId, FlexQueue>,
     max_waiting_flex_requests: usize,
+    max_waiting_flex_bytes: u64,
     tenant_weights: BTreeMap<TenantId, NonZeroU16>,
     /// When a scheduler last said that a worker is switching to an empty pool.
     last_refill_notice_at: Timestamp,
@@ -146,6 +147,7 @@ impl<C> RequestManager<C> {
             client_retries: ClientRetries::new(!seed),
             tenant_weights: list_weights(&config.tenants),
             flex_queues: BTreeMap::new(),
+            max_waiting_flex_bytes: config.gateway.body_memory_limit.as_u64(),
             max_waiting_flex_requests: config
                 .gateway
                 .max_connections
@@ -454,6 +456,7 @@ impl<C> RequestManager<C> {
             max_context_tokens: self
                 .find_deployment(self.own_deployment)
                 .map_or(0, |state| state.max_context_tokens),
+            waiting_flex_count: self.count_waiting_flex_requests(),
             state: self.get_state(),
             counters: self.counters,
         }

@@ -96,7 +96,10 @@ impl<C> RequestManager<C> {
                 return self.fail_request(now, slot, Failure::EngineFailed);
             }
             AbortReason::ObsoleteEpoch => self.assign_random_epoch(slot),
-            AbortReason::Preempted => request.history.starts_without_token = 0,
+            AbortReason::Preempted => {
+                request.history.starts_without_token = 0;
+                self.counters.preemption_count += 1;
+            }
             AbortReason::EngineFailed
             | AbortReason::TooLate
             | AbortReason::WrongDeployment

@@ -64,6 +64,11 @@ impl PendingResponse {
     pub fn get_remaining_time(&self) -> Duration {
         get_time_until(self.deadline_ms)
     }
+
+    /// Returns how long the response may wait for spare capacity, and so have no lease.
+    pub fn get_max_queue_time(&self) -> Duration {
+        self.get_remaining_time() * u32::from(self.options.service_tier.is_flex())
+    }
 }
 
 pub(super) struct BackgroundTask {

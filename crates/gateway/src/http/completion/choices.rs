@@ -294,6 +294,9 @@ impl ChoiceSubmitter<'_> {
         candidates: &[Candidate<'_>],
         choices: &mut Choices,
     ) -> Result<usize, ApiError> {
+        if candidates[0].options.service_tier.is_flex() {
+            self.handler.body_memory.check_flex_room()?;
+        }
         if candidates[0].options.choice_count > 1 {
             let deployments = self.handler.submitter.status.deployments.lock().clone();
             let results = candidates

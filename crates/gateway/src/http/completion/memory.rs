@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use kvfleet_config::Config;
+use kvfleet_protocol::RefusalReason;
 use kvfleet_transport::{QuotaCharge, QuotaError, TenantQuota};
 
 use crate::error::ApiError;
+use crate::requests::Refusal;
 
 /// A body above this size cannot take the last quarter of the memory, so a few stalled uploads do
 /// not lock out ordinary requests. It also bounds what is allocated before bytes arrive.
@@ -46,6 +48,14 @@ impl BodyMemory {
     pub fn check_reserve(&self) -> Result<(), ApiError> {
         match self.is_in_reserve(self.total_bytes.load(Ordering::Relaxed)) {
             true => Err(refuse_for_memory(QuotaError::LimitReached)),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails if half of the memory is in use. A flex request can hold its part for minutes.
+    pub fn check_flex_room(&self) -> Result<(), ApiError> {
+        match self.total_bytes.load(Ordering::Relaxed) > self.limit_bytes / 2 {
+            true => Err(Refusal::Scheduler(RefusalReason::NoSpareCapacity).into()),
             false => Ok(()),
         }
     }

@@ -78,7 +78,7 @@ impl StoredResponse<'_> {
         {
             return Err(reject_id());
         }
-        self.revoke_lease();
+        self.revoke_lease(Duration::ZERO);
         let body = json!({"id": self.id.to_string(), "object": "response", "deleted": true});
         Ok(build_json_response(body.to_string().into()))
     }
@@ -122,6 +122,7 @@ impl StoredResponse<'_> {
                 AttachCondition::HasPrefix(StreamPosition::default()),
                 create_record()?,
             );
+            let may_be_queued = !pending.get_max_queue_time().is_zero();
             let response = (self.store, self.tenant.as_str(), self.id);
             match self
                 .handler
@@ -134,6 +135,9 @@ impl StoredResponse<'_> {
                         && started_at.elapsed() < LEASE_WAIT =>
                 {
                     sleep(LEASE_SEARCH_INTERVAL).await;
+                }
+                Err(error) if error.is_failure(Failure::StreamLost) && may_be_queued => {
+                    sleep(LEASE_WAIT).await
                 }
                 Err(error) => return Err(error),
             }
@@ -207,15 +211,17 @@ impl StoredResponse<'_> {
             .abort_response(self.tenant.clone(), self.id, response)
             .await?;
         if error.is_none() {
-            self.revoke_lease();
+            self.revoke_lease(pending.get_max_queue_time());
         }
         outcome.ok_or_else(reject_id)
     }
 
     /// This only frees the work early. The store keeps a gateway that it does not reach from saving the answer.
-    fn revoke_lease(&self) {
-        (self.handler.submitter)
-            .revoke_stream(self.id.derive_stream_key(&self.tenant), LEASE_DURATION);
+    fn revoke_lease(&self, queue_time: Duration) {
+        (self.handler.submitter).revoke_stream(
+            self.id.derive_stream_key(&self.tenant),
+            LEASE_DURATION.max(queue_time),
+        );
     }
 
     async fn replay_events(

@@ -87,3 +87,30 @@ fn the_retry_delay_grows_with_the_backlog_and_ends_with_it() {
         assert!(delays.iter().all(|&seconds| seconds <= 59.0));
     }
 }
+
+#[test]
+fn flex_requests_are_no_demand_and_delay_no_plan() {
+    let [alone, with_flex] = [0, 20].map(|flex_count| {
+        let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+        let mut results = Vec::new();
+        for index in 0..flex_count {
+            let mut request = harness.create_request(100 + index, 50_000);
+            request.precedence = Precedence::Flex;
+            results.push(
+                harness
+                    .plan(&request)
+                    .map(|plan| plan.service_tier.is_flex()),
+            );
+        }
+        results.dedup();
+        let expected = [Ok(true), Err(RefusalReason::NoSpareCapacity)];
+        assert_eq!(results, expected[..expected.len().min(flex_count as usize)]);
+        let request = harness.create_request(0, 50_000);
+        let plan = harness.plan(&request).unwrap();
+        (
+            plan.predicted_first_token_after,
+            harness.planner.get_demand_totals(0),
+        )
+    });
+    assert_eq!(alone, with_flex);
+}

@@ -24,7 +24,7 @@ pub use shared_links::{Bottleneck, LinkAdmission};
 const BURST_REQUESTS: f64 = 8.0;
 /// In sustained overload, a queue is held at this share of the first-token target, plus
 /// `BURST_REQUESTS` halves of a typical request.
-const OVERLOAD_QUEUE_SHARE: f64 = 0.2;
+pub const OVERLOAD_QUEUE_SHARE: f64 = 0.2;
 /// A tenant over its share has credit while a queue is below this share of the first-token target.
 /// By default that lasts for two grants, and leaves most of the credit to other tenants.
 const CREDIT_QUEUE_SHARE: f64 = 0.1;

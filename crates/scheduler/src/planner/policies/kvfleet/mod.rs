@@ -69,6 +69,9 @@ struct Options {
     budget: Budget,
     prices: Prices,
     search: Search,
+    has_urgent_priority: bool,
+    /// The part of a queued job's spare time that the request may not use.
+    reserved_seconds: f64,
 }
 
 /// The workers and sources of a plan that has not been checked yet.
@@ -205,6 +208,7 @@ impl Options {
             decode_link_time: link_times.fold(f64::INFINITY, f64::min),
             relayed_blocks: relayed.sum(),
             is_urgent: self.search == Search::Urgent,
+            reserved_seconds: self.reserved_seconds,
         }
     }
 
@@ -307,7 +311,7 @@ impl KvfleetPolicy {
         let min_step_seconds = (decode.iter())
             .map(|candidate| context.predict_idle_step_seconds(candidate.worker))
             .fold(f64::INFINITY, f64::min);
-        let budget = Budget::compute(
+        let mut budget = Budget::compute(
             context,
             workers,
             min_step_seconds,
@@ -315,10 +319,16 @@ impl KvfleetPolicy {
             supply_seconds,
             self.can_split,
         )?;
+        let (has_urgent_priority, is_outranked) =
+            self.admission.compare_with_urgent_priority(context);
+        // It leaves as much of its budget to the urgent priority as shedding lets the queues grow.
+        let reserved_seconds =
+            f64::from(is_outranked) * context.first_token_target * admission::OVERLOAD_QUEUE_SHARE;
+        budget.safe_seconds -= reserved_seconds;
         let step_seconds = context.fleet[decode_worker]
             .decode
             .predict_full_step_seconds();
-        let prices = Prices::new(
+        let mut prices = Prices::new(
             context,
             &self.history,
             prefill.get_wait_seconds(context),
@@ -326,6 +336,10 @@ impl KvfleetPolicy {
             1.5 * step_seconds + context.delays.message_seconds,
         );
 
+        if has_urgent_priority {
+            // Its compute delays only worse priorities.
+            prices.compute = 1.0;
+        }
         for candidate in prefill.list.iter().chain(&decode) {
             context.fleet.prefetch_arrays(candidate.worker);
         }
@@ -346,6 +360,8 @@ impl KvfleetPolicy {
             });
         Ok(Options {
             search,
+            has_urgent_priority,
+            reserved_seconds,
             prices,
             decode_costs: decode_costs.collect(),
             work,
@@ -368,7 +384,8 @@ impl KvfleetPolicy {
         unsplit: &Pipeline,
     ) -> bool {
         let is_saturated = (self.admission).is_overloaded(context.now, Resource::PrefillTime)
-            && options.prefill.get_wait_seconds(context) > 0.0;
+            && options.prefill.get_wait_seconds(context) > 0.0
+            && !options.has_urgent_priority;
         let is_needed = || {
             let worker = unsplit.get_last_segment().worker;
             let compute_seconds =

@@ -232,6 +232,8 @@ pub struct PrefillPlacer<'a> {
     pub destinations: SmallVec<[(Destination, f64); 8]>,
     /// The search is `Search::Urgent`.
     pub is_urgent: bool,
+    /// The part of a queued job's spare time that is kept for a better priority.
+    pub reserved_seconds: f64,
 }
 
 impl PrefillPlacer<'_> {
@@ -515,7 +517,8 @@ impl PrefillPlacer<'_> {
                 true => job.latest_finish_time,
                 false => {
                     job.promised_time
-                        + f64::from(self.is_urgent || outranks_job) * job.lendable_seconds
+                        + f64::from(self.is_urgent || outranks_job)
+                            * (job.lendable_seconds - self.reserved_seconds).max(0.0)
                 }
             };
             if finish_time > latest_time || job.due_time < start_time + DUE_TIME_RESOLUTION {

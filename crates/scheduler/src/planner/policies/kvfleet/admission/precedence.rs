@@ -14,6 +14,8 @@ use crate::planner::{Explanation, PlannerRng, ShedCause};
 const MIN_RETRY_SHARE: f64 = 0.02;
 /// Leaves first attempts over half of the first-token target, and 1% of the decode memory.
 const MAX_RETRY_PRESSURE: f64 = 1.4;
+/// Splitting all prompts of this share of the prefill pool costs the others 3% of it.
+const MAX_URGENT_SHARE: f64 = 0.3;
 
 /// Returns the [`Admission::measure_pressure`] up to which a resource has spare capacity for
 /// `precedence`, or `None` if that is shed by its rank instead.
@@ -59,6 +61,27 @@ impl Admission {
                 && self.demand.get_total_rate(now, resource) > capacity;
         }
         is_overloaded
+    }
+
+    /// Returns whether the request has an urgent priority, and whether one of its tenant goes before it. A priority is
+    /// urgent if it needs only a small part of an overloaded prefill pool, and its tenant has a worse one.
+    pub fn compare_with_urgent_priority(&self, context: &PlanContext) -> (bool, bool) {
+        let (now, request, resource) = (context.now, context.request, Resource::PrefillTime);
+        if context.is_flex || context.is_stalled() || !self.is_overloaded(now, resource) {
+            return (false, false);
+        }
+        let max_rank = self.get_capacity(now, context.fleet, resource) * MAX_URGENT_SHARE;
+        let [earlier_rank, own_rank, tenant_rank] = [
+            request.priority.saturating_sub(1),
+            request.priority,
+            i64::MAX,
+        ]
+        .map(|priority| (self.demand).get_priority_rank(resource, request.tenant, priority));
+        let is_urgent = own_rank < max_rank.min(tenant_rank);
+        (
+            is_urgent,
+            !is_urgent && earlier_rank > 0.0 && earlier_rank < max_rank.min(own_rank),
+        )
     }
 
     /// Refuses a new request if the demand that goes before it leaves no room.

@@ -1,0 +1,61 @@
+# Flex requests, weights and priorities
+
+## The problem
+
+Off peak most of a fleet is idle, and batch work could not use it safely. On 8+12, a batch tenant
+(`--tenants chat:1,batch:2:100 --load 2.4`) got 14 to 17% of the interactive requests refused. As a worse priority of the
+same tenant (`chat:1,chat:9:100 --load 2`), it raised their p99 TTFT from 0.30 to 1.9 s. Shedding only chooses who is admitted.
+Admitted work then fills the queues up to the TTFT target, whatever its rank.
+
+## The design
+
+**Interactive plans ignore flex work.** The alternative was one load view in which every prediction subtracts what can be
+preempted. That touches each queue, calendar, forecast and price, and any omission makes batch work refuse a request or raise
+`needed_workers`. Instead a worker leaves flex attempts out of its reported queue, backlogs and sequences, and reports three totals and its
+spare decode memory. A flex plan is the ordinary search among the workers with spare capacity. The one term that interactive
+plans gain is the link time of the flex sequences that they would preempt.
+
+**Workers make it yield.** Flex attempts have the background priority of replication copies, which engines, links and SSDs already
+obey. A decode worker aborts its youngest flex sequences when the others need the memory, a slot or shorter steps, and the gateway
+continues them as after a migration. The youngest, because the pool keeps flex blocks for seconds: 5% of 100 workers' DRAM is 71
+million tokens, and flex sequences can hold 200 million. Pinning the blocks of running sequences would take 28% of the DRAM.
+
+**Gateways queue it.** The backoff of deferred answers would serve in random order, and ask once for every waiting request. So a gateway
+asks for the head of a weighted fair queue every 10 ms, and for two more after each plan. It admits by the measured rate at which
+its queue drains. Before there is a measurement, its admission credit stands for that rate.
+
+Finding a worker with spare capacity scans the ranking, so a flex decision, unlike others, takes longer in a larger fleet.
+
+## What went wrong
+
+The rows without a figure were found by reading the code or by a unit test.
+
+| First version | Effect | Now |
+| --- | --- | --- |
+| A request that fit no decode worker left the queue for a backoff | While interactive work filled the memory, the queue stayed empty and admitted everything | Only a prompt that is too long for a half-empty worker does, and a new one is refused |
+| A flex booking expired at its deadline | 15 of 150 fault seeds ended with leaked bookings | It expires within seconds. It only lets readers share blocks in flight. |
+| Flex copies within their share were evicted before unwritten homes | Without an SSD, no preempted answer could resume from the pool | They are the last victims |
+| The last source of a handoff timed out after 400 ms | Background streams send `Pending` every 500 ms | The background timeout applies |
+| An interactive request waited for the blocks of a flex one on its worker | Its priority does not reach that one's sources | It fetches or computes them itself |
+| Strict order of arrival | 9% of the flex tokens hit the cache (8+12, `chat:1,batch:9:flex --load 2`) | Requests that share a started one's prefix follow it: 26 to 38% in similar runs |
+
+## Weights
+
+Weighted max-min shares of each resource gave `a:1,b:1 --load 3` with weights 3:1 uncached tokens of 3.14:1, but prompt tokens of 4.0:1.
+The lighter tenant's sessions are refused more often, so its hit ratio was 61% against 70%. An integral correction of the weights by the
+admitted tokens gave 3.10:1. It is off while no weight is configured, because equal tokens would give a tenant with costly
+prompts more of the fleet than it had.
+
+## Priority in prefill queues
+
+The p99 TTFT of the better priority in `chat:1,chat:9:100 --load 2` on 8+12, one run each:
+
+| Change | p99 of completed | Good |
+| --- | --- | --- |
+| It overtakes worse priorities within their budgets | 1.92 s | 98.5% |
+| Its prompts are also split, at the price of an idle pool | 1.93 s | 99.2% |
+| The worse priority also leaves a fifth of its budget unused | 1.02 s | 100% |
+
+The first two gained nothing alone: the worse priority's long prompts borrow all spare time, and one job without any blocks the whole
+queue. More decode workers changed nothing either. Splitting for a priority that needs half of the pool cost the next one 6 points of the
+pool, so it applies up to 30%.
