@@ -110,7 +110,7 @@ pub struct DeploymentOptions {
     #[arg(long, requires = "rollout")]
     #[serde(default)]
     pub even_rollout: bool,
-    /// From this time on, prefer the old version, and restore its workers at the same intervals
+    /// From this time on, prefer the old version, and restore its workers in as much time
     #[arg(long, value_name = "TIME", requires = "rollout", value_parser = parse_run_time)]
     pub rollback: Option<Duration>,
     /// The time from a replaced worker's SIGTERM to its restart, if it has drained by then [default: 60s, or 6s in a short run]
@@ -251,8 +251,8 @@ impl DeploymentOptions {
             .sorted_by(|left, right| left.1.total_cmp(&right.1));
         let last_position = fleet.get_worker_count() - 2;
         let interval = period / last_position.max(1);
-        let mut replacements: Vec<_> = (order.zip(0..))
-            .map(|((worker_index, progress), position)| Replacement {
+        let schedule = Vec::from_iter((order.zip(0..)).map(
+            |((worker_index, progress), position)| Replacement {
                 at: start
                     + match is_even {
                         true => interval * last_position.min(position),
@@ -261,23 +261,65 @@ impl DeploymentOptions {
                 downtime,
                 worker_index,
                 is_upgrade: true,
-            })
-            .take_while(|upgrade| self.rollback.is_none_or(|rollback| upgrade.at < rollback))
-            .collect();
-        if let Some(rollback) = self.rollback {
-            // A worker runs for at least its downtime between its two replacements.
-            let delay = (interval * replacements.len() as u32 * u32::from(is_even))
-                .max(rollback.saturating_sub(start))
-                .max(2 * downtime);
-            let upgrades = replacements.clone();
-            replacements.extend(upgrades.into_iter().map(|upgrade| Replacement {
-                at: upgrade.at + delay,
-                is_upgrade: false,
-                ..upgrade
-            }));
+            },
+        ));
+        let Some(rollback) = self.rollback else {
+            return schedule;
+        };
+        let upgrades = &schedule[..schedule.partition_point(|upgrade| upgrade.at < rollback)];
+        // A worker runs for at least its downtime between its two replacements.
+        let delay = (interval * upgrades.len() as u32 * u32::from(is_even))
+            .max(rollback.saturating_sub(start))
+            .max(2 * downtime);
+        let mut reversals = Vec::from_iter(upgrades.iter().map(|&upgrade| Replacement {
+            at: upgrade.at + delay,
+            is_upgrade: false,
+            ..upgrade
+        }));
+        if time_scale < 1.0 {
+            reorder_reversals(&mut reversals, &schedule, fleet, delay);
         }
-        replacements
+        [upgrades, &reversals].concat()
     }
+}
+
+/// Gives each role's `reversals` the last times of that role in `schedule`, scaled to their own period.
+/// The restored version lacks prefill workers, so those go first again. Each reversal is `delay` after its upgrade.
+fn reorder_reversals(
+    reversals: &mut [Replacement],
+    schedule: &[Replacement],
+    fleet: FleetSize,
+    delay: Duration,
+) {
+    let is_prefill = |step: &Replacement| step.worker_index < fleet.prefill_workers as usize;
+    let mut times = [true, false].map(|role| {
+        Vec::from_iter(
+            schedule
+                .iter()
+                .filter(|step| is_prefill(step) == role)
+                .map(|step| step.at),
+        )
+    });
+    let mut slots = Vec::from_iter(
+        reversals
+            .iter()
+            .rev()
+            .filter_map(|step| times[usize::from(!is_prefill(step))].pop()),
+    );
+    slots.reverse();
+    let (Some((&first_slot, &last_slot)), [first, .., last]) =
+        (slots.iter().minmax().into_option(), &*reversals)
+    else {
+        return;
+    };
+    let (start, period) = (first.at, last.at - first.at);
+    for (step, slot) in reversals.iter_mut().zip(slots) {
+        let progress = (slot - first_slot)
+            .div_duration_f64(last_slot - first_slot)
+            .min(1.0);
+        step.at = (start + period.mul_f64(progress)).max(step.at - delay + 2 * step.downtime);
+    }
+    reversals.sort_by_key(|step| step.at);
 }
 
 #[cfg(test)]
@@ -338,6 +380,30 @@ mod tests {
         };
         assert_eq!(count_by_half_time("0s:30m"), [33, 30]);
         assert_eq!(count_by_half_time("0s:10m"), [20, 30]);
+    }
+
+    #[test]
+    fn a_rollback_restores_most_prefill_workers_before_any_decode_worker() {
+        let options = DeploymentOptions {
+            rollout: "0s:30m".parse().ok(),
+            rollback: Some(Duration::from_secs(900)),
+            ..DeploymentOptions::default()
+        };
+        let fleet = FleetSize {
+            prefill_workers: 40,
+            decode_workers: 60,
+            ..FLEET
+        };
+        let steps = options.plan_replacements(fleet, false);
+        assert!(steps.is_sorted_by_key(|step| step.at));
+        assert!(steps.last().unwrap().at <= Duration::from_secs(1800));
+        let (upgrades, reversals) = steps.split_at(steps.len() / 2);
+        let list_workers = |steps: &[Replacement], is_upgrade| {
+            let steps = steps.iter().filter(|step| step.is_upgrade == is_upgrade);
+            steps.map(|step| step.worker_index).sorted().collect_vec()
+        };
+        assert_eq!(list_workers(upgrades, true), list_workers(reversals, false));
+        assert!(reversals[..20].iter().all(|step| step.worker_index < 40));
     }
 
     #[test]
