@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AbortReason, AdmissionCredit, AnswerDeltas, AttemptId, DeletionMessage, DeploymentId,
     DeploymentState, DescriptionPart, FetchTrace, GatewayReport, HandoverMessage, LeaseMessage,
-    LookupMessage, MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest, PoolOrder, RateUpdate,
-    RejectionReason, Reservation, RoleAuthority, RoleProposal, SchedulerHeartbeat, TokenBatch,
-    TrafficRules, TrafficSummary, WorkerReport,
+    LookupMessage, MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest, PoolOrder, RateAmounts,
+    RateUpdate, RejectionReason, Reservation, RoleAuthority, RoleProposal, SchedulerHeartbeat,
+    TenantId, TokenBatch, TrafficRules, TrafficSummary, WorkerReport,
 };
 
 /// The blocks of a snapshot that the first report of a stream carries.
@@ -30,6 +30,8 @@ pub enum Message {
     /// To every scheduler, once a second.
     TrafficSummary(Box<TrafficSummary>),
     GatewayReport(Box<GatewayReport>),
+    /// It follows the `RateUpdates` with the attempt's charge, and asks for a `RateReceipt`.
+    RateQuery(AttemptId, TenantId),
 
     // Scheduler to gateway.
     PlanReply(PlanReply),
@@ -41,6 +43,8 @@ pub enum Message {
     /// Sent when it changes, ahead of the heartbeat.
     Deployments(Arc<[DeploymentState]>),
     Credit(Box<AdmissionCredit>),
+    /// The tenant's totals when the scheduler read the query. That orders concurrent charges of gateways.
+    RateReceipt(AttemptId, Box<RateAmounts>),
     /// A pool has no worker that serves, and one is switching to it. Sent each second, so that
     /// admitted requests wait for the switch.
     PoolRefilling,

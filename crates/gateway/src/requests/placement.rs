@@ -307,6 +307,9 @@ impl<C> RequestManager<C> {
     }
 
     pub(super) fn handle_reservation_timeout(&mut self, now: Timestamp, slot: usize) {
+        if self.end_rate_receipt_wait(now, slot) {
+            return;
+        }
         let request = &self.requests[slot];
         if self.workers.is_fleet_silent(request.attempt.asked_at) {
             // Other workers would reply no sooner, and excluding them all would refuse every request.
@@ -383,14 +386,21 @@ impl<C> RequestManager<C> {
             self.handle_request_timer(now, slot);
         } else if !request.attempt.has_pending_participant() {
             self.round_trip.add_sample(now - request.attempt.asked_at);
-            self.admit_request(now, slot, 0);
-            if self.requests[slot].is_estimate() || self.requests[slot].is_held {
-                self.hold_estimate(now, slot);
-            } else if self.requests[slot].has_obsolete_estimate() {
-                self.replace_estimate(now, slot);
-            } else {
-                self.start_attempt(now, slot);
+            if !self.wait_for_rate_receipt(now, slot) {
+                self.finish_reservation(now, slot);
             }
+        }
+    }
+
+    /// Every worker has accepted the attempt.
+    pub(super) fn finish_reservation(&mut self, now: Timestamp, slot: usize) {
+        self.admit_request(now, slot, 0);
+        if self.requests[slot].is_estimate() || self.requests[slot].is_held {
+            self.hold_estimate(now, slot);
+        } else if self.requests[slot].has_obsolete_estimate() {
+            self.replace_estimate(now, slot);
+        } else {
+            self.start_attempt(now, slot);
         }
     }
 

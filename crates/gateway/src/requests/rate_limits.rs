@@ -1,6 +1,7 @@
 //! The tenants' limits for each minute, as one more step of admission. See `journal/rate-limits.md`.
 //!
-//! Each gateway decides from its own replica of the ledger, so a refusal waits for no other node. A
+//! Each gateway decides from its own replica of the ledger. Near a limit or in a burst, a scheduler's
+//! receipt, which travels beside the reservations, also orders its charges with those of the others. A
 //! request is charged when its plan says what is cached, which precedes its reservations. Its output
 //! is charged as a prediction for the next window, which follows the answer until that ends.
 
@@ -10,14 +11,14 @@ use std::time::Duration;
 
 use kvfleet_config::TenantConfig;
 use kvfleet_protocol::{
-    Message, NetworkCommand, NodeId, RATE_WINDOW, RateAmounts, RateEntryKey, RateKind, RateLedger,
-    RateUpdate, RequestId, TenantId, Timestamp, pack_rate_updates,
+    AttemptId, Message, NetworkCommand, NodeId, RATE_WINDOW, RateAmounts, RateEntryKey, RateKind,
+    RateLedger, RateUpdate, RequestId, TenantId, Timestamp, pack_rate_updates,
 };
 
 use super::answer_lengths::AnswerLengths;
-use super::request::Request;
+use super::request::{Phase, Request};
 use super::table::QueuedEvent;
-use super::{Failure, Refusal, RequestManager};
+use super::{Failure, REFUSAL_CUTOFF, Refusal, RequestManager};
 
 /// The longest time until the other gateways learn of a charge, and between two predictions.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -44,6 +45,8 @@ pub struct RateStatus {
 struct TenantState {
     limits: [Option<NonZeroU64>; RateKind::ALL.len()],
     unreported: RateAmounts,
+    /// Until then the replica may lack a burst at other gateways, so each charge gets a receipt.
+    contended_until: Timestamp,
     answer_lengths: AnswerLengths,
     /// That of the answer that was measured last.
     tokens_per_second: Option<f64>,
@@ -89,6 +92,15 @@ struct Charge {
     counted_tokens: u32,
 }
 
+/// The check of an attempt's charge that a scheduler's receipt will repeat.
+struct AwaitedReceipt {
+    attempt: AttemptId,
+    /// What the request needs of the limits, which can be less than its charge.
+    required: RateAmounts,
+    /// Only the receipt is missing for admission.
+    is_reserved: bool,
+}
+
 #[derive(Default)]
 pub(super) struct RateLimiter {
     writer_id: u64,
@@ -96,6 +108,7 @@ pub(super) struct RateLimiter {
     /// Those that have a limit.
     tenants: BTreeMap<TenantId, TenantState>,
     charges: BTreeMap<(TenantId, RequestId), Charge>,
+    receipts: BTreeMap<RequestId, AwaitedReceipt>,
     unreported_entries: BTreeSet<(TenantId, RateEntryKey)>,
     is_report_urgent: bool,
     /// Present while there are charges or unreported entries.
@@ -331,6 +344,7 @@ impl<C> RequestManager<C> {
         if request.history.started_attempt_count > 0 {
             return true;
         }
+        limiter.receipts.remove(&submission.id);
         if let Some(mut charge) = limiter.charges.remove(&(tenant, submission.id)) {
             limiter.correct_charge(now, tenant, &mut charge, RateAmounts::default());
         }
@@ -370,8 +384,99 @@ impl<C> RequestManager<C> {
         }
         let charge = limiter.create_charge(now, tenant, amounts);
         limiter.charges.insert((tenant, submission.id), charge);
-        self.send_urgent_rate_report(now);
+        let state = limiter
+            .tenants
+            .get_mut(&tenant)
+            .expect("the tenant has limits");
+        if limiter.is_report_urgent {
+            state.contended_until = now + REFUSAL_CUTOFF;
+        } else if now >= state.contended_until {
+            return true;
+        }
+        let attempt = request.attempt.id;
+        let scheduler = (request.attempt.placement.as_ref())
+            .filter(|_| cached_blocks.is_some() && !request.is_admitted())
+            .and_then(|placement| placement.booking_schedulers.last().copied());
+        self.send_rate_report(now);
+        if let Some(scheduler) = scheduler {
+            let receipt = AwaitedReceipt {
+                attempt,
+                required,
+                is_reserved: false,
+            };
+            self.rate_limiter.receipts.insert(attempt.request, receipt);
+            (self.commands).push_back(NetworkCommand::Send(
+                scheduler,
+                Message::RateQuery(attempt, tenant),
+            ));
+        }
         true
+    }
+
+    /// Returns whether an attempt that its workers have accepted must wait. The refusal cutoff still applies.
+    pub(super) fn wait_for_rate_receipt(&mut self, now: Timestamp, slot: usize) -> bool {
+        let request = &self.requests[slot];
+        let Some(receipt) = (self.rate_limiter.receipts.get_mut(&request.submission.id))
+            .filter(|_| !request.is_admitted())
+        else {
+            return false;
+        };
+        receipt.is_reserved = true;
+        let timeout_at = now + self.round_trip.get_reply_timeout();
+        (self.requests).enter_phase(now, slot, Phase::Reserving, timeout_at);
+        true
+    }
+
+    /// Continues a request in [`Phase::Reserving`] that has waited only for its receipt. Returns whether it had.
+    pub(super) fn end_rate_receipt_wait(&mut self, now: Timestamp, slot: usize) -> bool {
+        let attempt = self.requests[slot].attempt.id;
+        let receipts = &mut self.rate_limiter.receipts;
+        let has_waited = (receipts.get(&attempt.request))
+            .is_some_and(|receipt| receipt.attempt == attempt && receipt.is_reserved);
+        if has_waited {
+            receipts.remove(&attempt.request);
+            self.finish_reservation(now, slot);
+        }
+        has_waited
+    }
+
+    /// `totals` include the charge of `attempt`.
+    pub(super) fn handle_rate_receipt(
+        &mut self,
+        now: Timestamp,
+        attempt: AttemptId,
+        totals: RateAmounts,
+    ) {
+        let Some(slot) = self.requests.find_attempt(attempt, Phase::Reserving) else {
+            return;
+        };
+        let (limiter, request) = (&mut self.rate_limiter, &self.requests[slot]);
+        let tenant = request.submission.scope.tenant;
+        let parts = (limiter.receipts.get(&attempt.request))
+            .zip(limiter.charges.get(&(tenant, attempt.request)))
+            .zip(limiter.tenants.get(&tenant))
+            .filter(|_| !request.is_admitted());
+        let exceeded = parts.and_then(|((receipt, charge), state)| {
+            state.iter_limits().find(|&(kind, limit)| {
+                let (index, required) = (kind as usize, receipt.required[kind as usize]);
+                required > 0
+                    && totals[index].saturating_sub(charge.amounts[index]) + required > limit
+            })
+        });
+        if let Some((kind, _)) = exceeded {
+            // The replica still has the request's own charge.
+            let wait = limiter.find_exceeded_limit(
+                now,
+                tenant,
+                std::array::from_fn(|index| (index == kind as usize).into()),
+            );
+            let wait = wait.map_or(Duration::ZERO, |(_, wait)| wait);
+            self.refuse_with_forecast(now, slot, Refusal::RateLimit(kind), wait);
+        } else if now >= request.get_failure_time() {
+            self.handle_request_timer(now, slot);
+        } else if !self.end_rate_receipt_wait(now, slot) {
+            self.rate_limiter.receipts.remove(&attempt.request);
+        }
     }
 
     /// The gateway that began an attached answer has charged its prompt and a prediction of its length.
@@ -394,6 +499,7 @@ impl<C> RequestManager<C> {
         let (limiter, request) = (&mut self.rate_limiter, &self.requests[slot]);
         let (submission, tenant) = (&request.submission, request.submission.scope.tenant);
         if let Some(mut charge) = limiter.charges.remove(&(tenant, submission.id)) {
+            limiter.receipts.remove(&submission.id);
             let token_count = request.output.len() as u32;
             match event {
                 _ if request.history.started_attempt_count == 0 => {

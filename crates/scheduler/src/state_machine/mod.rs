@@ -77,7 +77,7 @@ pub struct Scheduler {
     /// As last sent to the gateways.
     deployment_states: Arc<[DeploymentState]>,
     traffic_rules: TrafficRules,
-    /// A copy for the gateways that connect later. No decision of the scheduler reads it.
+    /// Only for gateways: no decision of the scheduler reads it.
     rate_ledger: RateLedger,
     estimates: EstimateHistory,
     readiness: Readiness,
@@ -641,6 +641,10 @@ impl Scheduler {
             }
             Message::TrafficSummary(summary) => self.record_summary(&summary),
             Message::TrafficRules(rules) => self.merge_traffic_rules(&rules),
+            Message::RateQuery(attempt, tenant) => {
+                let totals = self.rate_ledger.get_totals(now, tenant);
+                self.send(gateway, Message::RateReceipt(attempt, totals.into()));
+            }
             Message::RateUpdates(updates) => {
                 let new_updates = self.rate_ledger.merge_updates(now, &updates);
                 pack_rate_updates(&new_updates).for_each(|message| self.send_to_gateways(message));

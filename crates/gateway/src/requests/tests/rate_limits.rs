@@ -30,7 +30,12 @@ fn admit_choice(harness: &mut Harness, id: u64, choice_index: u32) -> Observed {
     harness.manager.submit(harness.now, submission, ());
     harness.collect_outputs();
     if harness.events.is_empty() {
-        harness.accept_attempt(harness.get_last_plan_request().1.attempt, 0);
+        let attempt = harness.get_last_plan_request().1.attempt;
+        harness.accept_attempt(attempt, 0);
+        harness.receive(
+            get_scheduler(0),
+            Message::RateReceipt(attempt, Box::default()),
+        );
     }
     harness.events[0].clone()
 }
@@ -118,5 +123,34 @@ fn a_burst_gets_the_whole_limit_and_no_more_however_it_is_spread_over_gateways()
             (200..=206).contains(&admitted_count),
             "{admitted_count} with period {period}"
         );
+    }
+}
+
+#[test]
+fn a_receipt_orders_concurrent_charges_and_a_lost_one_only_delays_admission() {
+    let refusal = create_refusal(RateKind::Requests);
+    for (total, expected) in [
+        (Some(10), Observed::Admitted),
+        (Some(11), refusal),
+        (None, Observed::Admitted),
+    ] {
+        let mut harness = create_gateway(1, [10, 0, 0, 0]);
+        let submission = Submission {
+            scope: CacheScope::new("acme", None),
+            ..harness.create_submission(REQUEST)
+        };
+        harness.manager.submit(harness.now, submission, ());
+        harness.accept_attempt(get_attempt(1), 0);
+        assert_eq!(harness.events, []);
+        match total {
+            Some(total) => harness.receive(
+                get_scheduler(0),
+                Message::RateReceipt(get_attempt(1), [total, 0, 0, 0].into()),
+            ),
+            None => harness.advance_milliseconds(29),
+        }
+        let starts = harness.find_recipients(|message| matches!(message, Message::Start(_)));
+        assert_eq!(starts.is_empty(), expected != Observed::Admitted);
+        assert_eq!(harness.events, [expected]);
     }
 }
