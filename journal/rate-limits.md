@@ -16,8 +16,17 @@ A token bucket of one minute would admit twice the limit in the first minute, an
 times. A sliding window of entries for each gateway and second has neither problem.
 
 A fixed report interval would let a burst take the limit once at each gateway. A gateway therefore reports at once when it has charged
-1/32 of what remains, so only requests within one network delay of each other can exceed the limit. A tenant far below its limit costs
-four messages a second.
+1/32 of what remains. A tenant far below its limit costs four messages a second.
+
+The wrong guess was that this suffices. A batch of 400 requests reaches 4 gateways within one network delay. So an urgent charge, and every
+charge for 30 ms after it, asks the plan's scheduler for the tenant's totals. The receipt travels beside the reservations, and admission
+waits for it for at most a reply timeout. Waiting before the reservations would have added a third round trip to the 30 ms.
+`benchmarks/rate_limit_burst.py`, limit 100, the whole cluster on 3 cores of a saturated machine, alternating:
+
+| | Bursts | Median served | Within 5% | Most served |
+| --- | --- | --- | --- | --- |
+| Reports only | 20 | 110 | 5 | 262 |
+| With receipts | 30 | 100 | 25 | 145 |
 
 Four older modules divided one gateway's CPU time and memory while those are scarce. The two for an HTTP thread's time are now one,
 `thread_share`. None could hold a limit, which needs the plan, the other gateways and the simulator. So it is a step of admission in the

@@ -149,7 +149,7 @@ fn a_receipt_orders_concurrent_charges_and_a_lost_one_only_delays_admission() {
             ),
             None => harness.advance_milliseconds(29),
         }
-        let starts = harness.find_recipients(|message| matches!(message, Message::Start(_)));
+        let starts = harness.find_recipients(|message| matches!(message, Message::Start(..)));
         assert_eq!(starts.is_empty(), expected != Observed::Admitted);
         assert_eq!(harness.events, [expected]);
     }
