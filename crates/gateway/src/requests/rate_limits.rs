@@ -18,7 +18,7 @@ use kvfleet_protocol::{
 use super::answer_lengths::AnswerLengths;
 use super::request::{Phase, Request};
 use super::table::QueuedEvent;
-use super::{Failure, REFUSAL_CUTOFF, Refusal, RequestManager};
+use super::{Failure, REFUSAL_CUTOFF, Refusal, RequestManager, Submission};
 
 /// The longest time until the other gateways learn of a charge, and between two predictions.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -27,6 +27,8 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const UNREPORTED_DIVISOR: u64 = 32;
 /// The prediction of an answer's length is repeated after this many tokens.
 const PREDICTION_STEP_TOKENS: u32 = 16;
+/// The fraction of an output limit that is kept for the answers that outgrow their predictions.
+const OUTPUT_MARGIN_DIVISOR: u64 = 40;
 /// How long a prompt that did not fit keeps similar ones from asking for a plan.
 const PROMPT_REFUSAL_LIFETIME: Duration = Duration::from_secs(1);
 const OUTPUT: usize = RateKind::OutputTokens as usize;
@@ -58,6 +60,16 @@ impl TenantState {
     fn iter_limits(&self) -> impl Iterator<Item = (RateKind, u64)> + use<> {
         (RateKind::ALL.into_iter().zip(self.limits))
             .filter_map(|(kind, limit)| Some((kind, limit?.get())))
+    }
+
+    /// Returns what must remain of the output limit for an answer of `predicted_length`.
+    fn add_output_margin(&self, submission: &Submission, predicted_length: u64) -> u64 {
+        match self.limits[OUTPUT].map(NonZeroU64::get) {
+            Some(limit) if predicted_length < submission.limits.max_tokens.into() => {
+                limit.min(predicted_length + limit / OUTPUT_MARGIN_DIVISOR)
+            }
+            _ => predicted_length,
+        }
     }
 
     /// Returns the predicted length of the answer of `request` after `horizon`.
@@ -95,7 +107,7 @@ struct Charge {
 /// The check of an attempt's charge that a scheduler's receipt will repeat.
 struct AwaitedReceipt {
     attempt: AttemptId,
-    /// What the request needs of the limits, which can be less than its charge.
+    /// What the request needs of the limits, which can differ from its charge.
     required: RateAmounts,
     /// Only the receipt is missing for admission.
     is_reserved: bool,
@@ -316,7 +328,10 @@ impl<C> RequestManager<C> {
             is_first_choice.into(),
             0,
             0,
-            state.predict_length(request, RATE_WINDOW).into(),
+            state.add_output_margin(
+                submission,
+                state.predict_length(request, RATE_WINDOW).into(),
+            ),
         ];
         if let Some((kind, token_count, refused_at)) = state.refused_prompt
             && now - refused_at < PROMPT_REFUSAL_LIFETIME
@@ -366,6 +381,7 @@ impl<C> RequestManager<C> {
             _ => [0, 0, 0, output_tokens],
         };
         let mut required = amounts;
+        required[OUTPUT] = state.add_output_margin(submission, output_tokens);
         if cached_blocks.is_none() || request.is_estimate() || request.has_obsolete_estimate() {
             // What is cached is unknown, so the prompt only needs limits that are not used up.
             required[RateKind::UncachedTokens as usize..OUTPUT].fill(amounts[0]);
