@@ -14,6 +14,10 @@ DeepSeek-V3's latent attention. Three later attempts to get a GPU failed too ("n
 | Launch the copies on the model's thread, and poll their events in each step | Bounded buffers then move only one buffer's worth in each step, and the thread's time grows with the transfer. |
 | Pack blocks with a kernel, on threads that each have a buffer and a stream (chosen) | The model's thread only records one event and queues each transfer. It costs GPU memory as large as the pinned memory. |
 
+By reading, a load from a local worker cannot reach the bus's rate yet. The worker copies each block into shared memory, the connector copies it again into a pinned buffer, and each block costs a
+message. The next step is to register the shared memory itself as the staging buffer, and to request a whole buffer in one message. It was not built, because its gain and its
+effect on the model's steps cannot be measured without a GPU.
+
 ## Saves
 
 A queued save holds its blocks, so an unbounded queue behind a stalled pool would stop the engine. A bound

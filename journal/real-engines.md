@@ -88,3 +88,9 @@ alternate for three rounds. Times are medians and ranges in ms; the follow-up is
 
 On 5 cores of a busy machine, one round at 4,000 tokens gave loads of 32 and 80 ms. There the follow-ups
 overlapped: 282-365 ms against Mooncake's 309-319 ms.
+
+## The time of the tests
+
+The test files took 2,020 s in all, in four slots. Nearly all of that is the start of servers: each imports vLLM three times, because its CPU platform forces `spawn`, and no package
+has over a quarter of an import. Sharing servers would couple tests that crash or reconfigure them. What remained was the order. Files started by size, and one of 487 s started
+ninth and ended last. It is now three files, and those that start the most servers come first.

@@ -22,5 +22,7 @@ so that script can still fail.
 **Second fix.** Validations run in other processes, so they share no GIL or garbage collector with the server, and a cancellation ends them.
 Four run at a time for up to 2 s, and only one for longer, which bounds their memory. A spawned process would import vLLM again, so the
 processes are forks of one that the server forks before it has requests. `test_a_slow_validation_blocks_no_other_grammar` and `test_vllm_validation.py` cover it.
+In one run on a cluster, three schemas of 250 properties took 11 to 23 s to get vLLM's own 400. Meanwhile all 43 requests with a small grammar were served, in a median of 0.03 s
+as on the idle cluster, and in at most 0.31 s.
 
 **Cost.** An invalid grammar whose validation ends after over 3 s gets its 400 after the prefill.
