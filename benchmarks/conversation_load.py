@@ -4,7 +4,7 @@
     kvfleet up --prefill 8 --decode 12 --gateways 3 &
     benchmarks/conversation_load.py 8000 8001 8002
 
-Half of the conversations are stored. Turn 50 is sent in both forms at once, on
+Half of the conversations are stored. Turn 50 is sent in both forms, in random order and on
 the same cached blocks, so that both meet the same queues. The text is random paragraphs of this
 project's documents. This script does not verify the answers.
 """
@@ -26,6 +26,8 @@ import text_load as workload
 BYTES_PER_TOKEN = 4
 LONG_TURN_COUNT = 50
 LONG_CONVERSATION_COUNT = 8
+# Without a gap, the form that is prepared later would always wait for the other's prefill.
+PAIR_GAP_SECONDS = 0.05
 # Of the requests, for each of the two forms.
 LONG_FOLLOW_UP_SHARE = 0.1
 
@@ -141,14 +143,12 @@ class LoadGenerator:
     async def send_pair(self, stored: Conversation, is_scored: bool) -> None:
         group = f"turn {LONG_TURN_COUNT}" if is_scored else None
         token_count = workload.QUESTION_TOKENS - workload.OUTPUT_TOKENS
-        await asyncio.gather(
-            *(
-                self.send_sample(group, conversation, self.generate_text(token_count))
-                for conversation in self.random.sample(
-                    [stored, Conversation(False, stored.items)], 2
-                )
-            )
-        )
+        pair = self.random.sample([stored, Conversation(False, stored.items)], 2)
+        async with asyncio.TaskGroup() as tasks:
+            for conversation in pair:
+                text = self.generate_text(token_count)
+                tasks.create_task(self.send_sample(group, conversation, text))
+                await asyncio.sleep(PAIR_GAP_SECONDS)
 
 
 def format_samples(samples: list[Sample]) -> str:

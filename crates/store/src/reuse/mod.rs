@@ -100,7 +100,14 @@ impl ReuseModel {
         let capacity_bytes = self.capacity_bytes as f64;
         let probabilities = self.statistics.estimate_probabilities(capacity_bytes);
         let rates = self.statistics.measure_rates();
-        self.values = values::compute_values(&probabilities, &rates, capacity_bytes, dram_age);
+        let reuse_ages = self.statistics.measure_reuse_ages();
+        self.values = values::compute_values(
+            &probabilities,
+            &reuse_ages,
+            &rates,
+            capacity_bytes,
+            dram_age,
+        );
         true
     }
 

@@ -29,6 +29,8 @@ pub(super) struct ReuseStatistics {
     /// The decayed bytes of those periods. A younger period may still be reused in the bin.
     observed_bytes: ByClass<ByAge>,
     reused_bytes: ByClass<ByAge>,
+    /// For all classes together: the decayed sum of each reuse's bytes times its age.
+    reused_byte_seconds: ByAge,
     /// The decayed sum of the squares of the reuses' sizes.
     squared_reused_bytes: f64,
 }
@@ -40,7 +42,9 @@ impl ReuseStatistics {
 
     pub fn add_reuse(&mut self, class: usize, age: Duration, byte_count: f64) {
         let later_bins = (1..BIN_COUNT).take_while(|&bin| get_bin_start(bin) <= age);
-        self.reused_bytes[class][later_bins.count()] += byte_count;
+        let bin = later_bins.count();
+        self.reused_bytes[class][bin] += byte_count;
+        self.reused_byte_seconds[bin] += byte_count * age.as_secs_f64();
         self.squared_reused_bytes += byte_count * byte_count;
     }
 
@@ -51,6 +55,7 @@ impl ReuseStatistics {
         self.snapshots.push_back((now, self.started_bytes));
         self.squared_reused_bytes *= DECAY;
         for bin in 0..BIN_COUNT {
+            self.reused_byte_seconds[bin] *= DECAY;
             let started_bytes = self.interpolate_started_bytes(now - get_bin_start(bin + 1));
             let counted_bytes = std::mem::replace(&mut self.counted_bytes[bin], started_bytes);
             for (class, observed) in self.observed_bytes.iter_mut().enumerate() {
@@ -70,6 +75,14 @@ impl ReuseStatistics {
             [index.saturating_sub(1), index].map(|index| self.snapshots[index]);
         let share = (time - start).div_duration_f64(end - start).min(1.0);
         from_fn(|class| earlier[class] + share * (later[class] - earlier[class]))
+    }
+
+    /// Returns the mean age of the reuses in each bin, or NaN for a bin without any.
+    pub fn measure_reuse_ages(&self) -> ByAge {
+        from_fn(|bin| {
+            let byte_count: f64 = self.reused_bytes.iter().map(|bins| bins[bin]).sum();
+            self.reused_byte_seconds[bin] / byte_count
+        })
     }
 
     /// Returns the bytes of the periods that start in a second.

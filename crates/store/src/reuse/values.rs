@@ -14,6 +14,8 @@ const DRAM_HIT_WEIGHT: f64 = 0.5;
 /// Steps whose hit densities are within this factor of the threshold keep some of their blocks. So noise
 /// does not make one of two similar classes evict the other.
 const DENSITY_MARGIN: f64 = 2.0;
+/// Multiplies the mean ages of reuses. An underestimate would keep more of a loop than fits, and lose all of it.
+const REUSE_AGE_MARGIN: f64 = 1.1;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct ClassValue {
@@ -53,6 +55,7 @@ impl Step {
 /// Fills `capacity_bytes` with the steps that give the most hits for their bytes and time.
 pub(super) fn compute_values(
     probabilities: &ByClass<ByAge>,
+    reuse_ages: &ByAge,
     rates: &ByClass<f64>,
     capacity_bytes: f64,
     dram_age: Duration,
@@ -62,8 +65,9 @@ pub(super) fn compute_values(
         admission_rank: gains.iter().filter(|&&other| other > gain).count() as u8,
         ..ClassValue::default()
     });
-    let steps =
-        Vec::from_iter((0..CLASS_COUNT).flat_map(|class| list_steps(class, &probabilities[class])));
+    let steps = Vec::from_iter(
+        (0..CLASS_COUNT).flat_map(|class| list_steps(class, &probabilities[class], reuse_ages)),
+    );
     let log_threshold = find_least_value(-40.0..5.0, |log_threshold| {
         let byte_counts = (steps.iter())
             .map(|step| rates[step.class] * step.seconds * step.get_kept_share(log_threshold));
@@ -77,12 +81,13 @@ pub(super) fn compute_values(
 }
 
 /// Returns steps of falling hit density. A bin that is denser than those before it is one step with them.
-fn list_steps(class: usize, probabilities: &ByAge) -> Vec<Step> {
+fn list_steps(class: usize, probabilities: &ByAge, reuse_ages: &ByAge) -> Vec<Step> {
     let (mut steps, mut idle_share) = (Vec::<Step>::new(), 1.0_f64);
     for (bin, &hits) in probabilities.iter().enumerate() {
-        // A reuse counts at the end of its bin. An underestimate would keep more of a loop than fits.
-        let seconds =
-            idle_share.max(0.0) * (get_bin_start(bin + 1) - get_bin_start(bin)).as_secs_f64();
+        let [start, end] = [bin, bin + 1].map(|bin| get_bin_start(bin).as_secs_f64());
+        // `min` turns the NaN of a bin without reuses into `end`.
+        let reuse_age = (reuse_ages[bin] * REUSE_AGE_MARGIN).min(end);
+        let seconds = (idle_share - hits).max(0.0) * (end - start) + hits * (reuse_age - start);
         let mut step = Step {
             class,
             bins: bin..bin + 1,
