@@ -41,8 +41,12 @@ from stream_client import OTHER_KEY, OWNER_KEY, Gateways, StreamRecord
 FAULT_SECONDS, FAULT_GAP_SECONDS = 3, 2
 REFERENCE_SAMPLE_COUNT = 50
 START_TIMEOUT_SECONDS = 120
-# A started answer is computed again only after a migration.
-COUNTER_NAMES = ["prefill_tokens", "gateway_attachments", "gateway_migrations"]
+COUNTER_NAMES = [
+    "prefill_tokens",
+    "gateway_attachments",
+    "gateway_migrations",
+    "gateway_resumed_prefill_tokens",
+]
 
 
 class Cluster:

@@ -151,7 +151,7 @@ const MANAGER_GAUGES: [StatusMetric<ManagerStatus>; 6] = [
 ];
 
 #[rustfmt::skip]
-const REQUEST_COUNTERS: [StatusMetric<RequestCounters>; 7] = [
+const REQUEST_COUNTERS: [StatusMetric<RequestCounters>; 8] = [
     ("credited_requests", "Requests admitted on credit.", |counters| counters.credited_count),
     ("hedges", "Plan requests repeated to another scheduler.", |counters| counters.hedge_count),
     ("failed_reservations", "Reservations that a worker rejected or did not answer.",
@@ -160,6 +160,8 @@ const REQUEST_COUNTERS: [StatusMetric<RequestCounters>; 7] = [
         |counters| counters.migration_count),
     ("flex_preemptions", "Migrations of flex requests that yielded their memory.",
         |counters| counters.preemption_count),
+    ("resumed_prefill_tokens", "Tokens that were planned to be computed again, for answers that had begun.",
+        |counters| counters.resumed_prefill_tokens),
     ("attachments", "Requests that attached to the lease of an earlier one's answer.",
         |counters| counters.attachment_count),
     ("worker_failures", "Workers lost while they had requests.",

@@ -251,6 +251,8 @@ pub struct RequestCounters {
     pub migration_count: u64,
     /// Those of them that were flex attempts, and yielded.
     pub preemption_count: u64,
+    /// What the plans of started attempts left to compute for answers that had tokens.
+    pub resumed_prefill_tokens: u64,
     /// Requests that attached to the lease of an answer.
     pub attachment_count: u64,
     /// Workers that went silent or disconnected while they had attempts.

@@ -416,6 +416,10 @@ impl<C> RequestManager<C> {
         let Some(plan) = placement.plan.clone() else {
             return;
         };
+        if !request.output.is_empty() {
+            let token_count = placement.count_planned_tokens(request.submission.block_tokens);
+            self.counters.resumed_prefill_tokens += u64::from(token_count);
+        }
         request.history.started_attempt_count += 1;
         request.history.starts_without_token += 1;
         for index in 0..request.attempt.participants.len() {
