@@ -59,6 +59,9 @@ unhealthy gateway, and the period is five.
 
 **A reader's disconnect lost a background response.** The attachment ran in the connection's future. Dropped after the worker's reply, it released the lease, although the old
 gateway was already superseded: up to 11 of 100 responses failed. Dropped after its claim, it left one that kept the old gateway from restarting. It now runs in its own task.
-A gateway that is killed at that point still leaves the claim. Nobody can tell whether it sent tokens, so a later restart must fail.
+
+**An attachment that failed after its claim blocked every restart.** The loss of the worker during an attachment was enough, or a store that took over 3 s. Nobody could tell
+whether the claimant had sent tokens. It now creates `result-N` before the first one, and a restart overtakes the claim by creating that object first. This adds a write to
+each resumption. Claiming only after the worker's reply would not, but leaves holes in the tokens when the gateway dies in between. The simulator's store still refuses such restarts.
 
 **An attachment during the prefill reported the whole prompt as cached.** The first lease had the count from before any worker had reported. It now has the plan's.

@@ -27,7 +27,8 @@ pub enum Claim {
     /// An attachment to a lease with `fencing_token`. It takes the first free token after that one, and
     /// fails if a token between them started an attempt.
     Attach { fencing_token: u32 },
-    /// The holder of `fencing_token` leaves its attempt. It takes the next token, and fails if that is taken.
+    /// The holder of `fencing_token` leaves its attempt. It takes the first free token after that one,
+    /// and fails if a token between them started an attempt or has a confirmed attachment.
     Restart { fencing_token: u32 },
 }
 

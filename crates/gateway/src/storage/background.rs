@@ -10,6 +10,9 @@ use crate::requests::Claim;
 
 /// Starts the content of a claim that leaves the attempt as it is.
 const ATTACH_CLAIM: &str = "attach";
+/// The results of such a claim: its gateway has the answer, or a restart has overtaken it.
+const CONFIRMED: &str = "confirmed";
+const VOID: &str = "void";
 
 /// What the store has of a response.
 #[derive(Debug, PartialEq)]
@@ -105,7 +108,34 @@ impl Records {
         Ok(Some(response))
     }
 
+    /// Must succeed before the holder of `fencing_token` sends or stores any token. Returns false if a
+    /// restart has overtaken the claim.
+    pub async fn confirm_claim(
+        &self,
+        tenant: &str,
+        id: ResponseId,
+        fencing_token: u32,
+    ) -> Result<bool> {
+        Ok(fencing_token == 0
+            || self
+                .settle_claim(tenant, id, fencing_token, CONFIRMED)
+                .await?)
+    }
+
+    /// Returns whether the claim has `result`. Its first result stays.
+    async fn settle_claim(
+        &self,
+        tenant: &str,
+        id: ResponseId,
+        fencing_token: u32,
+        result: &'static str,
+    ) -> Result<bool> {
+        let path = get_path(tenant, id, &format!("result-{fencing_token}"));
+        Ok(self.create_object(&path, result.into()).await?.is_none())
+    }
+
     /// Returns the fencing token that `claim` has taken, or `None` if another claim precludes it.
+    /// A restart overtakes the attachments that are not confirmed, since their clients have no token from them.
     pub async fn write_claim(
         &self,
         tenant: &str,
@@ -116,16 +146,22 @@ impl Records {
             Claim::Attach { fencing_token } => (fencing_token, ATTACH_CLAIM),
             Claim::Restart { fencing_token } => (fencing_token, "restart"),
         };
+        let is_restart = content != ATTACH_CLAIM;
+        if is_restart && !self.confirm_claim(tenant, id, fencing_token).await? {
+            return Ok(None);
+        }
         // The number tells this claim from another one if the store's client repeats the write.
         let payload = PutPayload::from(format!("{content} {}", rand::random::<u64>()));
         loop {
             fencing_token += 1;
             let path = get_path(tenant, id, &format!("claim-{fencing_token}"));
-            match self.create_object(&path, payload.clone()).await? {
-                None => return Ok(Some(fencing_token)),
-                Some(other) if content == ATTACH_CLAIM && other.starts_with(content.as_bytes()) => {
-                }
-                Some(_) => return Ok(None),
+            let Some(other) = self.create_object(&path, payload.clone()).await? else {
+                return Ok(Some(fencing_token));
+            };
+            if !other.starts_with(ATTACH_CLAIM.as_bytes())
+                || (is_restart && !self.settle_claim(tenant, id, fencing_token, VOID).await?)
+            {
+                return Ok(None);
             }
         }
     }

@@ -242,6 +242,26 @@ impl ResponseStore {
             .ok_or(Failure::Superseded)
     }
 
+    /// See [`Records::confirm_claim`]. A failed store is tried again until `deadline`, because the
+    /// caller may be the only one that has the answer.
+    pub async fn confirm_claim(
+        &self,
+        tenant: String,
+        id: ResponseId,
+        fencing_token: u32,
+        deadline: Instant,
+    ) -> Result<(), ApiError> {
+        let confirming = self.run_task(deadline - Instant::now(), move |records| async move {
+            loop {
+                match records.confirm_claim(&tenant, id, fencing_token).await {
+                    Ok(is_confirmed) => return Ok(is_confirmed),
+                    Err(_) => sleep(STALL_THRESHOLD).await,
+                }
+            }
+        });
+        (confirming.await?.then_some(())).ok_or(Failure::Superseded.into())
+    }
+
     fn run_task<T, F, S>(
         &self,
         max_wait: Duration,

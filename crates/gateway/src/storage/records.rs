@@ -7,6 +7,7 @@
 //! | `conversations/NAME/ID.events` | The events of a completed background response, without the last |
 //! | `conversations/NAME/ID.pending`, `ID.input` | The options and the input of a background response, until its outcome |
 //! | `conversations/NAME/ID.claim-N` | The kind of the [`crate::requests::Claim`] that took fencing token N |
+//! | `conversations/NAME/ID.result-N` | Whether that claim was confirmed, or a restart overtook it |
 //! | `expiry/HOUR/NAME` | Nothing. See `expiry`. |
 //!
 //! `NAME` is a hash of the tenant and [`ResponseId::conversation`]. A turn, a response and its events are

@@ -166,21 +166,22 @@ fn create_background_response() -> (ResponseId, StoredInput, StoredOutput) {
 #[tokio::test]
 async fn only_attachments_may_follow_each_other_from_one_fencing_token() {
     let ((records, _directory), (id, ..)) = (create_records(), create_background_response());
-    for (claim, expected) in [
-        (Claim::Attach { fencing_token: 0 }, Some(1)),
-        (Claim::Restart { fencing_token: 0 }, None),
-        (Claim::Attach { fencing_token: 0 }, Some(2)),
-        (Claim::Restart { fencing_token: 2 }, Some(3)),
-        (Claim::Restart { fencing_token: 2 }, None),
-        (Claim::Attach { fencing_token: 1 }, None),
-        (Claim::Attach { fencing_token: 3 }, Some(4)),
-    ] {
-        assert_eq!(
-            records.write_claim("tenant", id, claim).await.unwrap(),
-            expected,
-            "{claim:?}"
-        );
-    }
+    let write_claim = async |claim| records.write_claim("tenant", id, claim).await.unwrap();
+    let attach = async |fencing_token| write_claim(Claim::Attach { fencing_token }).await;
+    let restart = async |fencing_token| write_claim(Claim::Restart { fencing_token }).await;
+    let confirm = async |token| records.confirm_claim("tenant", id, token).await.unwrap();
+    assert_eq!(attach(0).await, Some(1));
+    assert!(confirm(1).await);
+    assert_eq!(restart(0).await, None);
+    assert_eq!(attach(0).await, Some(2));
+    assert_eq!(restart(2).await, Some(3));
+    assert_eq!(restart(2).await, None);
+    assert_eq!(attach(1).await, None);
+    assert_eq!(attach(3).await, Some(4));
+    // That attachment is not confirmed, so a restart overtakes it.
+    assert_eq!(restart(3).await, Some(5));
+    assert!(!confirm(4).await);
+    assert_eq!(restart(4).await, None);
 }
 
 #[tokio::test]

@@ -99,6 +99,15 @@ impl BackgroundTask {
     }
 
     async fn generate_and_save(&mut self, relay: &mut EventSender) -> Result<(), ApiError> {
+        let UnsavedResponse {
+            store,
+            tenant,
+            id,
+            deadline,
+            ..
+        } = &*self.unsaved;
+        let fencing_token = (self.request).read_progress(|progress| progress.claimed_token);
+        (store.confirm_claim(tenant.clone(), *id, fencing_token, *deadline)).await?;
         let mut events = Vec::new();
         self.writer.write_start(&mut events);
         relay.send_events(Bytes::copy_from_slice(&events), false);
