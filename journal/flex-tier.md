@@ -37,6 +37,7 @@ The rows without a figure were found by reading the code or by a unit test.
 | Flex copies within their share were evicted before unwritten homes | Without an SSD, no preempted answer could resume from the pool | They are the last victims |
 | The last source of a handoff timed out after 400 ms | Background streams send `Pending` every 500 ms | The background timeout applies |
 | An interactive request waited for the blocks of a flex one on its worker | Its priority does not reach that one's sources | It fetches or computes them itself |
+| A request with the prefix of a waiting one was always admitted | Readers of one document were admitted without bound, and failed together | It gets twice the wait |
 | Strict order of arrival | 9% of the flex tokens hit the cache (8+12, `chat:1,batch:9:flex --load 2`) | Requests that share a started one's prefix follow it: 26 to 38% in similar runs |
 
 ## Weights

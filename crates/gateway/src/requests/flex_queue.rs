@@ -120,12 +120,13 @@ impl FlexQueue {
             .range(..=priority)
             .map(|entry| entry.1)
             .sum();
-        // A request starts with the earliest that has its prefix.
+        // A request may start with an earlier one that has its prefix, and is then cheap. It gets twice the wait.
         let has_leader = (entry
             .prefix
             .and_then(|prefix| queue.keys_by_prefix.get(&prefix)?.first()))
         .is_some_and(|key| key.priority <= priority);
-        (has_leader || earlier_tokens as f64 <= share * rate * max_wait.as_secs_f64())
+        earlier_tokens as f64
+            <= share * rate * max_wait.as_secs_f64() * f64::from(1 + u8::from(has_leader))
             && (queue.requests.len() as f64) < share * max_count as f64
     }
 
