@@ -128,6 +128,8 @@ pub struct RequestRecord {
     pub reference_cached_tokens: u32,
     #[serde(default)]
     pub reference_ssd_tokens: u32,
+    #[serde(default)]
+    pub resident_tokens: u32,
     pub max_tokens: u32,
     #[serde(default)]
     pub min_tokens: u32,
@@ -170,6 +172,7 @@ impl RequestRecord {
             reusable_tokens: arrival.reusable_tokens,
             reference_cached_tokens: arrival.reference_cached_tokens,
             reference_ssd_tokens: arrival.reference_ssd_tokens,
+            resident_tokens: arrival.resident_tokens,
             max_tokens: arrival.limits.max_tokens,
             min_tokens: arrival.limits.min_tokens,
             ignore_eos: arrival.limits.ignore_eos,

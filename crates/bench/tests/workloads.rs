@@ -303,10 +303,53 @@ fn shifting_mix_moves_the_ideal_split_at_a_constant_total_demand() {
 }
 
 #[test]
+fn parallel_questions_come_in_groups_of_4_to_20() {
+    let arrivals = create_arrivals("--workload parallel-questions --duration 1000s");
+    assert_near(arrivals.len() as f64, 100_000.0, 0.03);
+    let groups =
+        arrivals.chunk_by(|first, second| first.prompt.segments[0] == second.prompt.segments[0]);
+    let counts = Vec::from_iter(groups.map(|group| {
+        assert_eq!(group[0].at, group[group.len() - 1].at);
+        assert_ne!(group[0].prompt, group[1].prompt);
+        group.len()
+    }));
+    assert_eq!(
+        (counts.iter().min(), counts.iter().max()),
+        (Some(&4), Some(&20))
+    );
+}
+
+#[test]
+fn the_decode_ceiling_counts_a_shared_prefix_once_up_to_the_token_interval_target() {
+    // A step of 4 million tokens takes 28 ms. Without the hot prefix's 31% of the context, it has
+    // 5.8 million and takes 35.1 ms. A step of 50 ms has 9.5 million.
+    for (flags, expected_gain) in [
+        (
+            "--workload hot-prefix --hot-start 1000s --hot-end 1100s",
+            1.15,
+        ),
+        ("--workload parallel-questions", 1.33),
+        ("--workload rated", 1.0),
+    ] {
+        let [shared, unshared] = [true, false].map(|is_shared| {
+            let mut config = Config::default();
+            config.hardware.decode_prefix_sharing = is_shared;
+            let workload = create_workload(&format!("{flags} --warm-up 1000s"), config.clone());
+            let demand = workload.unwrap().measure_demand();
+            (demand.compute_ceiling(&config.hardware, FLEET)).decode_requests_per_second
+        });
+        assert_near(shared / unshared, expected_gain, 0.01);
+    }
+}
+
+#[test]
 fn an_output_step_triples_the_decode_work() {
     for workload in ["rated", "shifting-mix --mix-period 1000h"] {
         let flags = format!("--workload {workload} --duration 300s --output-steps 100s:3,200s:1");
-        let arrivals = create_arrivals(&flags);
+        // Early in a run, more follow-ups would share the memory of their parents.
+        let mut config = Config::default();
+        config.hardware.decode_prefix_sharing = false;
+        let arrivals = create_arrivals_with(&flags, config).unwrap();
         let limits = [0, 100, 200].map(|start| {
             let slice = get_time_slice(&arrivals, start, start + 100);
             compute_ceiling(slice, &Config::default()).decode_requests_per_second

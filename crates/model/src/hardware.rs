@@ -25,8 +25,11 @@ pub struct HardwareProfile {
     pub decode_step_base: Duration,
     /// Added to a decode step for each context token in the batch.
     pub decode_step_nanoseconds_per_token: f64,
-    /// Context tokens that a decode worker runs at once, output included.
+    /// Tokens that are resident on a decode worker at once, output included.
     pub decode_memory_tokens: u64,
+    /// A full prompt block that several running sequences share is resident once, as with vLLM's
+    /// prefix caching.
+    pub decode_prefix_sharing: bool,
     /// How long a worker computes nothing when it changes between prefill and decode.
     #[serde(with = "crate::duration")]
     pub role_switch_time: Duration,
@@ -110,6 +113,7 @@ impl Default for HardwareProfile {
             decode_step_base: Duration::from_millis(12),
             decode_step_nanoseconds_per_token: 4.0,
             decode_memory_tokens: 4_000_000,
+            decode_prefix_sharing: true,
             role_switch_time: Duration::from_secs(10),
             full_bytes_per_token: 35_840,
             dram_capacity: ByteSize::gb(512),
@@ -135,6 +139,14 @@ impl HardwareProfile {
         f64::from(model.bytes_per_token) / f64::from(self.full_bytes_per_token)
     }
 
+    /// Returns those of the simulated engine.
+    pub fn get_capabilities(&self) -> EngineCapabilities {
+        EngineCapabilities {
+            shares_prefixes: self.decode_prefix_sharing,
+            ..EngineCapabilities::SIMULATED
+        }
+    }
+
     /// Returns the profile in real bytes at `model.bytes_per_token`, which keeps every transfer
     /// time and retention time as at full size.
     pub fn scale_to(&self, model: &ModelConfig) -> WorkerProfile {
@@ -153,7 +165,7 @@ impl HardwareProfile {
             link_bytes_per_second: scale_rate(self.link_rate),
             ssd_read_bytes_per_second: sum_ssd_rates(self.ssd_read_rate),
             ssd_write_bytes_per_second: sum_ssd_rates(self.ssd_write_rate),
-            engine: EngineCapabilities::SIMULATED,
+            engine: self.get_capabilities(),
         }
     }
 }

@@ -6,6 +6,7 @@ mod config;
 mod device;
 pub mod duration;
 mod hardware;
+mod prefix_set;
 mod prompt;
 mod sequence;
 mod wear;
@@ -14,6 +15,7 @@ pub use block::{DigestHasher, compute_digest, derive_digest, fill_block, fill_bl
 pub use config::{EngineKind, MAX_CONTEXT_TOKENS, ModelConfig};
 pub use device::FifoDevice;
 pub use hardware::{HardwareProfile, SPLIT_OVERHEAD, serialize_exact_size};
+pub use prefix_set::{PrefixSet, SharedPrefix};
 pub use prompt::{PrefixHasher, build_prompt, derive_namespace, extend_prompt, split_blocks};
 pub use sequence::{PrefixState, Sequence, generate_answer, generate_reference};
 pub use wear::{RATED_DRIVE_WRITES_PER_DAY, RATED_DRIVE_YEARS, project_drive_life_years};

@@ -41,5 +41,28 @@ impl std::hash::Hash for BlockKey {
 /// The keys of consecutive blocks, from block 0.
 pub type Chain = Arc<[BlockKey]>;
 
+/// Returns the length of the common prefix. A key commits to all earlier ones, so it bisects.
+pub fn count_common_blocks(first: &[BlockKey], second: &[BlockKey]) -> usize {
+    if first.first() != second.first() {
+        return 0;
+    }
+    let length = first.len().min(second.len());
+    find_partition_point(length, |index| first[index] == second[index])
+}
+
+/// Returns how many indices below `length` match. The matching ones must come first.
+pub fn find_partition_point(length: usize, is_match: impl Fn(usize) -> bool) -> usize {
+    let (mut low, mut high) = (0, length);
+    while low < high {
+        let middle = low.midpoint(high);
+        if is_match(middle) {
+            low = middle + 1;
+        } else {
+            high = middle;
+        }
+    }
+    low
+}
+
 /// Block indices within a [`Chain`].
 pub type BlockRange = Range<u32>;

@@ -38,6 +38,8 @@ pub struct EngineCapabilities {
     pub decodes_tail: bool,
     /// A more urgent prompt waits for a prefill step of up to this many tokens. With 0, plans ignore the wait.
     pub prefill_step_tokens: u32,
+    /// A full prompt block that several running sequences share is resident once.
+    pub shares_prefixes: bool,
 }
 
 impl EngineCapabilities {
@@ -46,6 +48,7 @@ impl EngineCapabilities {
         can_preempt: true,
         decodes_tail: false,
         prefill_step_tokens: 0,
+        shares_prefixes: true,
     };
 }
 
@@ -144,6 +147,8 @@ pub struct WorkerLoad {
     pub running_context_tokens: u64,
     /// Prompt tokens of reserved sequences that do not run yet.
     pub reserved_context_tokens: u64,
+    /// The part of the last two that needs no memory, because another of those sequences has the blocks.
+    pub shared_context_tokens: u64,
     /// `prefill_queue`, `reserved_context_tokens` and the backlogs exclude these attempts.
     #[serde(skip_serializing_if = "FlexLoad::is_empty")]
     pub flex: FlexLoad,

@@ -1,30 +1,7 @@
 //! Operations on chains and on ranges of their blocks.
 
-use kvfleet_protocol::{BlockKey, BlockRange, FetchStep};
+use kvfleet_protocol::{BlockRange, FetchStep};
 use smallvec::SmallVec;
-
-/// Returns the length of the common prefix. A key commits to all earlier ones, so it bisects.
-pub(crate) fn count_common_blocks(first: &[BlockKey], second: &[BlockKey]) -> usize {
-    if first.first() != second.first() {
-        return 0;
-    }
-    let length = first.len().min(second.len());
-    find_partition_point(length, |index| first[index] == second[index])
-}
-
-/// Returns how many indices below `length` match. The matching ones must come first.
-pub(crate) fn find_partition_point(length: usize, is_match: impl Fn(usize) -> bool) -> usize {
-    let (mut low, mut high) = (0, length);
-    while low < high {
-        let middle = low.midpoint(high);
-        if is_match(middle) {
-            low = middle + 1;
-        } else {
-            high = middle;
-        }
-    }
-    low
-}
 
 /// Appends `step`, or extends the last step if it is adjacent and has the same sources.
 pub(crate) fn append_fetch_step(steps: &mut Vec<FetchStep>, step: FetchStep) {

@@ -38,6 +38,8 @@ const FAULTS_PER_AREA_FAULT: usize = 10;
 const SLOW_ENGINE_SHARE: f64 = 0.15;
 /// The share of the seeds with rate limits.
 const RATE_LIMIT_SHARE: f64 = 0.1;
+/// The share of the seeds with a large burst of readers of one document.
+const PARALLEL_QUESTIONS_SHARE: f64 = 0.05;
 /// The longest fault of a seeded scenario.
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(4);
 /// The report allows 10 s for recovery, and scores the arrivals after that.
@@ -108,6 +110,10 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         &mut Xoshiro256PlusPlus::seed_from_u64(mix(mix(seed) ^ 60)),
         &mut scenario,
     );
+    add_parallel_questions(
+        &mut Xoshiro256PlusPlus::seed_from_u64(mix(mix(seed) ^ 0x7368_6172)),
+        &mut scenario,
+    );
     if FLEX_SEEDS.contains(&seed) {
         add_flex_requests(
             &mut Xoshiro256PlusPlus::seed_from_u64(mix(mix(seed) ^ 48)),
@@ -150,6 +156,15 @@ fn add_flex_requests(random: &mut impl Rng, scenario: &mut Scenario) {
     scenario.config.requests.flex_timeout = Duration::from_secs(pick(random, &[0, 120]));
     // With less memory, flex sequences fill it and are preempted.
     scenario.config.hardware.decode_memory_tokens = pick(random, &[2_000_000, 4_000_000]);
+}
+
+/// Gives a share of the seeds a burst whose readers fit the decode memory only by sharing their document.
+fn add_parallel_questions(random: &mut impl Rng, scenario: &mut Scenario) {
+    if random.random_bool(PARALLEL_QUESTIONS_SHARE) {
+        let workload = &mut scenario.workload;
+        workload.burst = 70 * scenario.topology.decode_workers.min(3);
+        workload.burst_output_tokens = pick(random, &[None, Some(50)]);
+    }
 }
 
 /// Makes the clients of a share of the seeds retry, with or without headers.

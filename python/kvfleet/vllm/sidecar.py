@@ -201,6 +201,9 @@ class KvfleetWorkerConnector(BlockConnector):
             "vocab_size": model.get_vocab_size(),
             "context_limit": model.max_model_len,
             "tokenizer": model.tokenizer,
+            # vLLM frees the blocks that leave a sliding window, and a later reader loads its own.
+            "shares_prefixes": self._vllm_config.cache_config.enable_prefix_caching
+            and not self.geometry.has_windows,
         }
 
     def load_blocks(self, transfer: Transfer, views: list[BlockView]) -> int:

@@ -1,8 +1,10 @@
 //! The highest rate at which a fleet could serve a mix of requests, from the cost model alone.
 
 use kvfleet_model::{HardwareProfile, ModelConfig};
+use kvfleet_protocol::OutputLimits;
 use serde::{Deserialize, Serialize};
 
+use crate::record::MAX_GOOD_TOKEN_INTERVAL_SECONDS;
 use crate::{FleetSize, RequestRecord};
 
 /// Rate limits with no split overhead, no queueing and full decode batches. No policy affects them.
@@ -66,23 +68,35 @@ pub struct Demand {
     output_tokens: f64,
     /// The expected sum of the context length over a request's decode steps.
     context_token_steps: f64,
+    /// The part of it that other requests keep in decode memory.
+    shared_token_steps: f64,
+}
+
+/// Returns the expected number of an answer's steps, and the expected sum of its length over them.
+pub(crate) fn predict_output_steps(limits: OutputLimits, model: &ModelConfig) -> (f64, f64) {
+    let certain_steps = f64::from(match limits.ignore_eos {
+        true => limits.max_tokens,
+        false => limits.min_tokens.clamp(1, limits.max_tokens.max(1)) - 1,
+    });
+    // The further steps follow a geometric distribution that `max_tokens` truncates.
+    let max_further_steps = f64::from(limits.max_tokens) - certain_steps;
+    let mean = f64::from(model.mean_output_tokens);
+    let truncated_share = (1.0 - 1.0 / mean).powf(max_further_steps);
+    let further_steps = mean * (1.0 - truncated_share);
+    let output_token_steps = certain_steps * (certain_steps - 1.0) / 2.0
+        + (certain_steps + mean - 1.0) * further_steps
+        - mean * max_further_steps * truncated_share;
+    (certain_steps + further_steps, output_token_steps)
 }
 
 impl Demand {
     pub fn add_record(&mut self, record: &RequestRecord, model: &ModelConfig) {
-        let certain_steps = f64::from(match record.ignore_eos {
-            true => record.max_tokens,
-            false => record.min_tokens.clamp(1, record.max_tokens.max(1)) - 1,
-        });
-        // The further steps follow a geometric distribution that `max_tokens` truncates.
-        let max_further_steps = f64::from(record.max_tokens) - certain_steps;
-        let mean = f64::from(model.mean_output_tokens);
-        let truncated_share = (1.0 - 1.0 / mean).powf(max_further_steps);
-        let further_steps = mean * (1.0 - truncated_share);
-        let output_token_steps = certain_steps * (certain_steps - 1.0) / 2.0
-            + (certain_steps + mean - 1.0) * further_steps
-            - mean * max_further_steps * truncated_share;
-        let step_count = certain_steps + further_steps;
+        let limits = OutputLimits {
+            max_tokens: record.max_tokens,
+            min_tokens: record.min_tokens,
+            ignore_eos: record.ignore_eos,
+        };
+        let (step_count, output_token_steps) = predict_output_steps(limits, model);
         let (prompt_tokens, cached_tokens) = (record.prompt_tokens, record.reference_cached_tokens);
         self.request_count += 1.0;
         self.input_tokens += f64::from(record.prompt_tokens);
@@ -94,6 +108,7 @@ impl Demand {
             cached_tokens,
         );
         self.output_tokens += step_count;
+        self.shared_token_steps += f64::from(record.resident_tokens) * step_count;
         self.context_token_steps +=
             f64::from(record.prompt_tokens) * step_count + output_token_steps;
     }
@@ -108,18 +123,36 @@ impl Demand {
         (self.input_tokens / count, self.output_tokens / count)
     }
 
-    pub fn compute_ceiling(&self, hardware: &HardwareProfile, fleet: FleetSize) -> Ceiling {
-        self.compute_limits(hardware, fleet, [self.missed_tokens.count; 2])
+    /// Returns one decode worker's context token steps in a second, with full batches of this mix.
+    fn compute_decode_capacity(&self, hardware: &HardwareProfile) -> f64 {
+        compute_decode_capacity(
+            hardware,
+            self.shared_token_steps / self.context_token_steps.max(1.0),
+        )
     }
 
-    /// Returns the ceiling if every prompt crosses a decode worker's link whole, cached or not. It
-    /// defines the loads of `random`, and is no bound for a policy that reuses local blocks.
+    pub fn compute_ceiling(&self, hardware: &HardwareProfile, fleet: FleetSize) -> Ceiling {
+        self.compute_limits(
+            hardware,
+            fleet,
+            [self.missed_tokens.count; 2],
+            self.compute_decode_capacity(hardware),
+        )
+    }
+
+    /// Returns the ceiling if every prompt crosses a decode worker's link whole, cached or not, and
+    /// has decode memory of its own. It defines the loads of `random`, and is no bound.
     pub fn compute_whole_prompt_ceiling(
         &self,
         hardware: &HardwareProfile,
         fleet: FleetSize,
     ) -> Ceiling {
-        self.compute_limits(hardware, fleet, [0.0, self.input_tokens])
+        self.compute_limits(
+            hardware,
+            fleet,
+            [0.0, self.input_tokens],
+            compute_decode_capacity(hardware, 0.0),
+        )
     }
 
     /// `link_tokens` are the tokens that cross the links of the prefill and of the decode workers.
@@ -128,13 +161,13 @@ impl Demand {
         hardware: &HardwareProfile,
         fleet: FleetSize,
         link_tokens: [f64; 2],
+        decode_capacity: f64,
     ) -> Ceiling {
         if self.request_count == 0.0 {
             return Ceiling::default();
         }
         let worker_count = f64::from(fleet.get_worker_count());
-        let decode_seconds =
-            self.context_token_steps / self.request_count / compute_decode_capacity(hardware);
+        let decode_seconds = self.context_token_steps / self.request_count / decode_capacity;
         let [prefill_link_seconds, decode_link_seconds] = link_tokens.map(|tokens| {
             f64::from(hardware.rate_limiters) * tokens
                 / self.request_count
@@ -214,10 +247,18 @@ pub(crate) fn get_token_rate(hardware: &HardwareProfile, byte_rate: bytesize::By
     byte_rate.as_u64() as f64 / f64::from(hardware.full_bytes_per_token)
 }
 
-/// Returns one decode worker's context token steps in a second with full batches.
-pub(super) fn compute_decode_capacity(hardware: &HardwareProfile) -> f64 {
-    let batch_tokens = hardware.decode_memory_tokens as f64;
-    let step_seconds = hardware.decode_step_base.as_secs_f64()
-        + batch_tokens * hardware.decode_step_nanoseconds_per_token * 1e-9;
-    batch_tokens / step_seconds
+/// Returns the time of a step that attends to `batch_tokens`.
+pub(crate) fn compute_step_seconds(hardware: &HardwareProfile, batch_tokens: f64) -> f64 {
+    hardware.decode_step_base.as_secs_f64()
+        + batch_tokens * hardware.decode_step_nanoseconds_per_token * 1e-9
+}
+
+/// Returns one decode worker's context token steps in a second, with full batches of which
+/// `shared_share` needs no memory. Sharing grows a batch only while its answers stay good.
+pub(super) fn compute_decode_capacity(hardware: &HardwareProfile, shared_share: f64) -> f64 {
+    let memory_tokens = hardware.decode_memory_tokens as f64;
+    let max_tokens = (MAX_GOOD_TOKEN_INTERVAL_SECONDS - hardware.decode_step_base.as_secs_f64())
+        / (hardware.decode_step_nanoseconds_per_token * 1e-9);
+    let batch_tokens = (memory_tokens / (1.0 - shared_share)).min(max_tokens.max(memory_tokens));
+    batch_tokens / compute_step_seconds(hardware, batch_tokens)
 }

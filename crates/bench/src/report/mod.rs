@@ -25,7 +25,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CheckReport, MissedTarget, RecoveryReport, RunPlan};
 pub use ceiling::{Ceiling, Demand};
-pub(crate) use ceiling::{PromptTokens, get_token_rate};
+pub(crate) use ceiling::{
+    PromptTokens, compute_step_seconds, get_token_rate, predict_output_steps,
+};
 pub use comparison::{Comparison, RunSummary, read_run_summaries};
 pub use deadlines::DeadlineGroup;
 pub use flex::FlexReport;

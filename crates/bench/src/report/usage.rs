@@ -44,7 +44,7 @@ pub struct UsageWindow {
     /// The start of the window, in seconds.
     pub at: f64,
     pub prefill_busy_share: f64,
-    /// Decode throughput, as a share of that with full batches.
+    /// Decode throughput, as a share of that with full batches that share no block.
     pub decode_busy_share: f64,
     pub max_link_utilization: f64,
     /// The sampled workers of each role.
@@ -160,7 +160,7 @@ impl UsageMeter {
             profile: plan.hardware.scale_to(&plan.model),
             fleet: plan.fleet,
             roles: vec![Role::Prefill; plan.fleet.prefill_workers as usize],
-            decode_capacity: super::ceiling::compute_decode_capacity(&plan.hardware),
+            decode_capacity: super::ceiling::compute_decode_capacity(&plan.hardware, 0.0),
             previous_samples: Vec::new(),
             window_start: Duration::ZERO,
             window: UsageWindow::default(),

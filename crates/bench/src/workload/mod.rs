@@ -4,6 +4,7 @@ mod deployments;
 mod options;
 mod random;
 mod reference_cache;
+mod residency;
 mod returning;
 mod schedule;
 mod sessions;
@@ -28,6 +29,7 @@ pub use deployments::{
 };
 pub use options::{LoadStep, OutputStep, TenantShare, WorkloadName, WorkloadOptions};
 use reference_cache::ReferenceTiers;
+use residency::Residency;
 use returning::ReturningTraffic;
 use synthetic::SyntheticTraffic;
 pub use trace::TimeUnit;
@@ -69,6 +71,8 @@ pub struct ScheduledRequest {
     pub reference_cached_tokens: u32,
     /// Those of them that one LRU cache with the fleet's DRAM would miss.
     pub reference_ssd_tokens: u32,
+    /// The prompt tokens that earlier requests could keep in decode memory, as a mean over its steps.
+    pub resident_tokens: u32,
 }
 
 impl ScheduledRequest {
@@ -93,6 +97,7 @@ impl ScheduledRequest {
             reusable_tokens: shared_tokens,
             reference_cached_tokens: 0,
             reference_ssd_tokens: 0,
+            resident_tokens: 0,
         }
     }
 
@@ -249,6 +254,7 @@ pub struct Workload {
     /// For each entry of `plan.tenants`, the index of the first entry with its name.
     namespace_indices: Vec<u16>,
     reference_tiers: ReferenceTiers,
+    residency: Residency,
     /// In time order.
     output_steps: Vec<OutputStep>,
     short_deadline_share: f64,
@@ -364,6 +370,7 @@ impl Workload {
             next_index: 0,
             namespace_indices,
             reference_tiers: ReferenceTiers::new(config, fleet),
+            residency: Residency::new(&config.model, &config.hardware),
             short_deadline_share: options.short_deadlines,
             has_natural_lengths: options.natural_lengths,
             flex_timeout: config.requests.flex_timeout,
@@ -418,6 +425,7 @@ impl Iterator for Workload {
         let namespace_index = self.namespace_indices[usize::from(arrival.tenant_index)];
         self.reference_tiers
             .record_hits(namespace_index, &mut arrival);
+        arrival.resident_tokens = self.residency.record_arrival(namespace_index, &arrival);
         Some(arrival)
     }
 }

@@ -35,6 +35,8 @@ pub enum WorkloadName {
     SharedDocuments,
     /// `rated`, with three times the output length
     DecodeBound,
+    /// New documents with 4 to 20 simultaneous questions each, and the answers of `decode-bound`
+    ParallelQuestions,
     /// `rated`, with max_tokens 1,000 and a 30 s deadline
     TightDeadlines,
     /// `rated` at 0.8 of the load, doubled for 3 s in every 12
@@ -179,7 +181,7 @@ pub struct WorkloadOptions {
     #[arg(long, value_name = "N", default_value_t = 1, requires = "trace",
         value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     pub repeat: u32,
-    /// Offered load: 1 is 7.5 requests/s for each prefill worker (2.5 for decode-bound), 3 for
+    /// Offered load: 1 is 7.5 requests/s for each prefill worker (2.5 for decode-bound and parallel-questions), 3 for
     /// each worker for shifting-mix, and the ceiling for random. 0 leaves only --burst
     #[arg(long, default_value = "1", value_parser = parse_non_negative)]
     pub load: f64,
@@ -280,7 +282,10 @@ impl WorkloadOptions {
                 *capacity = ByteSize(capacity.as_u64() / u64::from(SHORT_RUN_DIVISOR));
             }
         }
-        if self.workload == WorkloadName::DecodeBound {
+        if matches!(
+            self.workload,
+            WorkloadName::DecodeBound | WorkloadName::ParallelQuestions
+        ) {
             config.model.mean_output_tokens = 1200;
         }
         if let Some(random) = self.get_random_workload() {

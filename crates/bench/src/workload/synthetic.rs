@@ -1,7 +1,7 @@
 //! The built-in workloads.
 
 use std::f64::consts::TAU;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use kvfleet_protocol::OutputLimits;
@@ -33,6 +33,8 @@ const HOT_SEED_LEAD: Duration = Duration::from_secs(5);
 const LIBRARY_SHARE: f64 = 0.5;
 const LIBRARY_DOCUMENT_COUNT: f64 = 100_000.0;
 const LIBRARY_ZIPF_EXPONENT: f64 = 1.1;
+/// The number of simultaneous questions about one document of `parallel-questions`.
+const PARALLEL_QUESTION_COUNTS: RangeInclusive<u32> = 4..=20;
 
 /// The seconds and the share of the load of each phase of `bursty`.
 const BURSTY_PHASES: [(f64, f64); 2] = [(9.0, 0.8), (3.0, 1.6)];
@@ -48,7 +50,9 @@ struct Session {
 
 pub(super) fn get_rate_at_full_load(workload: WorkloadName, fleet: FleetSize) -> f64 {
     match workload {
-        WorkloadName::DecodeBound => 2.5 * fleet.get_nominal_prefill_workers(),
+        WorkloadName::DecodeBound | WorkloadName::ParallelQuestions => {
+            2.5 * fleet.get_nominal_prefill_workers()
+        }
         WorkloadName::ShiftingMix => 3.0 * f64::from(fleet.get_worker_count()),
         _ => 7.5 * fleet.get_nominal_prefill_workers(),
     }
@@ -85,7 +89,7 @@ pub(super) fn create_arrival(
     shared_tokens: u32,
 ) -> ScheduledRequest {
     let max_tokens = match workload {
-        WorkloadName::DecodeBound => 6144,
+        WorkloadName::DecodeBound | WorkloadName::ParallelQuestions => 6144,
         WorkloadName::TightDeadlines => 1000,
         _ => 2048,
     };
@@ -186,6 +190,8 @@ pub(super) struct SyntheticTraffic {
     library_distribution: Zipf<f64>,
     /// The namespace index and content id of each shared segment that has been sent.
     sent_segments: FxHashSet<(u16, u64)>,
+    /// The remaining questions of the last arrival of `parallel-questions`.
+    pending_arrivals: std::vec::IntoIter<ScheduledRequest>,
 }
 
 impl SyntheticTraffic {
@@ -194,7 +200,11 @@ impl SyntheticTraffic {
         plan: &RunPlan,
         namespace_indices: Vec<u16>,
     ) -> anyhow::Result<Self> {
-        let rate_at_full_load = get_rate_at_full_load(options.workload, plan.fleet);
+        let mut rate_at_full_load = get_rate_at_full_load(options.workload, plan.fleet);
+        if options.workload == WorkloadName::ParallelQuestions {
+            let (min_count, max_count) = PARALLEL_QUESTION_COUNTS.into_inner();
+            rate_at_full_load /= f64::from(min_count).midpoint(max_count.into());
+        }
         let cycle = match options.workload {
             WorkloadName::Bursty => RateCycle {
                 phases: BURSTY_PHASES.into(),
@@ -221,6 +231,7 @@ impl SyntheticTraffic {
                 .collect(),
             namespace_indices,
             session_count: 0,
+            pending_arrivals: Default::default(),
             library_distribution: Zipf::new(LIBRARY_DOCUMENT_COUNT, LIBRARY_ZIPF_EXPONENT)?,
             sent_segments: [(0, get_hot_segment(options.seed).content_id)]
                 .into_iter()
@@ -272,6 +283,37 @@ impl SyntheticTraffic {
         } else {
             segment.token_count
         }
+    }
+
+    /// Returns the questions about one new document.
+    fn draw_parallel_questions(
+        &mut self,
+        at: Duration,
+        tenant_index: u16,
+    ) -> Vec<ScheduledRequest> {
+        let token_count = sample_document_tokens(&mut self.random);
+        let session = self.start_session(token_count, 0);
+        let document = self.get_own_segment(session);
+        let question_count = self.random.random_range(PARALLEL_QUESTION_COUNTS);
+        let create_question = |number| {
+            let question = self.start_session(QUESTION_TOKENS, 0);
+            let prompt = [document, self.get_own_segment(question)]
+                .into_iter()
+                .collect();
+            let (class, shared_tokens) = match number {
+                0 => (RequestClass::Upload, 0),
+                _ => (RequestClass::SharedDocument, token_count),
+            };
+            create_arrival(
+                self.workload,
+                at,
+                class,
+                tenant_index,
+                prompt,
+                shared_tokens,
+            )
+        };
+        (0..question_count).map(create_question).collect()
     }
 
     /// Returns a request's class, its prompt and the length of its previously sent prefix.
@@ -334,10 +376,19 @@ impl Iterator for SyntheticTraffic {
     type Item = ScheduledRequest;
 
     fn next(&mut self) -> Option<ScheduledRequest> {
+        if let Some(arrival) = self.pending_arrivals.next() {
+            return Some(arrival);
+        }
         // Gaps are memoryless, so a gap that crosses a change of the rate is drawn again.
         let gap = self.random.sample(Exp1);
         let at = self.clock.advance_time(gap, |_| self.random.sample(Exp1))?;
         let tenant_index = self.random.sample(&self.tenant_distribution);
+        if self.workload == WorkloadName::ParallelQuestions {
+            self.pending_arrivals = self
+                .draw_parallel_questions(at, tenant_index as u16)
+                .into_iter();
+            return self.pending_arrivals.next();
+        }
         let shifted_mix =
             (self.mix_period).map(|period| get_shifted_mix(at.div_duration_f64(period)));
         let follow_up_share = shifted_mix.map_or(FOLLOW_UP_SHARE, |(share, _)| share);

@@ -27,7 +27,10 @@ const FLEET: FleetSize = FleetSize {
 const ANSWER: [u32; 6] = [10, 11, 12, 13, 14, 15];
 
 fn create_workload() -> Workload {
-    Workload::new(&WorkloadOptions::default(), &Config::default(), FLEET).unwrap()
+    // In the first minute of a run, many follow-ups would share the memory of their parents.
+    let mut config = Config::default();
+    config.hardware.decode_prefix_sharing = false;
+    Workload::new(&WorkloadOptions::default(), &config, FLEET).unwrap()
 }
 
 fn start_record(arrival: &ScheduledRequest) -> RequestRecord {

@@ -2,11 +2,10 @@
 
 use std::ops::Range;
 
-use kvfleet_protocol::{BlockKey, Tier};
+use kvfleet_protocol::{BlockKey, Tier, find_partition_point};
 use smallvec::SmallVec;
 
 use super::slab::ChunkedSlab;
-use crate::chain::find_partition_point;
 use crate::prefetch::prefetch_value;
 use crate::table::{ShardedTable, mix_bits};
 

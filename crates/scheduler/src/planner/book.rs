@@ -165,9 +165,20 @@ impl Planner {
                     };
                     // A report can overtake a shared plan.
                     if is_admitted && view.decode.is_reported(request.attempt) {
-                        (view.decode).confirm_sequence(request.attempt, &sequence, lengths);
+                        (view.decode).confirm_sequence(
+                            request.attempt,
+                            &sequence,
+                            &request.chain,
+                            lengths,
+                        );
                     } else {
-                        (view.decode).book_sequence(now, request.attempt, sequence, lengths);
+                        (view.decode).book_sequence(
+                            now,
+                            request.attempt,
+                            sequence,
+                            &request.chain,
+                            lengths,
+                        );
                     }
                 });
             }

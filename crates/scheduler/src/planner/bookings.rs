@@ -2,14 +2,13 @@
 
 use std::collections::VecDeque;
 
-use kvfleet_protocol::{AttemptId, BlockKey, Chain, Distance, PlanRequest};
+use kvfleet_protocol::{AttemptId, BlockKey, Chain, Distance, PlanRequest, count_common_blocks};
 use rustc_hash::FxHashMap;
 use slotmap::{DefaultKey, SlotMap};
 use smallvec::SmallVec;
 
 use super::accuracy::Prediction;
 use super::links::LinkIndex;
-use crate::chain::count_common_blocks;
 use crate::prefetch::prefetch_value;
 use crate::topology::LocationIndex;
 use crate::{DeploymentIndex, WorkerIndex};

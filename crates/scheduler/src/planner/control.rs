@@ -99,7 +99,7 @@ impl Planner {
     ) -> DecodeOccupancy {
         let occupancy = self.fleet.get_worker(worker).map(|view| DecodeOccupancy {
             capacity_tokens: view.decode.get_capacity_tokens(),
-            available_tokens: view.decode.predict_available_tokens(now.as_secs_f64()),
+            available_tokens: view.decode.predict_available_tokens(now.as_secs_f64())[0],
             sequence_count: view.decode.get_sequence_count(),
             max_sequence_tokens: view.decode.find_max_sequence_tokens(),
             remaining_work_seconds: view.decode.predict_remaining_work_seconds(),

@@ -4,9 +4,7 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kvfleet_protocol::{BlockKey, Chain, DeploymentId, Timestamp};
-
-use crate::chain::count_common_blocks;
+use kvfleet_protocol::{BlockKey, Chain, DeploymentId, Timestamp, count_common_blocks};
 
 const MAX_SAMPLE_COUNT: usize = 256;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);

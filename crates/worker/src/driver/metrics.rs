@@ -130,6 +130,7 @@ impl<E: ProcessEngine> Collector for WorkerCollector<E> {
             ("flex_prefill_tokens", "Prompt tokens of flex requests that wait for compute", load.flex.prefill_tokens),
             ("flex_context_tokens", "Context tokens of flex requests in the decode batch", load.flex.running_tokens),
             ("flex_dram_bytes", "Bytes in DRAM that only flex requests have used", load.dram_flex_bytes),
+            ("shared_context_tokens", "Context tokens of running and reserved sequences that share another's decode memory", load.shared_context_tokens),
             ("egress_backlog_bytes", "Block bytes that wait to be sent", load.egress_backlog_bytes),
             ("ingress_backlog_bytes", "Block bytes that wait to be received", load.ingress_backlog_bytes),
             ("estimated_egress_bytes_per_second", "The measured rate of the link, outwards", rates.egress),

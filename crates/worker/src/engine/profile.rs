@@ -10,7 +10,7 @@ use kvfleet_protocol::{BlockRange, EngineCapabilities, WorkerCounters, WorkerPro
 pub struct EngineProfile {
     pub block_tokens: u32,
     pub block_bytes: u64,
-    /// The context tokens that fit in device memory, outputs included.
+    /// The resident tokens that fit in device memory, outputs included.
     pub memory_tokens: u64,
     pub capabilities: EngineCapabilities,
     /// Nominal: the worker and the schedulers learn how far the real times differ.
@@ -26,7 +26,7 @@ impl EngineProfile {
             block_tokens: config.model.block_tokens,
             block_bytes: config.model.get_block_bytes(),
             memory_tokens: hardware.decode_memory_tokens,
-            capabilities: EngineCapabilities::SIMULATED,
+            capabilities: hardware.get_capabilities(),
             cost: ComputeCost {
                 prefill_seconds_per_token,
                 prefill_seconds_per_context_product: match hardware.prefill_context_tokens {

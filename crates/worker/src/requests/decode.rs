@@ -5,6 +5,7 @@ mod flex;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvfleet_model::PrefixSet;
 use kvfleet_protocol::{
     AttemptId, AttemptUpdate, FinishReason, RejectionReason, Timestamp, TokenRun,
 };
@@ -70,6 +71,8 @@ pub(super) struct DecodeRequests {
     reserved_tokens: u64,
     /// The flex requests. `reserved_tokens` excludes them.
     flex_ids: Vec<DecodeId>,
+    /// The prompts of the others. Flex requests yield, so they hold no block for those.
+    prefixes: PrefixSet<DecodeId>,
     /// No request expires before this time.
     next_expiry_at: Timestamp,
 }
@@ -85,6 +88,7 @@ impl DecodeRequests {
             owners: SecondaryMap::new(),
             reserved_tokens: 0,
             flex_ids: Vec::new(),
+            prefixes: PrefixSet::new(profile.block_tokens, profile.capabilities.shares_prefixes),
             next_expiry_at: Timestamp::MAX,
         }
     }
@@ -132,6 +136,10 @@ impl DecodeRequests {
 
     pub fn get_reserved_tokens(&self) -> u64 {
         self.reserved_tokens
+    }
+
+    pub fn get_shared_tokens(&self) -> u64 {
+        self.prefixes.get_shared_tokens()
     }
 
     pub fn count_running(&self) -> usize {
@@ -182,15 +190,19 @@ impl DecodeRequests {
         if !attempt.is_rejectable() || committed_tokens == 0 {
             return Ok(());
         }
-        let demand_tokens = committed_tokens + prompt_tokens;
-        let step_time =
-            (estimator.get_decode_cost()).get_decode_time(1, demand_tokens.min(self.memory_tokens));
+        let chain = &attempt.reservation.prompt.chain;
+        let shared_tokens =
+            self.prefixes.get_shared_tokens() + u64::from(self.prefixes.count_shared_tokens(chain));
+        let demand_tokens = (committed_tokens + prompt_tokens).saturating_sub(shared_tokens);
+        let attended_tokens = demand_tokens.min(self.memory_tokens) + shared_tokens;
+        let step_time = (estimator.get_decode_cost()).get_decode_time(1, attended_tokens);
         if step_time > self.token_interval_target {
             return Err(RejectionReason::WouldBeLate);
         }
         let step_count = (attempt.late_at - now).div_duration_f64(step_time);
         let freed_share = step_count / estimator.get_mean_output_tokens();
-        let freed_tokens = (committed_tokens.min(self.memory_tokens) as f64 * freed_share) as u64;
+        let resident_tokens = committed_tokens.saturating_sub(self.prefixes.get_shared_tokens());
+        let freed_tokens = (resident_tokens.min(self.memory_tokens) as f64 * freed_share) as u64;
         if demand_tokens
             > self
                 .memory_tokens
@@ -250,6 +262,9 @@ impl DecodeRequests {
         });
         self.owners.insert(acquisition, id);
         self.flex_ids.extend(is_flex.then_some(id));
+        if !is_flex {
+            (self.prefixes).insert(id, &self.requests[id].attempt.reservation.prompt.chain);
+        }
         Ok(id)
     }
 
@@ -360,6 +375,7 @@ impl DecodeRequests {
         self.release_blocks(context, id);
         self.requests.remove(id);
         self.flex_ids.retain(|&other| other != id);
+        self.prefixes.remove(id);
         gateways.unregister_attempt(context.now, attempt, output_tokens, end);
         Some(output_tokens)
     }

@@ -541,6 +541,7 @@ impl Requests {
         load.spare_decode_tokens =
             (self.decode).predict_spare_tokens(now, &self.estimator, step_count);
         load.reserved_context_tokens = self.decode.get_reserved_tokens();
+        load.shared_context_tokens = self.decode.get_shared_tokens();
     }
 
     /// Returns the changes to the attempts since the last call.

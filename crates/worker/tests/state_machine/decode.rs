@@ -101,6 +101,28 @@ fn ready_sequence_waits_for_memory_and_excess_is_rejected() {
 }
 
 #[test]
+fn readers_of_one_document_share_its_memory_but_not_its_step_time() {
+    let mut cluster = create_cluster_with_memory(100_000);
+    let attempts = [1, 2, 3].map(|question| {
+        let mut tokens = create_tokens(1, 90_000);
+        tokens.extend(create_tokens(10 + question, 1000));
+        cluster.submit_request(Request::new(tokens, 0, &[], 1).with_max_tokens(300))
+    });
+    cluster.run_for(milliseconds(2500));
+    let load = &cluster.nodes[1].reports.last().unwrap().load;
+    assert_eq!(
+        (load.running_sequences, load.shared_context_tokens),
+        (3, 2 * 175 * 512)
+    );
+    for attempt in attempts {
+        cluster.expect_answer(attempt);
+    }
+    let counters = cluster.nodes[1].reports.last().unwrap().counters;
+    assert!(counters.decode_context_token_steps > 3 * 290 * 91_000);
+    cluster.expect_idle();
+}
+
+#[test]
 fn outputs_that_outgrow_memory_abort_the_smallest_sequence() {
     let mut cluster = create_cluster_with_memory(10_000);
     let large = cluster

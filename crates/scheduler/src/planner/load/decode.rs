@@ -2,23 +2,26 @@
 
 mod deadlines;
 mod remaining;
+mod sharing;
 
+use kvfleet_model::PrefixSet;
 use kvfleet_protocol::{
-    AttemptId, AttemptUpdate, EngineCapabilities, OutputLimits, TenantId, WorkerProfile,
+    AttemptId, AttemptUpdate, Chain, EngineCapabilities, OutputLimits, TenantId, WorkerProfile,
     WorkerReport,
 };
 use rustc_hash::FxHashMap;
 
 pub use self::deadlines::AnswerLength;
+pub use self::sharing::Sharing;
 use super::first_step::{Contention, FirstStepCost};
 use super::memory_forecast::{MemoryForecast, SequenceShape, find_free_slot_step};
-use super::output_lengths::{HORIZON_STEPS, OutputLengths, get_certain_tokens};
+use super::output_lengths::{HORIZON_STEPS, OutputLengths, POINT_COUNT, get_certain_tokens};
 use super::speed::Slowdown;
 use super::{Targets, UNCLAIMED_TIMEOUT_SECONDS};
 use crate::prefetch::{prefetch_value, prefetch_vector};
 
 /// The share of the token interval target that a predicted step may take. The rest covers jitter.
-const STEP_TARGET_SHARE: f64 = 0.9;
+const STEP_TARGET_SHARE: f64 = 0.96;
 /// The share of its memory that a worker keeps free for growth when it starts a sequence.
 const GROWTH_MEMORY_SHARE: f64 = 1.0 / 256.0;
 /// A promise of memory holds for an occupancy this many standard deviations above the forecast.
@@ -58,6 +61,8 @@ struct Sequence {
     recorded_tokens: u32,
     /// Its gateway has cancelled it before its start, and no report has shown its end yet.
     is_cancelled: bool,
+    /// It is a member of [`DecodeLoad::prefixes`].
+    has_chain: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -82,7 +87,14 @@ pub struct DecodeLoad {
     /// The step at which the running sequences' tokens were last recorded.
     recorded_steps: u64,
     report_time: f64,
+    /// The prompts of the sequences that a plan has shown.
+    prefixes: PrefixSet<AttemptId>,
+    /// The reported shared tokens beyond those of `prefixes`.
+    unexplained_shared_tokens: u64,
+    /// Of the attended tokens.
     forecast: Box<MemoryForecast>,
+    /// `None` while it equals `forecast`.
+    resident_forecast: Option<Box<MemoryForecast>>,
     /// The time of the forecast's step 0.
     forecast_time: f64,
     /// The forecast's step time, which is that of a full batch.
@@ -103,6 +115,7 @@ impl Sequence {
             contention: None,
             recorded_tokens: 0,
             is_cancelled: false,
+            has_chain: false,
         }
     }
 
@@ -138,7 +151,10 @@ impl DecodeLoad {
             reported_steps: 0,
             recorded_steps: 0,
             report_time: now,
+            prefixes: PrefixSet::new(block_tokens, profile.engine.shares_prefixes),
+            unexplained_shared_tokens: 0,
             forecast: MemoryForecast::new(0.0).into(),
+            resident_forecast: None,
             forecast_time: now,
             forecast_step_seconds: 0.0,
             has_long_running_sequence: false,
@@ -167,20 +183,36 @@ impl DecodeLoad {
             .unwrap_or(0)
     }
 
-    /// Returns the context that the worker holds or will hold if no sequence ends early.
-    pub fn get_committed_tokens(&self) -> f64 {
+    /// Returns the context that a step attends to, or will if no sequence ends early.
+    pub fn get_attended_tokens(&self) -> f64 {
         let reported_tokens = self.running_tokens.saturating_add(self.reserved_tokens);
         reported_tokens.max(self.final_tokens) as f64 + self.unreported_tokens as f64
     }
 
-    /// Returns the most context that fits the memory and meets the token interval target.
-    pub fn get_capacity_tokens(&self) -> f64 {
+    /// Returns the part of `get_capacity_tokens` that those tokens leave to no unshared prompt.
+    pub fn get_committed_tokens(&self) -> f64 {
+        self.get_attended_tokens() - (self.get_full_batch_tokens() - self.get_capacity_tokens())
+    }
+
+    /// Returns the most context with which a step meets the token interval target.
+    pub fn get_step_limit_tokens(&self) -> f64 {
         let target_seconds = self.targets.token_interval_seconds * STEP_TARGET_SHARE;
         let spare_seconds = target_seconds / self.slowdown.get_factor() - self.step_base_seconds;
-        // The floor keeps a worker that cannot meet the target at all in use, and measured.
+        // The floor keeps a worker that cannot meet the target at all in use, and measured. The other
+        // bound keeps the fleet's totals finite if the context takes no time.
         (spare_seconds / self.step_seconds_per_token)
-            .min(self.memory_tokens)
+            .min(self.memory_tokens.max(u32::MAX.into()))
             .max(self.memory_tokens / 16.0)
+    }
+
+    /// Returns the most unshared context that fits the memory and meets the token interval target.
+    pub fn get_capacity_tokens(&self) -> f64 {
+        self.get_step_limit_tokens().min(self.memory_tokens)
+    }
+
+    /// Returns the context of the batch if unshared sequences filled it.
+    pub fn get_full_batch_tokens(&self) -> f64 {
+        (self.get_step_limit_tokens()).min(self.memory_tokens + self.get_shared_tokens())
     }
 
     /// Returns the capacity that is not committed.
@@ -189,18 +221,25 @@ impl DecodeLoad {
     }
 
     /// Returns the longest prompt that can start within half of the first-token target, and then
-    /// run for any time.
-    pub fn predict_available_tokens(&self, now: f64) -> f64 {
+    /// run for any time: if it shares no block, and if it shares all.
+    pub fn predict_available_tokens(&self, now: f64) -> [f64; 2] {
         let step = self.convert_to_step(now + self.targets.first_token_seconds / 2.0);
-        let peak_tokens = self
-            .forecast
-            .predict_peak_tokens(step, SAFE_DEVIATIONS as f32);
+        let predict_peak_tokens = |forecast: &MemoryForecast| {
+            f64::from(forecast.predict_peak_tokens(step, SAFE_DEVIATIONS as f32))
+        };
+        let attended_tokens = predict_peak_tokens(&self.forecast);
+        let resident_tokens =
+            (self.resident_forecast.as_deref()).map_or(attended_tokens, predict_peak_tokens);
         // A batch that is short of slots counts as that short of memory.
         let slot_share = (self.engine.max_sequences).map_or(0.0, |count| {
             self.get_sequence_count() as f64 / f64::from(count.max(1))
         });
-        let startable_tokens = self.get_startable_tokens();
-        startable_tokens - f64::from(peak_tokens).max(slot_share * startable_tokens)
+        let subtract_used = |limit_tokens: f64, used_tokens: f64| {
+            limit_tokens - used_tokens.max(slot_share * limit_tokens)
+        };
+        let step_tokens = subtract_used(self.get_step_limit_tokens(), attended_tokens);
+        let memory_tokens = subtract_used(self.get_startable_tokens(), resident_tokens);
+        [memory_tokens.min(step_tokens), step_tokens]
     }
 
     /// Returns the first time from `time` at which the batch has a slot for one more sequence.
@@ -212,7 +251,8 @@ impl DecodeLoad {
         };
         let first_step = self.convert_to_step(time);
         let step = find_free_slot_step(
-            self.iter_shapes(|_| true),
+            self.iter_sequences()
+                .map(|sequence| self.get_shape(sequence)),
             lengths,
             max_sequences,
             first_step,
@@ -229,36 +269,61 @@ impl DecodeLoad {
         )
     }
 
-    /// Returns when `sequence` has memory for `run_steps`, if the occupancy is `deviations` standard
-    /// deviations above the forecast, and the very long answers of `preempted_tenant` are aborted.
+    /// Returns when `sequence`, of which `shared_tokens` are resident, has memory for `run_steps`, if the
+    /// very long answers of `preempted_tenant` are aborted.
     pub fn predict_start_time(
         &self,
         sequence: &BookedSequence,
+        shared_tokens: f64,
         run_steps: f64,
-        deviations: f64,
         preempted_tenant: Option<TenantId>,
         lengths: &OutputLengths,
     ) -> f64 {
-        if self.get_sequence_count() == 0 {
-            return sequence.start_time;
-        }
-        let shape = self.create_shape(sequence, None);
-        let capacity_tokens = self.get_startable_tokens() as f32;
         let reduced_forecast = preempted_tenant.map(|tenant| {
-            self.build_forecast(lengths, |sequence| {
+            self.build_resident_forecast(lengths, |sequence| {
                 sequence.booking.tenant != tenant
                     || sequence.start_step.is_none()
                     || !sequence.exceeds_horizon(self.reported_steps)
             })
         });
-        let forecast = reduced_forecast.as_ref().unwrap_or(&self.forecast);
-        let start_step =
-            forecast.find_start_step(&shape, run_steps as f32, capacity_tokens, deviations as f32);
+        let forecast = (reduced_forecast.as_ref()).unwrap_or(self.get_resident_forecast());
+        let capacity_tokens = self.get_startable_tokens() + shared_tokens;
+        self.find_start_time(forecast, capacity_tokens, sequence, run_steps)
+    }
+
+    /// Returns when the batch meets the token interval target with `sequence`, for `run_steps`. Unlike memory,
+    /// this limit does not make the worker wait.
+    pub fn predict_step_limit_time(&self, sequence: &BookedSequence, run_steps: f64) -> f64 {
+        self.find_start_time(
+            &self.forecast,
+            self.get_step_limit_tokens(),
+            sequence,
+            run_steps,
+        )
+    }
+
+    fn find_start_time(
+        &self,
+        forecast: &MemoryForecast,
+        capacity_tokens: f64,
+        sequence: &BookedSequence,
+        run_steps: f64,
+    ) -> f64 {
+        if self.get_sequence_count() == 0 {
+            return sequence.start_time;
+        }
+        let shape = self.create_shape(sequence, None);
+        let start_step = forecast.find_start_step(
+            &shape,
+            run_steps as f32,
+            capacity_tokens as f32,
+            SAFE_DEVIATIONS as f32,
+        );
         sequence.start_time + f64::from(start_step - shape.start_step) * self.forecast_step_seconds
     }
 
     pub fn predict_step_seconds(&self, context_tokens: f64) -> f64 {
-        let context_tokens = context_tokens.min(self.memory_tokens);
+        let context_tokens = context_tokens.min(self.memory_tokens + self.get_shared_tokens());
         (self.step_base_seconds + self.step_seconds_per_token * context_tokens)
             * self.slowdown.get_factor()
     }
@@ -290,12 +355,12 @@ impl DecodeLoad {
 
     pub fn predict_full_step_seconds(&self) -> f64 {
         // The floor keeps step counts finite for a profile whose steps take no time.
-        (self.predict_step_seconds(self.get_capacity_tokens())).max(1e-6)
+        (self.predict_step_seconds(self.get_full_batch_tokens())).max(1e-6)
     }
 
     /// Returns the number of steps between the last report and `time`.
     pub fn predict_step_count(&self, time: f64) -> f64 {
-        (time - self.report_time).max(0.0) / self.predict_step_seconds(self.get_committed_tokens())
+        (time - self.report_time).max(0.0) / self.predict_step_seconds(self.get_attended_tokens())
     }
 
     /// Returns when the reported step number `step` ended or will end.
@@ -331,6 +396,7 @@ impl DecodeLoad {
         now: f64,
         attempt: AttemptId,
         booking: BookedSequence,
+        chain: &Chain,
         lengths: &OutputLengths,
     ) {
         self.cancel_sequence(attempt, lengths);
@@ -340,8 +406,14 @@ impl DecodeLoad {
             cost.book_start(booking.start_time);
         }
         self.unreported_tokens += u64::from(sequence.final_tokens);
+        self.add_to_forecasts(&self.create_shape(&booking, None), chain, lengths, 1.0);
+        // A reported sequence of the attempt has the same chain.
+        self.prefixes.remove(attempt);
+        sequence.has_chain = self.prefixes.insert(attempt, chain);
+        if let Some(reported) = self.sequences.get_mut(&attempt) {
+            reported.has_chain = sequence.has_chain;
+        }
         self.unreported_sequences.push((sequence, attempt, now));
-        (self.forecast).add_sequence(&self.create_shape(&booking, None), lengths, 1.0);
         self.lower_deadline_limit(&sequence);
     }
 
@@ -350,12 +422,14 @@ impl DecodeLoad {
         &mut self,
         attempt: AttemptId,
         booking: &BookedSequence,
+        chain: &Chain,
         lengths: &OutputLengths,
     ) {
         self.set_cancelled(attempt, false, lengths);
         if let Some(sequence) = self.sequences.get_mut(&attempt) {
             sequence.booking.deadline_time = booking.deadline_time;
             sequence.booking.required_tokens = booking.required_tokens;
+            sequence.has_chain = sequence.has_chain || self.prefixes.insert(attempt, chain);
             let sequence = *sequence;
             self.lower_deadline_limit(&sequence);
         }
@@ -369,14 +443,15 @@ impl DecodeLoad {
             && std::mem::replace(&mut sequence.is_cancelled, is_cancelled) != is_cancelled
         {
             let (booking, weight) = (sequence.booking, if is_cancelled { -1.0 } else { 1.0 });
-            (self.forecast).add_sequence(&self.create_shape(&booking, None), lengths, weight);
+            self.update_forecasts(attempt, &self.create_shape(&booking, None), lengths, weight);
         }
     }
 
     pub fn cancel_sequence(&mut self, attempt: AttemptId, lengths: &OutputLengths) {
         if let Some(sequence) = self.take_unreported(attempt) {
             let shape = self.create_shape(&sequence.booking, None);
-            self.forecast.add_sequence(&shape, lengths, -1.0);
+            self.update_forecasts(attempt, &shape, lengths, -1.0);
+            self.remove_unused_chain(attempt);
         } else {
             self.set_cancelled(attempt, true, lengths);
         }
@@ -416,12 +491,15 @@ impl DecodeLoad {
         if self.reported_steps.abs_diff(self.recorded_steps) >= RECORDING_STEPS {
             self.record_running_tokens(lengths);
         }
-        self.unreported_sequences
-            .retain(|(sequence, _, booking_time)| {
-                let is_expired = report_time - *booking_time >= UNCLAIMED_TIMEOUT_SECONDS;
-                self.unreported_tokens -= u64::from(is_expired) * u64::from(sequence.final_tokens);
-                !is_expired
-            });
+        while let Some(&(_, attempt, _)) = (self.unreported_sequences.iter())
+            .find(|entry| report_time - entry.2 >= UNCLAIMED_TIMEOUT_SECONDS)
+        {
+            self.take_unreported(attempt);
+            self.remove_unused_chain(attempt);
+        }
+        self.unexplained_shared_tokens = (report.load.shared_context_tokens)
+            .min(self.running_tokens.saturating_add(self.reserved_tokens))
+            .saturating_sub(self.prefixes.get_shared_tokens());
         // No decision depends on the details of a batch that fills under half of the memory.
         let is_underutilized =
             self.get_free_tokens() > self.memory_tokens / 2.0 && report.updates.is_empty();
@@ -456,6 +534,9 @@ impl DecodeLoad {
                     required_tokens: get_certain_tokens(limits),
                 };
                 let sequence = booked.unwrap_or_else(|| Sequence::new(booking, lengths));
+                if booked.is_none() {
+                    self.prefixes.remove(attempt);
+                }
                 let replaced = self.sequences.insert(attempt, sequence);
                 self.final_tokens += u64::from(sequence.final_tokens);
                 self.final_tokens -= replaced.map_or(0, |old| u64::from(old.final_tokens));
@@ -474,6 +555,7 @@ impl DecodeLoad {
             } => {
                 if let Some(sequence) = self.sequences.remove(&attempt) {
                     self.final_tokens -= u64::from(sequence.final_tokens);
+                    self.remove_unused_chain(attempt);
                     let tokens = sequence.recorded_tokens..output_tokens;
                     lengths.record_tokens(sequence.booking.limits, tokens, is_end_of_sequence);
                 }
@@ -492,6 +574,14 @@ impl DecodeLoad {
             AttemptUpdate::PrefillFinished { .. } | AttemptUpdate::FlexReserved { .. } => {}
         }
         false
+    }
+
+    /// An attempt that is booked again while it is reported has two sequences, and one chain.
+    fn remove_unused_chain(&mut self, attempt: AttemptId) {
+        let mut unreported = self.unreported_sequences.iter();
+        if !self.is_reported(attempt) && unreported.all(|entry| entry.1 != attempt) {
+            self.prefixes.remove(attempt);
+        }
     }
 
     fn get_startable_tokens(&self) -> f64 {
@@ -519,50 +609,60 @@ impl DecodeLoad {
         (self.sequences.values().chain(unreported)).filter(|sequence| !sequence.is_cancelled)
     }
 
-    fn iter_shapes(
-        &self,
-        is_included: impl Fn(&&Sequence) -> bool,
-    ) -> impl Iterator<Item = SequenceShape> {
-        self.iter_sequences().filter(is_included).map(|sequence| {
-            self.create_shape(
-                &sequence.booking,
-                sequence.count_output_tokens(self.reported_steps),
-            )
-        })
+    fn get_shape(&self, sequence: &Sequence) -> SequenceShape {
+        let output_tokens = sequence.count_output_tokens(self.reported_steps);
+        self.create_shape(&sequence.booking, output_tokens)
     }
 
     fn rebuild_forecast(&mut self, lengths: &OutputLengths) {
         self.forecast_time = self.report_time;
         self.forecast_step_seconds = self.predict_full_step_seconds();
-        *self.forecast = self.build_forecast(lengths, |_| true);
+        *self.forecast = self.build_forecast(lengths);
+        self.resident_forecast = (self.get_shared_tokens() > 0.0)
+            .then(|| self.build_resident_forecast(lengths, |_| true).into());
         self.has_long_running_sequence =
             (self.sequences.values()).any(|sequence| sequence.exceeds_horizon(self.reported_steps));
         self.deadline_limit_tokens = self.compute_deadline_limit();
     }
 
-    fn build_forecast(
-        &self,
-        lengths: &OutputLengths,
-        is_included: impl Fn(&&Sequence) -> bool,
-    ) -> MemoryForecast {
+    /// Returns the reported context that belongs to no known sequence.
+    fn count_unknown_tokens(&self) -> u64 {
         let known_tokens = self.sequences.values().filter_map(|sequence| {
             let output_tokens = sequence.count_output_tokens(self.reported_steps)?;
             Some(u64::from(sequence.booking.prompt_tokens) + u64::from(output_tokens))
         });
-        let unknown_tokens = self.running_tokens.saturating_sub(known_tokens.sum());
-        // An overdue sequence has no predictable end. Shorter prompts that were admitted for the time
-        // after it would overtake it on the worker, and could do so until its deadline.
+        self.running_tokens.saturating_sub(known_tokens.sum())
+    }
+
+    /// An overdue sequence has no predictable end. Shorter prompts that were admitted for the time
+    /// after it would overtake it on the worker, and could do so until its deadline.
+    fn is_overdue(&self, sequence: &Sequence) -> bool {
         let overdue_time =
             self.report_time - self.targets.first_token_seconds * OVERDUE_TARGET_SHARE;
-        let is_overdue = |sequence: &&Sequence| {
-            sequence.start_step.is_none() && sequence.booking.start_time < overdue_time
-        };
-        let overdue_tokens = (self.iter_sequences().filter(is_overdue))
-            .map(|sequence| u64::from(sequence.booking.prompt_tokens));
-        let mut forecast =
-            MemoryForecast::new(unknown_tokens.saturating_add(overdue_tokens.sum()) as f32);
-        for shape in self.iter_shapes(|sequence| is_included(sequence) && !is_overdue(sequence)) {
-            forecast.add_sequence(&shape, lengths, 1.0);
+        sequence.start_step.is_none() && sequence.booking.start_time < overdue_time
+    }
+
+    /// Adds the context of `sequence` after its first `shared_tokens`.
+    fn add_own_tokens(
+        &self,
+        forecast: &mut MemoryForecast,
+        sequence: &Sequence,
+        shared_tokens: u32,
+        lengths: &OutputLengths,
+    ) {
+        let mut shape = self.get_shape(sequence);
+        shape.prompt_tokens = shape.prompt_tokens.saturating_sub(shared_tokens);
+        match self.is_overdue(sequence) {
+            true => forecast.add_prefix(shape.prompt_tokens as f32, &[0.0; POINT_COUNT]),
+            false => forecast.add_sequence(&shape, lengths, 1.0),
+        }
+    }
+
+    /// Returns the forecast of the attended tokens.
+    fn build_forecast(&self, lengths: &OutputLengths) -> MemoryForecast {
+        let mut forecast = MemoryForecast::new(self.count_unknown_tokens() as f32);
+        for sequence in self.iter_sequences() {
+            self.add_own_tokens(&mut forecast, sequence, 0, lengths);
         }
         forecast
     }

@@ -7,6 +7,9 @@ use super::output_lengths::{FORECAST_STEPS, OutputLengths, POINT_COUNT, get_cert
 /// A sequence that is less likely than this to reach a step needs no memory there.
 const NEGLIGIBLE_SURVIVAL: f32 = 0.002;
 
+/// One value for each of `FORECAST_STEPS`.
+pub type PointValues = [f32; POINT_COUNT];
+
 /// One sequence, with steps counted from the forecast's origin.
 #[derive(Clone, Copy, Debug)]
 pub struct SequenceShape {
@@ -17,6 +20,15 @@ pub struct SequenceShape {
 }
 
 impl SequenceShape {
+    /// Returns the probability that the sequence is not running.
+    pub fn predict_absences(&self, lengths: &OutputLengths) -> PointValues {
+        let mut absences = [1.0; POINT_COUNT];
+        self.visit_points(lengths, |point, _, probability| {
+            absences[point] -= probability
+        });
+        absences
+    }
+
     /// Visits each point at which the sequence may be running, with its context and the probability
     /// that it is.
     fn visit_points(&self, lengths: &OutputLengths, mut visit: impl FnMut(usize, f32, f32)) {
@@ -93,6 +105,39 @@ impl MemoryForecast {
             self.add_tokens(point, last_tokens, probability);
         });
         self.peak_tokens += last_tokens;
+    }
+
+    /// The same for a sequence of which other sequences hold `shared_tokens`.
+    pub fn add_reader(
+        &mut self,
+        shape: &SequenceShape,
+        shared_tokens: &PointValues,
+        lengths: &OutputLengths,
+        weight: f32,
+    ) {
+        let mut max_tokens = 0.0_f32;
+        shape.visit_points(lengths, |point, tokens, probability| {
+            let own_tokens = tokens - shared_tokens[point];
+            max_tokens = max_tokens.max(own_tokens);
+            self.add_tokens(point, weight * own_tokens, probability);
+        });
+        // A removal can find fewer readers than the addition did, so it leaves this upper bound.
+        self.peak_tokens += weight.max(0.0) * max_tokens;
+    }
+
+    /// Adds `tokens` that are resident except with the probabilities `absences`.
+    pub fn add_prefix(&mut self, tokens: f32, absences: &PointValues) {
+        for (point, &absence) in absences.iter().enumerate() {
+            if absence < 1.0 {
+                self.add_tokens(point, tokens, 1.0 - absence);
+            }
+        }
+        self.peak_tokens += tokens;
+    }
+
+    /// Returns the first point at or after `step`, or else the last one.
+    pub fn find_point(step: f32) -> usize {
+        (FORECAST_STEPS.partition_point(|&point| point < step)).min(POINT_COUNT - 1)
     }
 
     fn add_tokens(&mut self, point: usize, tokens: f32, probability: f32) {

@@ -23,7 +23,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 pub use average::{DecayingRate, RecentSamples};
 pub use calendar::{Calendar, Transfer};
-pub use decode::{AnswerLength, BookedSequence, DecodeLoad, SAFE_DEVIATIONS};
+pub use decode::{AnswerLength, BookedSequence, DecodeLoad, SAFE_DEVIATIONS, Sharing};
 pub use deployment::{DeploymentLoad, FleetView};
 pub use flex::{FlexBooking, FlexView};
 pub use output_lengths::{HORIZON_STEPS, OutputLengths, get_certain_tokens};
@@ -72,6 +72,8 @@ pub struct FleetTotals {
     pub decode_available_tokens: f64,
     /// The same, over the workers that are not overcommitted.
     pub decode_headroom_tokens: f64,
+    /// The sum of the workers' `step_headroom_tokens`.
+    pub decode_step_headroom_tokens: f64,
     /// Context tokens times steps per second, with every worker full.
     pub decode_token_steps_per_second: f64,
 }
@@ -83,6 +85,7 @@ impl FleetTotals {
         self.decode_committed_tokens += factor * other.decode_committed_tokens;
         self.decode_available_tokens += factor * other.decode_available_tokens;
         self.decode_headroom_tokens += factor * other.decode_headroom_tokens;
+        self.decode_step_headroom_tokens += factor * other.decode_step_headroom_tokens;
         self.decode_token_steps_per_second += factor * other.decode_token_steps_per_second;
     }
 }
@@ -114,6 +117,8 @@ pub struct WorkerView {
     pub flex: FlexView,
     /// The decode memory that a new sequence can have.
     pub available_tokens: f64,
+    /// The context that the token interval target leaves to new sequences, even if they need no memory.
+    pub step_headroom_tokens: f64,
     /// This worker's part of the fleet's totals.
     totals: FleetTotals,
     counters: WorkCounters,
@@ -286,6 +291,7 @@ impl Fleet {
             nominal_link_seconds: (profile.link_bytes_per_second)
                 .map_or(0.0, |rate| load.block_bytes as f64 / rate),
             available_tokens: 0.0,
+            step_headroom_tokens: 0.0,
             ssd,
         };
         while self.workers.len() <= worker as usize {
@@ -435,11 +441,14 @@ impl Fleet {
             view.totals.decode_capacity_tokens = capacity_tokens;
             view.totals.decode_committed_tokens = view.decode.get_committed_tokens();
             view.totals.decode_token_steps_per_second =
-                capacity_tokens / view.decode.predict_full_step_seconds();
-            view.available_tokens = match self.is_ranked_by_forecast {
+                view.decode.get_full_batch_tokens() / view.decode.predict_full_step_seconds();
+            let [available_tokens, step_tokens] = match self.is_ranked_by_forecast {
                 true => view.decode.predict_available_tokens(now),
-                false => view.decode.get_free_tokens(),
+                false => [view.decode.get_free_tokens(); 2],
             };
+            (view.available_tokens, view.step_headroom_tokens) =
+                (available_tokens, step_tokens.max(0.0));
+            view.totals.decode_step_headroom_tokens = view.step_headroom_tokens;
             view.totals.decode_available_tokens = view.available_tokens;
             view.totals.decode_headroom_tokens = view.available_tokens.max(0.0);
             let key = convert_to_decode_key(view.available_tokens);

@@ -389,7 +389,7 @@ fn build_plan(
     };
     let decode_worker = select_decode(context)?;
     let decode = &fleet[decode_worker].decode;
-    let step_seconds = decode.predict_step_seconds(decode.get_committed_tokens());
+    let step_seconds = decode.predict_step_seconds(decode.get_attended_tokens());
     let predicted_seconds =
         prefill.seconds + 2.0 * step_seconds + context.delays.get_total_seconds();
     explanation.cached_blocks = prefill.cached_blocks;

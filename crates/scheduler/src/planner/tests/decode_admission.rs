@@ -7,30 +7,23 @@ use super::admission::create_batch_report;
 use super::*;
 use crate::planner::PlannerRng;
 
-/// Returns a request for exactly `output_tokens`, whose prompt is in the DRAM of every worker.
+/// Returns a request for exactly `output_tokens`, with a document of its own that is in the DRAM of every worker.
 pub(super) fn create_cached_request(
     harness: &mut Harness,
     tenant: u64,
     prompt_tokens: u32,
     output_tokens: u32,
 ) -> PlanRequest {
-    let mut request = harness.create_request(prompt_tokens.into(), prompt_tokens);
-    if harness
-        .locate_request(&request)
-        .lookup
-        .get_holdings()
-        .is_empty()
-    {
-        for worker in 0..harness.workers.get_count() as WorkerIndex {
-            harness.store_blocks(worker, &request, 0..prompt_tokens / 512, Tier::Dram);
-        }
+    let mut request = harness.create_request(!harness.request_count, prompt_tokens);
+    for worker in 0..harness.workers.get_count() as WorkerIndex {
+        harness.store_blocks(worker, &request, 0..prompt_tokens / 512, Tier::Dram);
     }
     request.tenant = TenantId(tenant);
     (request.limits.max_tokens, request.limits.ignore_eos) = (output_tokens, true);
     request
 }
 
-fn create_reserved_update(request: &PlanRequest) -> AttemptUpdate {
+pub(super) fn create_reserved_update(request: &PlanRequest) -> AttemptUpdate {
     AttemptUpdate::Reserved {
         attempt: request.attempt,
         tenant: request.tenant,

@@ -12,6 +12,7 @@ mod placement;
 mod real_engine;
 mod retries;
 mod shared_links;
+mod shared_prefixes;
 mod slow_links;
 
 use std::collections::BTreeSet;

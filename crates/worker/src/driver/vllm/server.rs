@@ -51,6 +51,9 @@ pub struct EngineDescription {
     pub rank_block_bytes: u32,
     /// The blocks that fit in the engine's memory.
     pub block_count: u32,
+    /// Running sequences hold a common prefix once.
+    #[serde(default)]
+    pub shares_prefixes: bool,
     pub vocab_size: u32,
     pub context_limit: u32,
     #[serde(default)]

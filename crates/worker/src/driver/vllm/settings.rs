@@ -76,6 +76,7 @@ pub(super) fn adopt_engine(config: &mut Config, engine: &EngineDescription) -> R
         config.gateway.tokenizer = Some(path.clone());
     }
     config.hardware.decode_memory_tokens = engine.get_memory_tokens();
+    config.hardware.decode_prefix_sharing = engine.shares_prefixes;
     config.worker.prefill_chunk_tokens = engine.settings.step_tokens;
     Ok(())
 }
@@ -93,6 +94,7 @@ pub async fn derive_config(server: &VllmServer) -> Result<Config> {
 
     let hardware = &mut config.hardware;
     hardware.decode_memory_tokens = engine.get_memory_tokens();
+    hardware.decode_prefix_sharing = engine.shares_prefixes;
     hardware.full_bytes_per_token = config.model.bytes_per_token;
     hardware.rate_limiters = false;
     let prompt_bytes = u64::from(engine.context_limit) * u64::from(config.model.bytes_per_token);

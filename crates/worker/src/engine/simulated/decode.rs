@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use kvfleet_model::Sequence;
+use kvfleet_model::{PrefixSet, Sequence};
 use kvfleet_protocol::{BlockRange, OutputLimits, Prompt, Timestamp};
 use slotmap::SecondaryMap;
 
@@ -58,6 +58,8 @@ pub(super) struct DecodeBatch {
     running: Vec<RunningSequence>,
     /// Prompt and output tokens of the running sequences.
     context_tokens: u64,
+    /// The prompts of `running`.
+    prefixes: PrefixSet<DecodeId>,
     headroom_tokens: u64,
     step_count: u64,
     context_token_steps: u64,
@@ -82,6 +84,7 @@ impl DecodeBatch {
             ready: Vec::new(),
             running: Vec::new(),
             context_tokens: 0,
+            prefixes: PrefixSet::new(profile.block_tokens, profile.capabilities.shares_prefixes),
             headroom_tokens: 0,
             step_count: 0,
             context_token_steps: 0,
@@ -99,6 +102,11 @@ impl DecodeBatch {
         load.decode_steps = self.step_count;
         load.decode_context_token_steps = self.context_token_steps;
         load.output_tokens = self.output_tokens;
+    }
+
+    /// A step attends to `context_tokens`, but a shared block takes memory once.
+    fn get_resident_tokens(&self) -> u64 {
+        self.context_tokens - self.prefixes.get_shared_tokens()
     }
 
     pub fn submit_sequence<P>(
@@ -251,6 +259,7 @@ impl DecodeBatch {
     fn remove_running(&mut self, index: usize) -> Vec<u32> {
         let mut sequence = self.running.swap_remove(index);
         self.context_tokens -= sequence.get_context_tokens(self.step_count);
+        self.prefixes.remove(sequence.id);
         self.headroom_tokens -= sequence.headroom_tokens;
         sequence.take_tokens(self.step_count).to_vec()
     }
@@ -285,8 +294,8 @@ impl DecodeBatch {
             let sequence = &self.waiting[id];
             let prompt_tokens = u64::from(sequence.prompt.get_token_count(self.block_tokens));
             let headroom_tokens = u64::from(sequence.limits.max_tokens.min(HEADROOM_TOKENS));
-            let needed_tokens = self.context_tokens
-                + prompt_tokens
+            let needed_tokens = self.get_resident_tokens() + prompt_tokens
+                - u64::from(self.prefixes.count_shared_tokens(&sequence.prompt.chain))
                 + (self.headroom_tokens + headroom_tokens)
                     .min(self.memory_tokens / MAX_HEADROOM_DIVISOR);
             if !self.running.is_empty() && needed_tokens > self.memory_tokens {
@@ -303,6 +312,7 @@ impl DecodeBatch {
                 unreachable!("a sequence in the ready queue has its tokens")
             };
             let at_step = self.step_count;
+            self.prefixes.insert(id, &prompt.chain);
             let sequence = RunningSequence::new(
                 id,
                 at_step,
@@ -318,7 +328,7 @@ impl DecodeBatch {
             (outbox.events).push_back(EngineEvent::DecodeStarted { id, at_step });
         }
         let is_batch_too_large =
-            self.context_tokens + self.running.len() as u64 > self.memory_tokens;
+            self.get_resident_tokens() + self.running.len() as u64 > self.memory_tokens;
         if is_batch_too_large || !(self.ready.is_empty() || self.is_shortage_reported) {
             self.is_shortage_reported = true;
             outbox
@@ -346,8 +356,10 @@ impl DecodeBatch {
     pub fn list_timerless_steps(&self) -> impl Iterator<Item = u64> {
         let sequence_count = self.running.len() as u64;
         let step_count = if self.ready.is_empty() && sequence_count > 0 {
-            let steps_that_fit =
-                self.memory_tokens.saturating_sub(self.context_tokens) / sequence_count;
+            let steps_that_fit = self
+                .memory_tokens
+                .saturating_sub(self.get_resident_tokens())
+                / sequence_count;
             (self.next_event_step.saturating_sub(self.step_count + 1))
                 .min(steps_that_fit.saturating_sub(1))
         } else {

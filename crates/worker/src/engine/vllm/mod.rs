@@ -115,6 +115,7 @@ impl VllmEngine {
                     can_preempt: false,
                     decodes_tail: true,
                     prefill_step_tokens: config.worker.prefill_chunk_tokens,
+                    shares_prefixes: config.hardware.decode_prefix_sharing,
                 },
                 ..EngineProfile::from_config(config)
             },

@@ -1,9 +1,11 @@
 //! The limit that the deadlines of a batch's sequences put on its context, and so on its step time.
 
-use super::{BookedSequence, DecodeLoad, SAFE_DEVIATIONS, STEP_TARGET_SHARE, Sequence};
+use super::{BookedSequence, DecodeLoad, SAFE_DEVIATIONS, Sequence};
 
 /// A sequence that is predicted to need this multiple of its remaining time fails with any further load.
 const MAX_RECOVERABLE_OVERRUN: f64 = 1.05;
+/// The share of the context that a deadline allows which a batch may have.
+const DEADLINE_CONTEXT_SHARE: f64 = 0.9;
 /// A missed deadline fails a request, and the forecast's variance omits the error of the learned lengths.
 const DEADLINE_DEVIATIONS: f64 = 2.0 * SAFE_DEVIATIONS;
 
@@ -49,7 +51,7 @@ impl DecodeLoad {
             first_step: self.convert_to_step(time).into(),
             step_count,
             max_step_seconds,
-            max_tokens: STEP_TARGET_SHARE * spare_seconds / self.step_seconds_per_token,
+            max_tokens: DEADLINE_CONTEXT_SHARE * spare_seconds / self.step_seconds_per_token,
         })
     }
 
@@ -93,7 +95,7 @@ impl DecodeLoad {
         run_steps: f64,
         length: AnswerLength,
     ) -> Vec<BookedSequence> {
-        if self.deadline_limit_tokens >= self.get_capacity_tokens() {
+        if self.deadline_limit_tokens >= self.get_full_batch_tokens() {
             return Vec::new();
         }
         let sums = [0.0, DEADLINE_DEVIATIONS as f32]
@@ -108,7 +110,7 @@ impl DecodeLoad {
             let added_tokens = (f64::from(new.prompt_tokens) + shared_steps / 2.0) * shared_steps
                 / steps.step_count;
             shared_steps > 0.0
-                && (safe_tokens + added_tokens).min(self.get_capacity_tokens()) > steps.max_tokens
+                && (safe_tokens + added_tokens).min(self.get_full_batch_tokens()) > steps.max_tokens
                 && self.predict_step_seconds(mean_tokens)
                     <= steps.max_step_seconds * MAX_RECOVERABLE_OVERRUN
         };

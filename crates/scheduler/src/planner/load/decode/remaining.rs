@@ -16,7 +16,7 @@ impl DecodeLoad {
             (f64::from(sequence.booking.prompt_tokens) + step_count / 2.0) * step_count
         });
         token_steps.sum::<f64>() * self.predict_full_step_seconds()
-            / self.get_capacity_tokens().max(1.0)
+            / self.get_full_batch_tokens().max(1.0)
     }
 
     /// Returns the longest pause after which every running sequence still meets its deadline, if the pause

@@ -13,7 +13,7 @@ use super::prefill::Segment;
 use crate::WorkerIndex;
 use crate::planner::context::PlanContext;
 use crate::planner::load::{
-    AnswerLength, BookedSequence, HORIZON_STEPS, SAFE_DEVIATIONS, get_certain_tokens,
+    AnswerLength, BookedSequence, HORIZON_STEPS, SAFE_DEVIATIONS, Sharing, get_certain_tokens,
 };
 use crate::topology::LocationIndex;
 
@@ -214,27 +214,48 @@ impl DecodePlacer {
                 .cost;
         }
         let view = &context.fleet[worker];
-        let missing_tokens =
-            (f64::from(context.request.prompt_tokens) - view.available_tokens).max(0.0);
+        let (request, lengths) = (context.request, &context.fleet.output_lengths);
+        let sharing = (view.decode).predict_sharing(&request.chain, context.now, lengths);
+        let available_tokens =
+            (view.available_tokens + sharing.start_tokens).min(view.step_headroom_tokens);
+        let missing_tokens = (f64::from(request.prompt_tokens) - available_tokens).max(0.0);
         // A full worker replaces its sequences in about the time of this one.
         let wait_seconds = missing_tokens / view.decode.get_capacity_tokens()
             * work.step_count
             * view.decode.predict_full_step_seconds();
-        self.price_memory(context, work, worker)
+        self.price_memory(context, work, worker, sharing)
             + prices.price_delay(0.0, SAFE_DEVIATIONS * wait_seconds)
     }
 
-    fn price_memory(&self, context: &PlanContext, work: &DecodeWork, worker: WorkerIndex) -> f64 {
+    /// Own tokens take memory and step time, and are priced by the scarcer. Shared ones take only step time.
+    fn price_memory(
+        &self,
+        context: &PlanContext,
+        work: &DecodeWork,
+        worker: WorkerIndex,
+        sharing: Sharing,
+    ) -> f64 {
         let view = &context.fleet[worker];
         let capacity_tokens = view.decode.get_capacity_tokens();
         let free_share = (view.available_tokens / capacity_tokens).max(0.0);
+        let step_utilization =
+            1.0 - view.step_headroom_tokens / view.decode.get_step_limit_tokens();
         let worker_seconds =
-            work.token_steps * view.decode.predict_full_step_seconds() / capacity_tokens;
-        match self.is_packing {
+            work.token_steps * view.decode.predict_step_seconds(capacity_tokens) / capacity_tokens;
+        let price = |utilization| worker_seconds * price_utilization(utilization);
+        let (own_cost, shared_cost) = match self.is_packing {
             // The tightest fit keeps the largest gaps for long prompts.
-            true => free_share * context.first_token_target,
-            false => worker_seconds * price_utilization(1.0 - free_share),
-        }
+            true => (
+                free_share * context.first_token_target,
+                price(step_utilization) - price(1.0),
+            ),
+            false => (
+                price(step_utilization.max(1.0 - free_share)),
+                price(step_utilization),
+            ),
+        };
+        let shared_share = sharing.mean_tokens * work.step_count / work.token_steps.max(1.0);
+        own_cost + shared_share * (shared_cost - own_cost)
     }
 
     /// Returns the cheapest of `candidates` for the blocks of the `last` prefill segment.
@@ -294,11 +315,12 @@ impl DecodePlacer {
             required_tokens: work.required_tokens,
             deadline_time: context.now + request.deadline_after.as_secs_f64(),
         };
+        let sharing = decode.predict_sharing(&request.chain, sequence.start_time, lengths);
         let predict_start_time = |preempted_tenant| {
             decode.predict_start_time(
                 &sequence,
+                sharing.start_tokens,
                 work.tail_tokens,
-                SAFE_DEVIATIONS,
                 preempted_tenant,
                 lengths,
             )
@@ -316,6 +338,14 @@ impl DecodePlacer {
                 _ => dominant_tenant = None,
             }
         }
+        // Without sharing, the capacity covers the step limit too.
+        let has_sharing = sharing.start_tokens + decode.get_shared_tokens() > 0.0;
+        let mut is_step_limited = decode.get_capacity_tokens() < decode.memory_tokens;
+        if has_sharing && dominant_tenant.is_none() {
+            let time = decode.predict_step_limit_time(&sequence, work.tail_tokens);
+            is_step_limited |= time > safe_start_time;
+            safe_start_time = safe_start_time.max(time);
+        }
         let start_time = safe_start_time;
         let started = BookedSequence {
             start_time,
@@ -331,7 +361,8 @@ impl DecodePlacer {
             || !delayed_tenants.contains(&request.tenant)
                 && !is_over_memory_share(context, worker, &delayed_tenants);
         let near_time = context.now + NEAR_DEADLINE_TARGETS * context.first_token_target;
-        let must_yield = !is_within_share && !request.is_resumed()
+        let has_room = is_within_share && has_failover_room(context, worker, sharing);
+        let must_yield = !has_room && !request.is_resumed()
             || delayed.iter().any(|other| {
                 // An interrupted answer yields only if it has the time to wait.
                 other.deadline_time <= near_time
@@ -340,9 +371,8 @@ impl DecodePlacer {
                             + work.tail_tokens * decode.predict_full_step_seconds()
                             < sequence.deadline_time)
             });
-        let capacity_tokens = decode.get_capacity_tokens();
         // A worker that its step time limits does not make a sequence wait for memory.
-        if safe_start_time > block_time && capacity_tokens < decode.memory_tokens {
+        if safe_start_time > block_time && is_step_limited {
             safe_start_time = safe_start_time.max(block_time + 2.0 * context.first_token_target);
         }
         let batch_tokens = decode.predict_batch_tokens(start_time);
@@ -353,7 +383,7 @@ impl DecodePlacer {
             start_time + first_step_seconds - context.now
                 > work.get_first_token_limit(context, step_seconds)
         };
-        if misses_deadline(decode.predict_step_seconds(decode.memory_tokens)) {
+        if misses_deadline(decode.predict_step_seconds(f64::INFINITY)) {
             step_seconds =
                 step_seconds.max(decode.predict_mean_step_seconds(&started, work.required_tokens));
         }
@@ -376,7 +406,7 @@ impl DecodePlacer {
             yields_share: must_yield && is_within_share,
             is_too_slow: overrun_share > 0.0,
             cost: prices.price_first_token(safe_start_time + first_step_seconds)
-                + self.price_memory(context, work, worker)
+                + self.price_memory(context, work, worker, sharing)
                 // A preemption is the last resort, short of a refusal.
                 + f64::from(dominant_tenant.is_some() || delays_others) * prices.price_delay(0.0, 2.0 * context.first_token_target)
                 + f64::from(is_infeasible) * prices.price_first_token(prices.latest_time.max(context.now) + context.first_token_target)
@@ -426,6 +456,19 @@ pub fn add_fast_candidates(
         );
     }
     extend_candidates(candidates, context, workers);
+}
+
+/// Returns whether the other workers have the step time for the shared context of `worker`, should it fail.
+/// A batch within the memory's size needs no such room, and a sole worker cannot have it.
+fn has_failover_room(context: &PlanContext, worker: WorkerIndex, sharing: Sharing) -> bool {
+    let (fleet, view) = (context.fleet, &context.fleet[worker]);
+    let shared_tokens = view.decode.get_shared_tokens() + sharing.start_tokens;
+    let attended_tokens =
+        view.decode.get_attended_tokens() + f64::from(context.request.prompt_tokens);
+    sharing.start_tokens == 0.0
+        || attended_tokens <= view.decode.memory_tokens
+        || fleet.count_workers(Role::Decode) <= 1.0
+        || shared_tokens <= fleet.totals.decode_step_headroom_tokens - view.step_headroom_tokens
 }
 
 pub fn is_underused(context: &PlanContext, worker: WorkerIndex) -> bool {
