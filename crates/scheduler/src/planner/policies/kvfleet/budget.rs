@@ -12,10 +12,8 @@ const SLACK_SHARE: f64 = 0.04;
 /// A stalled request's work is due at this share of its predicted time, so that it overtakes other
 /// work on links and SSDs.
 const STALLED_DUE_SHARE: f64 = 0.3;
-
-/// A stalled request's budget is extended from this share of the first-token target on. It cannot be
-/// refused, so a budget that its plans barely miss would defer it until its deadline.
-const STALLED_EXTENSION_SHARE: f64 = 0.5;
+/// A prompt is long if one worker computes it for over this share of the first-token target.
+const LONG_PROMPT_TARGET_SHARE: f64 = 0.5;
 
 pub struct Budget {
     /// With a later first token, the request misses its target.
@@ -42,9 +40,9 @@ impl Budget {
     ) -> Result<Self, RefusalReason> {
         let (request, fleet) = (context.request, context.fleet);
         let cold_seconds = context.predict_compute_seconds(prefill, 0);
+        let is_long = cold_seconds > context.first_token_target * LONG_PROMPT_TARGET_SHARE;
         // Only a long prompt's budget depends on the number of workers that can hold it.
-        let worker_count = match cold_seconds > context.first_token_target * STALLED_EXTENSION_SHARE
-        {
+        let worker_count = match is_long {
             true => (fleet.prefill_ranking.iter())
                 .filter(|&worker| fleet[worker].can_hold_request(request))
                 .take(MAX_PREFILL_SEGMENTS)
@@ -77,10 +75,10 @@ impl Budget {
                 .min(cold_seconds / speedup)
                 .max(compute_seconds),
         );
-        let min_extension_seconds = match context.is_stalled() {
-            true => context.first_token_target * STALLED_EXTENSION_SHARE,
-            false => context.first_token_target,
-        };
+        // A stalled request cannot be refused. Without an extension, shorter ones would fill the queues
+        // beyond what a long one can wait for, and defer it until its deadline.
+        let is_added =
+            context.is_stalled() && is_long || unavoidable_seconds > context.first_token_target;
         let base_seconds = match context.is_stalled() {
             true => context.first_token_target,
             false => request
@@ -88,8 +86,7 @@ impl Budget {
                 .saturating_sub(request.round_trip)
                 .as_secs_f64(),
         };
-        let target_seconds = base_seconds
-            + f64::from(unavoidable_seconds > min_extension_seconds) * unavoidable_seconds;
+        let target_seconds = base_seconds + f64::from(is_added) * unavoidable_seconds;
         Ok(Self {
             target_seconds,
             safe_seconds: target_seconds - context.margin_seconds,
