@@ -11,6 +11,19 @@ use crate::ModelConfig;
 /// The cost of a token of a split prompt, relative to an unsplit one.
 pub const SPLIT_OVERHEAD: f64 = 1.1;
 
+/// A decode worker starts a sequence only if that leaves the batch room to grow, of up to its memory
+/// over this divisor.
+pub const GROWTH_MEMORY_DIVISOR: u64 = 256;
+
+/// Returns how many times as long as a prompt's first token one after `context_tokens` others takes.
+/// `prefill_context_tokens` is as in [`HardwareProfile`].
+pub fn compute_context_factor(context_tokens: f64, prefill_context_tokens: u32) -> f64 {
+    match prefill_context_tokens {
+        0 => 1.0,
+        tokens => 1.0 + context_tokens / f64::from(tokens),
+    }
+}
+
 /// The `[hardware]` section, in full-size figures. Rates are per second.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -14,7 +14,10 @@ mod wear;
 pub use block::{DigestHasher, compute_digest, derive_digest, fill_block, fill_block_part, mix};
 pub use config::{EngineKind, MAX_CONTEXT_TOKENS, ModelConfig};
 pub use device::FifoDevice;
-pub use hardware::{HardwareProfile, SPLIT_OVERHEAD, serialize_exact_size};
+pub use hardware::{
+    GROWTH_MEMORY_DIVISOR, HardwareProfile, SPLIT_OVERHEAD, compute_context_factor,
+    serialize_exact_size,
+};
 pub use prefix_set::{PrefixSet, SharedPrefix};
 pub use prompt::{PrefixHasher, build_prompt, derive_namespace, extend_prompt, split_blocks};
 pub use sequence::{PrefixState, Sequence, generate_answer, generate_reference};

@@ -296,8 +296,10 @@ pub struct SchedulerHeartbeat {
 #[serde(default)]
 pub struct AdmissionCredit {
     pub deployment: DeploymentId,
-    /// Uncached tokens.
+    /// Uncached tokens, each with the time of a prompt's first.
     pub prefill_tokens: u64,
+    /// As in [`crate::WorkerProfile`], but measured.
+    pub prefill_context_tokens: u32,
     /// Context tokens.
     pub decode_tokens: u64,
     /// The tenants that are over their share, and may not use the credit.

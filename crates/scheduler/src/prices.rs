@@ -34,8 +34,9 @@ pub struct PriceForecast {
     /// decode worker's domain on a prefill worker, or from the prefill worker in that domain.
     pub path_to_prefill_cost: f64,
     pub path_to_decode_cost: f64,
-    /// The cost of computing one block.
+    /// The cost of computing the mean block of recent prompts, and that of this request's prompt.
     pub compute_cost: f64,
+    pub own_compute_cost: f64,
     /// The latency of a typical slow request.
     pub typical_seconds: f64,
 }

@@ -119,12 +119,8 @@ impl<C> RequestManager<C> {
         let submission = &mut self.requests[slot].submission;
         submission.select_version(deployment);
         let token_count = submission.count_prompt_tokens();
-        self.credits
-            .entry(deployment)
-            .or_default()
-            .charge_tokens(now, token_count);
         self.counters.credited_count += 1;
-        token_count
+        (self.credits.entry(deployment).or_default()).charge_prompt(now, token_count)
     }
 
     pub(super) fn settle_credit(&mut self, slot: usize) {

@@ -1,14 +1,16 @@
 //! The gateway's admission credit: what it may admit while its plans are late.
 
+use kvfleet_model::compute_context_factor;
 use kvfleet_protocol::{AdmissionCredit, NodeId, Precedence, TenantId, Timestamp};
 
 /// The gateway does not know what is cached, so a request is charged its whole prompt, both as
-/// prefill and as decode memory.
+/// prefill and as decode memory. A token counts by its prefill time, which grows with its position.
 #[derive(Default)]
 pub(super) struct CreditAccount {
     scheduler: Option<NodeId>,
     expires_at: Timestamp,
     granted_tokens: u64,
+    prefill_context_tokens: u32,
     shed_tenants: Vec<TenantId>,
     /// Charged to requests that have no plan yet. A grant does not know of them.
     unplanned_tokens: u64,
@@ -22,6 +24,7 @@ impl CreditAccount {
         self.scheduler = Some(scheduler);
         self.expires_at = now + credit.valid_for.min(AdmissionCredit::LIFETIME);
         self.granted_tokens = credit.prefill_tokens.min(credit.decode_tokens);
+        self.prefill_context_tokens = credit.prefill_context_tokens;
         self.shed_tenants = credit.shed_tenants;
         self.planned_tokens = 0;
     }
@@ -56,14 +59,42 @@ impl CreditAccount {
     }
 
     /// A charge shows that a stall began before `now`, so the grant need not outlast that stall.
-    pub fn charge_tokens(&mut self, now: Timestamp, token_count: u32) {
+    /// Returns the charged tokens.
+    pub fn charge_prompt(&mut self, now: Timestamp, prompt_tokens: u32) -> u32 {
+        let prompt_tokens = f64::from(prompt_tokens);
+        let factor = compute_context_factor(prompt_tokens / 2.0, self.prefill_context_tokens);
+        let token_count = (prompt_tokens * factor) as u32;
         self.expires_at = self.expires_at.min(now + AdmissionCredit::MAX_STALL);
         self.unplanned_tokens += u64::from(token_count);
+        token_count
     }
 
     /// A request that was charged `token_count` has got its plan, or has ended.
     pub fn settle_charge(&mut self, token_count: u32) {
         self.unplanned_tokens -= u64::from(token_count);
         self.planned_tokens += u64::from(token_count);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_prompt_is_charged_the_prefill_time_of_its_positions() {
+        let scheduler = std::net::SocketAddr::from(([127, 0, 0, 1], 1)).into();
+        for (prefill_context_tokens, expected_count) in [(0, 10), (50_000, 5)] {
+            let (mut account, now) = (CreditAccount::default(), Timestamp::ZERO);
+            let credit = AdmissionCredit {
+                prefill_tokens: 1_000_000,
+                prefill_context_tokens,
+                decode_tokens: u64::MAX,
+                valid_for: AdmissionCredit::LIFETIME,
+                ..AdmissionCredit::default()
+            };
+            account.accept_grant(now, scheduler, credit);
+            let charge = || (account.has_balance(now)).then(|| account.charge_prompt(now, 100_000));
+            assert_eq!(std::iter::from_fn(charge).count(), expected_count);
+        }
     }
 }

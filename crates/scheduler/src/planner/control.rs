@@ -15,8 +15,10 @@ const HEADROOM_TARGET_SHARE: f64 = 0.5;
 /// What could be admitted now, without a plan, and still meet its targets.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Headroom {
-    /// Uncached tokens.
+    /// Uncached tokens, each with the time of a prompt's first.
     pub prefill_tokens: u64,
+    /// The context at which a token takes twice that time, or 0 if none does.
+    pub prefill_context_tokens: u32,
     /// Context tokens.
     pub decode_tokens: u64,
     /// The tenants that are over their share of an overloaded resource, and have no headroom.
@@ -118,6 +120,7 @@ impl Planner {
         let seconds = fleet.targets.first_token_seconds * HEADROOM_TARGET_SHARE;
         Headroom {
             prefill_tokens: fleet.predict_idle_prefill_tokens(now, seconds) as u64,
+            prefill_context_tokens: fleet.get_prefill_context_tokens(),
             decode_tokens: fleet.totals.decode_headroom_tokens as u64,
             shed_tenants: planner.policy.list_shed_tenants(now, fleet),
         }

@@ -211,8 +211,9 @@ impl LayoutSelector {
 
 /// Returns the cost of computing again the hits that storing one block loses.
 fn price_storage(prices: &PriceForecast, reads: Reads, loss: StorageLoss) -> f64 {
-    let lost_hits = loss.displaced_hits + loss.overflow_probability * reads.ssd;
-    lost_hits.min(reads.dram + reads.ssd) * prices.compute_cost
+    let own_hits = (loss.overflow_probability * reads.ssd).min(reads.dram + reads.ssd);
+    let displaced_hits = loss.displaced_hits.min(reads.dram + reads.ssd - own_hits);
+    own_hits * prices.own_compute_cost + displaced_hits * prices.compute_cost
 }
 
 /// Returns the cost of the link and SSD time of the later reads.

@@ -56,6 +56,7 @@ impl GatewayTable {
             let credit = AdmissionCredit {
                 deployment,
                 prefill_tokens: headroom.prefill_tokens / gateway_count,
+                prefill_context_tokens: headroom.prefill_context_tokens,
                 decode_tokens: headroom.decode_tokens / gateway_count,
                 shed_tenants: headroom.shed_tenants.clone(),
                 valid_for: AdmissionCredit::LIFETIME,

@@ -11,6 +11,7 @@ pub(super) fn grant_credit(
     shed_tenants: &[TenantId],
 ) {
     let credit = AdmissionCredit {
+        prefill_context_tokens: 0,
         deployment: Default::default(),
         prefill_tokens: u64::from(request_count * PROMPT_TOKENS),
         decode_tokens: u64::MAX,

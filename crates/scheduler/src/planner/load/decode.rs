@@ -4,7 +4,7 @@ mod deadlines;
 mod remaining;
 mod sharing;
 
-use kvfleet_model::PrefixSet;
+use kvfleet_model::{GROWTH_MEMORY_DIVISOR, PrefixSet};
 use kvfleet_protocol::{
     AttemptId, AttemptUpdate, Chain, EngineCapabilities, OutputLimits, TenantId, WorkerProfile,
     WorkerReport,
@@ -22,8 +22,6 @@ use crate::prefetch::{prefetch_value, prefetch_vector};
 
 /// The share of the token interval target that a predicted step may take. The rest covers jitter.
 const STEP_TARGET_SHARE: f64 = 0.96;
-/// The share of its memory that a worker keeps free for growth when it starts a sequence.
-const GROWTH_MEMORY_SHARE: f64 = 1.0 / 256.0;
 /// A promise of memory holds for an occupancy this many standard deviations above the forecast.
 pub const SAFE_DEVIATIONS: f64 = 1.8;
 /// A sequence is overdue if it has not started this share of the first-token target after its booked time.
@@ -585,7 +583,8 @@ impl DecodeLoad {
     }
 
     fn get_startable_tokens(&self) -> f64 {
-        (self.get_capacity_tokens()).min(self.memory_tokens * (1.0 - GROWTH_MEMORY_SHARE))
+        (self.get_capacity_tokens())
+            .min(self.memory_tokens * (1.0 - 1.0 / GROWTH_MEMORY_DIVISOR as f64))
     }
 
     fn convert_to_step(&self, time: f64) -> f32 {

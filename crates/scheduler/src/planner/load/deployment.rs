@@ -63,6 +63,13 @@ impl DeploymentLoad {
         self.totals.prefill_tokens_per_second * seconds - queued_tokens.sum::<f64>()
     }
 
+    /// Returns the context at which the prefill pool takes twice as long for a token as for a prompt's
+    /// first, or 0 if no prompt is that long.
+    pub fn get_prefill_context_tokens(&self) -> u32 {
+        let tokens = self.totals.prefill_tokens_per_second / self.totals.weighted_prefill_growth;
+        u32::try_from(tokens.round() as i64).unwrap_or(0)
+    }
+
     /// Returns the decode workers with at least `tokens` free, the fullest first.
     pub fn iter_decode_fits(&self, tokens: f64) -> impl Iterator<Item = WorkerIndex> {
         self.decode_ranking

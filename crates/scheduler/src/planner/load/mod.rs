@@ -65,7 +65,10 @@ pub struct Targets {
 /// Sums over the workers of a deployment that can take attempts.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FleetTotals {
+    /// At the start of a prompt.
     pub prefill_tokens_per_second: f64,
+    /// The sum of that rate times the share of a token's time that each context token adds.
+    pub weighted_prefill_growth: f64,
     pub decode_capacity_tokens: f64,
     pub decode_committed_tokens: f64,
     /// The sum of the workers' `available_tokens`.
@@ -81,6 +84,7 @@ pub struct FleetTotals {
 impl FleetTotals {
     fn add_scaled(&mut self, other: &Self, factor: f64) {
         self.prefill_tokens_per_second += factor * other.prefill_tokens_per_second;
+        self.weighted_prefill_growth += factor * other.weighted_prefill_growth;
         self.decode_capacity_tokens += factor * other.decode_capacity_tokens;
         self.decode_committed_tokens += factor * other.decode_committed_tokens;
         self.decode_available_tokens += factor * other.decode_available_tokens;
@@ -429,6 +433,8 @@ impl Fleet {
         } else if view.state.role == Role::Prefill {
             view.totals.prefill_tokens_per_second =
                 1.0 / view.prefill.speed.get_seconds_per_token(0.0);
+            view.totals.weighted_prefill_growth =
+                view.totals.prefill_tokens_per_second * view.prefill.speed.growth;
             let key = convert_to_prefill_key(view.prefill.get_free_time(now));
             let old_key = load.prefill_ranking.get_key(worker);
             // A worker that stays idle keeps its position, so the longest idle is first.

@@ -109,7 +109,7 @@ impl ContextFit {
 pub struct PrefillSpeed {
     nominal_seconds_per_token: f64,
     /// The share of the first token's time that each context token adds.
-    growth: f64,
+    pub(super) growth: f64,
     nominal_growth: f64,
     fit: ContextFit,
     pub(super) slowdown: Slowdown,

@@ -21,6 +21,21 @@ fn create_queue_report(attempt: AttemptId, remaining_tokens: u32) -> WorkerRepor
 }
 
 #[test]
+fn credit_and_the_price_of_a_block_follow_the_prefill_curve() {
+    let [flat, curved] = [0, 50_000].map(|context_tokens| {
+        let mut config = Config::default();
+        config.hardware.prefill_context_tokens = context_tokens;
+        let mut harness = Harness::with_config(&config, 8, 1);
+        let headroom = harness.planner.get_headroom(harness.now, 0);
+        assert_eq!(headroom.prefill_context_tokens, context_tokens);
+        let request = harness.create_request(1, 100_000);
+        harness.decide_request(&request).prices.unwrap()
+    });
+    assert_close(curved.compute_cost / flat.compute_cost, 2.0, 0.01);
+    assert_close(curved.own_compute_cost / flat.own_compute_cost, 2.0, 0.01);
+}
+
+#[test]
 fn old_report_neither_drops_nor_doubles_a_booking() {
     let mut harness = Harness::new(PolicyName::Mooncake, 1, 1);
     let request = harness.create_request(1, 160_000);

@@ -54,6 +54,7 @@ fn create_prices(link_rate: f64, link_price: f64) -> PriceForecast {
         prefill: devices,
         decode: devices,
         compute_cost: 5.0 * 512.0 / 160_000.0,
+        own_compute_cost: 5.0 * 512.0 / 160_000.0,
         typical_seconds: 0.5,
     }
 }

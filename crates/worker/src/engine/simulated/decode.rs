@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use kvfleet_model::{PrefixSet, Sequence};
+use kvfleet_model::{GROWTH_MEMORY_DIVISOR, PrefixSet, Sequence};
 use kvfleet_protocol::{BlockRange, OutputLimits, Prompt, Timestamp};
 use slotmap::SecondaryMap;
 
@@ -23,9 +23,6 @@ const GENERATION_TOKENS: u32 = 1024;
 const LARGE_BLOCK_GENERATION_TOKENS: u32 = 2 * REFILL_TOKENS;
 /// The device memory that is kept free for each running sequence to grow into.
 const HEADROOM_TOKENS: u32 = 256;
-
-/// The headroom of all sequences together is at most this part of the device memory.
-const MAX_HEADROOM_DIVISOR: u64 = 256;
 
 /// A sequence that is not in the batch yet.
 struct WaitingSequence {
@@ -297,7 +294,7 @@ impl DecodeBatch {
             let needed_tokens = self.get_resident_tokens() + prompt_tokens
                 - u64::from(self.prefixes.count_shared_tokens(&sequence.prompt.chain))
                 + (self.headroom_tokens + headroom_tokens)
-                    .min(self.memory_tokens / MAX_HEADROOM_DIVISOR);
+                    .min(self.memory_tokens / GROWTH_MEMORY_DIVISOR);
             if !self.running.is_empty() && needed_tokens > self.memory_tokens {
                 index += 1;
                 continue;

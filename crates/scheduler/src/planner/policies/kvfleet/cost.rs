@@ -1,6 +1,7 @@
 //! The cost of a plan: its own latency, plus the latency that its use of each resource adds to
 //! other requests. All costs are in seconds. See journal/cost-model.md.
 
+use kvfleet_model::compute_context_factor;
 use kvfleet_protocol::{BlockRange, Role};
 
 use super::paths::price_path;
@@ -116,12 +117,15 @@ pub struct PlanHistory {
     latencies: RecentSamples,
     prefill_waits: RecentSamples,
     devices: PerDevice<DeviceSamples>,
-    /// The cost of computing one block.
+    /// The cost of computing a prompt's first block.
     compute_costs: RecentSamples,
+    prompt_lengths: RecentSamples,
     /// Those of [`PriceForecast`], for the last plan.
     block_bytes: f64,
     path_to_prefill_cost: f64,
     path_to_decode_cost: f64,
+    prompt_tokens: f64,
+    prefill_context_tokens: u32,
 }
 
 impl PlanHistory {
@@ -145,6 +149,9 @@ impl PlanHistory {
         self.path_to_prefill_cost = price_path(context, [decode, prefill], lacks_prefill.into());
         self.path_to_decode_cost = price_path(context, [prefill, decode], 1);
         self.block_bytes = context.block_bytes;
+        self.prompt_tokens = context.request.prompt_tokens.into();
+        self.prompt_lengths.add_sample(self.prompt_tokens);
+        self.prefill_context_tokens = fleet.get_prefill_context_tokens();
         self.latencies.add_sample(latency_seconds);
         self.prefill_waits.add_sample(wait_seconds);
         let block_seconds = f64::from(context.block_tokens) * fleet.count_workers(Role::Prefill)
@@ -203,13 +210,23 @@ impl PlanHistory {
                 ssd,
             }
         };
+        // The mean block of a prompt is in its middle.
+        let [compute_cost, own_compute_cost] = [
+            self.prompt_lengths.get_size_biased_mean(),
+            self.prompt_tokens,
+        ]
+        .map(|tokens| {
+            let factor = compute_context_factor(tokens / 2.0, self.prefill_context_tokens);
+            Some(self.compute_costs.get_mean()? * factor)
+        });
         Some(PriceForecast {
             block_bytes: self.block_bytes,
             prefill: forecast_pool(&self.devices[0]),
             decode: forecast_pool(&self.devices[1]),
             path_to_prefill_cost: self.path_to_prefill_cost,
             path_to_decode_cost: self.path_to_decode_cost,
-            compute_cost: self.compute_costs.get_mean()?,
+            compute_cost: compute_cost?,
+            own_compute_cost: own_compute_cost?,
             typical_seconds: self.get_typical_seconds()?,
         })
     }
