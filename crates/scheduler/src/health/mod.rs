@@ -41,14 +41,16 @@ const MIN_SLOW_DELAY: Duration = Duration::from_millis(120);
 const MIN_MARGINAL_DELAY: Duration = Duration::from_millis(40);
 /// A degraded worker does not return while more than this share of its fetches are marginal.
 const MAX_RECOVERY_MARGINAL_SHARE: f64 = 0.3;
-/// The multiple of the median delay in both limits, so that a fleet with long round trips has no slow fetches.
-const SLOW_DELAY_MEDIAN_FACTOR: f64 = 2.0;
+/// A device or a fetch is slow only beyond this multiple of the typical time. Both limits of a fetch's delay
+/// add it, so that a fleet with long round trips has no slow fetches.
+pub(crate) const SLOW_FACTOR: f64 = 2.0;
 /// The step of the running estimate of the median delay, in seconds for each fetch.
 const MEDIAN_STEP_SECONDS: f64 = 1e-4;
 /// The largest share of a role's workers that may be degraded. Beyond it, the fault is the fleet's.
 const MAX_DEGRADED_SHARE: f64 = 0.5;
-/// The same share for intermittent faults, which cost less than the capacity would.
-const MAX_INTERMITTENT_SHARE: f64 = 0.25;
+/// Intermittent faults, stalls or one gateway's exclusions are not the workers' own if they affect more than
+/// this share of them.
+const COMMON_CAUSE_SHARE: f64 = 0.25;
 /// A worker whose slow fetches carry this multiple of the mean throughput is busy, not degraded.
 const MIN_BUSY_THROUGHPUT_FACTOR: u64 = 2;
 /// Probes raise the fetches of a suspect or degraded worker to this many a second at each end.
@@ -275,7 +277,7 @@ impl HealthMonitor {
             &mut self.median_delay_seconds,
         );
         *median += MEDIAN_STEP_SECONDS.copysign(delay - *median);
-        match delay - SLOW_DELAY_MEDIAN_FACTOR * *median {
+        match delay - SLOW_FACTOR * *median {
             excess if excess >= MIN_SLOW_DELAY.as_secs_f64() => FetchOutcome::Slow,
             excess if excess >= MIN_MARGINAL_DELAY.as_secs_f64() => FetchOutcome::Marginal,
             _ => FetchOutcome::Normal,
@@ -343,7 +345,7 @@ impl HealthMonitor {
         }
         let counts = workers.get_role_counts(workers[worker].deployment, workers[worker].role);
         let max_share = match severity {
-            Severity::Intermittent => MAX_INTERMITTENT_SHARE,
+            Severity::Intermittent => COMMON_CAUSE_SHARE,
             Severity::Unusable => MAX_DEGRADED_SHARE,
         };
         if f64::from(counts.active - counts.healthy + 1) <= max_share * f64::from(counts.active) {

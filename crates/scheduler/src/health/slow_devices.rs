@@ -8,11 +8,10 @@ use std::time::Duration;
 
 use kvfleet_protocol::{Timestamp, WorkerLoad};
 
+use super::SLOW_FACTOR;
 use super::evidence::FetchEnd;
 use crate::WorkerIndex;
 
-/// A device is slow if it takes this many times its nominal time.
-const SLOW_DEVICE_FACTOR: f64 = 2.0;
 /// A slow device is probed after this time without a measurement, if a request was refused since.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Without a refusal, the estimate costs little, and is checked only this often.
@@ -58,7 +57,7 @@ impl SlowDevices {
             (Device::Link(FetchEnd::Reader), ingress),
         ] {
             let key = (worker, device);
-            if slowdown <= SLOW_DEVICE_FACTOR {
+            if slowdown <= SLOW_FACTOR {
                 self.estimates.remove(&key);
             } else if (self.estimates.get(&key))
                 .is_none_or(|estimate| estimate.slowdown != slowdown)

@@ -4,14 +4,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::COMMON_CAUSE_SHARE;
 use super::evidence::{MAX_SLOT_COUNT, Slot};
 use crate::WorkerIndex;
 use crate::workers::WorkerTable;
 
 /// A stall's bad fetches are reported within this many slots before and after the suspension.
 const MARGIN_SLOTS: u64 = 5;
-/// Stalls are the fleet's fault once more than this share of the workers have had one.
-const MAX_STALLED_SHARE: f64 = 0.25;
 
 #[derive(Default)]
 pub(super) struct StallLog {
@@ -44,7 +43,7 @@ impl StallLog {
         });
         let active_count = workers.sum_counts(|counts| counts.active);
         self.is_fleet_stalling =
-            f64::from(resumed_count) > (MAX_STALLED_SHARE * f64::from(active_count)).max(1.0);
+            f64::from(resumed_count) > (COMMON_CAUSE_SHARE * f64::from(active_count)).max(1.0);
     }
 
     /// Returns whether a stall of one of `ends` explains a bad fetch that was reported in `slot`. A worker

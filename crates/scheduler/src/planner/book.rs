@@ -13,8 +13,6 @@ use super::load::{BookedSequence, PrefillJob, Transfer};
 use super::{LocatedRequest, Planner};
 use crate::WorkerIndex;
 
-/// An admitted booking that no report ends expires this long after twice its predicted time.
-const EXPIRY_SLACK_SECONDS: f64 = 2.0;
 /// The share of a request's spare time that others may use. The rest covers its handoff, whose link
 /// time stays booked at the predicted time.
 const LENDABLE_SHARE: f64 = 0.85;
@@ -107,6 +105,7 @@ impl Planner {
             .accuracy
             .get_margin_seconds();
         let load = self.fleet.get_view(deployment);
+        let first_token_target = load.targets.first_token_seconds;
         let predicted_seconds = plan.predicted_first_token_after.as_secs_f64();
         let (is_admitted, lendable_seconds) = match origin {
             PlanOrigin::Shared => (true, 0.0),
@@ -199,7 +198,8 @@ impl Planner {
             senders: booking.senders,
             shared_links: booking.shared_links,
             is_admitted,
-            expiry_time: now + 2.0 * predicted_seconds + EXPIRY_SLACK_SECONDS,
+            // For an admitted booking that no report ends.
+            expiry_time: now + 2.0 * predicted_seconds + first_token_target,
             prediction: None,
         }
     }

@@ -9,16 +9,15 @@ use smallvec::SmallVec;
 
 use super::accuracy::Prediction;
 use super::links::LinkIndex;
+use crate::PLAN_TIMEOUT;
 use crate::prefetch::prefetch_value;
 use crate::topology::LocationIndex;
 use crate::{DeploymentIndex, WorkerIndex};
 
-/// The time between checks of a booking. One that is not admitted at its first check expires.
-const CHECK_INTERVAL_SECONDS: f64 = 1.0;
 /// The bookings in one bucket of the table of blocks in flight: as many as fit a cache line.
 const BOOKINGS_PER_BUCKET: usize = 5;
-/// The buckets of the table of blocks in flight. It keeps an entry for about half a second at 30,000 requests/s.
-const BUCKET_COUNT: usize = 16_384;
+/// The size of a lossy table of recent requests. It keeps an entry for about half a second at 30,000 requests/s.
+pub const BUCKET_COUNT: usize = 16_384;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Participant {
@@ -80,6 +79,7 @@ pub struct Bookings {
     /// By fingerprint: the bookings that newer readers of a key have displaced from its bucket, and that
     /// were the first to bring it to a domain. Without them, the key would be sent there again.
     first_readers: FxHashMap<u32, Vec<DefaultKey>>,
+    /// A booking that is not admitted at its first check expires.
     checks: VecDeque<(f64, DefaultKey)>,
 }
 
@@ -182,7 +182,8 @@ impl Bookings {
             entries[0] = (fingerprint, key);
         }
         self.keys.insert(self.entries[key].attempt, key);
-        self.checks.push_back((now + CHECK_INTERVAL_SECONDS, key));
+        self.checks
+            .push_back((now + PLAN_TIMEOUT.as_secs_f64(), key));
     }
 
     /// Returns the index of the entry that `booking` replaces: the oldest, unless that is in flight with the
@@ -238,7 +239,9 @@ impl Bookings {
                 Some(booking) if !booking.is_admitted || booking.expiry_time <= now => {
                     drop(self.remove(booking.attempt))
                 }
-                Some(_) => self.checks.push_back((now + CHECK_INTERVAL_SECONDS, key)),
+                Some(_) => self
+                    .checks
+                    .push_back((now + PLAN_TIMEOUT.as_secs_f64(), key)),
                 None => {}
             }
         }

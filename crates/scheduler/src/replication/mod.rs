@@ -46,8 +46,6 @@ const SURPLUS_KEEP_FOR: Duration = Duration::from_secs(2);
 const HOT_SURPLUS_KEEP_FOR: Duration = Duration::from_secs(15);
 /// Longer than nearly every answer takes to decode. A prewarm keeps its copy in DRAM as long.
 const MIGRATION_COPY_KEEP_FOR: Duration = Duration::from_secs(30);
-/// Far longer than a gateway takes to admit or cancel a plan.
-const PREPARED_PLAN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The orders that a plan causes if it is admitted.
 struct PreparedPlan {
@@ -300,7 +298,7 @@ impl Pool {
         }
         let prepared = Box::new(PreparedPlan {
             attempt: request.attempt,
-            expires_at: now + PREPARED_PLAN_TIMEOUT,
+            expires_at: now + crate::PLAN_TIMEOUT,
             block_bytes: prices.block_bytes,
             chain: request.chain.clone(),
             owner: request.get_owner(),

@@ -19,7 +19,6 @@ const MAX_RECENT_CHAINS: usize = 8192;
 /// Bounds one slice to about 100 us.
 const MAX_CHAINS_PER_SLICE: usize = 1024;
 const MAX_LOOKUPS_PER_SLICE: usize = 16;
-const SLICE_INTERVAL: Duration = Duration::from_millis(1);
 
 struct RecentChain {
     chain: Chain,
@@ -87,7 +86,7 @@ impl RepairScan {
                 chains.push(self.unchecked_count);
             }
         }
-        self.next_slice_at = (self.unchecked_count > 0).then_some(now + SLICE_INTERVAL);
+        self.next_slice_at = (self.unchecked_count > 0).then_some(now + crate::SLICE_INTERVAL);
         if self.unchecked_count == 0 {
             self.lost_workers.clear();
         }

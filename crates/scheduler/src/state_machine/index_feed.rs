@@ -1,7 +1,6 @@
 //! Feeds the workers' extent events into the index, a bounded slice at a time.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use kvfleet_protocol::{ExtentEvent, Timestamp};
 
@@ -13,8 +12,6 @@ use crate::workers::WorkerMap;
 const SLICE_EVENTS: usize = 128;
 /// The work of one garbage collection slice, which takes about 100 us.
 const GARBAGE_SLICE_WORK: u32 = 16_384;
-/// The least time between two garbage collection slices.
-const GARBAGE_SLICE_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(super) struct IndexFeed {
     index: SharedIndex,
@@ -110,7 +107,7 @@ impl IndexFeed {
             let mut index = self.index.write();
             index.collect_garbage(GARBAGE_SLICE_WORK);
             self.has_garbage = index.has_garbage();
-            self.next_collection_at = now + GARBAGE_SLICE_INTERVAL;
+            self.next_collection_at = now + crate::SLICE_INTERVAL;
         }
     }
 

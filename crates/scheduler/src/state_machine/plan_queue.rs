@@ -21,8 +21,6 @@ const MAX_DECISION_GAP: Duration = Duration::from_millis(1);
 /// A saturated scheduler refuses new requests that have waited longer. With the network's round
 /// trip, this stays below the time after which a gateway asks a second scheduler.
 const MAX_SATURATED_WAIT: Duration = Duration::from_millis(4);
-/// No gateway waits this long for a reply.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct QueuedRequest {
     pub gateway: NodeId,
@@ -74,7 +72,7 @@ impl PlanQueue {
         let gap = self.measure_gap(now).min(MAX_DECISION_GAP);
         self.busy_time = (self.busy_time + gap).min(2 * SATURATION_TIME);
         let (wait, is_saturated) = (now - queued.received_at, self.busy_time > SATURATION_TIME);
-        if !self.attempts.remove(&queued.request.attempt) || wait > REQUEST_TIMEOUT {
+        if !self.attempts.remove(&queued.request.attempt) || wait > crate::PLAN_TIMEOUT {
             Some((queued, Disposition::Expire))
         } else if is_saturated && wait > MAX_SATURATED_WAIT && !queued.request.is_admitted {
             self.last_shed_at = Some(now);
@@ -162,7 +160,7 @@ mod tests {
     fn after_a_pause_only_cancelled_and_expired_requests_are_skipped() {
         let (mut queue, mut now) = (PlanQueue::default(), Timestamp::ZERO);
         push_request(&mut queue, now, 0, true);
-        now += REQUEST_TIMEOUT;
+        now += crate::PLAN_TIMEOUT;
         let attempts =
             Vec::from_iter((1..1000).map(|number| push_request(&mut queue, now, number, false)));
         queue.cancel_attempt(attempts[6]);

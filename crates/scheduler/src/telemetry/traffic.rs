@@ -7,7 +7,6 @@ use kvfleet_protocol::{OutcomeTotals, RATE_LIMIT_CODE, RefusalReason, Timestamp,
 
 use crate::status::TrafficSample;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const SAMPLE_COUNT: usize = 300;
 /// A sample covers this many intervals. Gateways send summaries on their own clocks, so one
 /// interval can hold none or two of a gateway's.
@@ -85,7 +84,7 @@ impl TrafficHistory {
 
     pub fn handle_tick(&mut self, now: Timestamp) {
         self.current.duration = now - self.current_started_at;
-        if self.current.duration < SAMPLE_INTERVAL {
+        if self.current.duration < super::USAGE_WINDOW {
             return;
         }
         self.current_started_at = now;
@@ -128,7 +127,7 @@ impl TrafficHistory {
 
 impl TrafficInterval {
     fn get_rate(&self, count: u64) -> f32 {
-        count as f32 / self.duration.max(SAMPLE_INTERVAL).as_secs_f32()
+        count as f32 / self.duration.max(super::USAGE_WINDOW).as_secs_f32()
     }
 
     fn to_sample(&self) -> TrafficSample {

@@ -7,14 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::health::COMMON_CAUSE_SHARE;
 use kvfleet_protocol::{NodeId, Timestamp};
 use rustc_hash::FxHashMap;
 
 /// A worker is unreachable once every plan request has excluded it for this long. A gateway that sends
 /// no request for the same time gives no evidence.
 const EXCLUSION_TIMEOUT: Duration = Duration::from_secs(2);
-/// A gateway that excludes this share of the fleet or more is itself at fault.
-const MAX_EXCLUDED_SHARE: f64 = 0.25;
 
 /// When a gateway began to exclude a worker.
 #[derive(Clone, Copy)]
@@ -69,7 +68,7 @@ impl GatewayExclusions {
     ) -> &Arc<[NodeId]> {
         let gateway = self.0.entry(gateway).or_default();
         let is_trusted =
-            (gateway.excluded_workers.len() as f64) < MAX_EXCLUDED_SHARE * worker_count as f64;
+            (gateway.excluded_workers.len() as f64) < COMMON_CAUSE_SHARE * worker_count as f64;
         gateway.trusted_since = is_trusted.then(|| gateway.trusted_since.unwrap_or(now));
         gateway.last_request_at = Some(now);
         &gateway.excluded_workers

@@ -4,8 +4,9 @@ use kvfleet_protocol::OutputLimits;
 
 use super::output_lengths::{FORECAST_STEPS, OutputLengths, POINT_COUNT, get_certain_tokens};
 
-/// A sequence that is less likely than this to reach a step needs no memory there.
-const NEGLIGIBLE_SURVIVAL: f32 = 0.002;
+/// A sequence's memory is forecast, and its deadline checked, up to the length that it exceeds with this
+/// probability.
+pub const TAIL_PROBABILITY: f32 = 0.005;
 
 /// One value for each of `FORECAST_STEPS`.
 pub type PointValues = [f32; POINT_COUNT];
@@ -38,7 +39,7 @@ impl SequenceShape {
         if certain_end == 0.0 {
             // Both arrays are sorted. Without an exit in its body, the loop is vectorized.
             let point_count = (FORECAST_STEPS.partition_point(|&step| step < end))
-                .min(survival.partition_point(|&probability| probability >= NEGLIGIBLE_SURVIVAL));
+                .min(survival.partition_point(|&probability| probability >= TAIL_PROBABILITY));
             for point in 0..point_count.min(POINT_COUNT) {
                 let tokens = self.prompt_tokens as f32 + FORECAST_STEPS[point] - self.start_step;
                 visit(point, tokens, survival[point]);
@@ -66,7 +67,7 @@ impl SequenceShape {
                     / (FORECAST_STEPS[lower + 1] - FORECAST_STEPS[lower]);
                 survival[lower] + (survival[lower + 1] - survival[lower]) * share
             };
-            if probability < NEGLIGIBLE_SURVIVAL {
+            if probability < TAIL_PROBABILITY {
                 return;
             }
             let tokens = self.prompt_tokens as f32 + step - self.start_step;

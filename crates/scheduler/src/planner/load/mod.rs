@@ -17,6 +17,7 @@ mod speed;
 
 use std::ops::{Index, IndexMut};
 
+use kvfleet_model::HardwareProfile;
 use kvfleet_protocol::{AttemptId, NodeId, PlanRequest, Role, Tier, WorkerProfile, WorkerReport};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -26,6 +27,7 @@ pub use calendar::{Calendar, Transfer};
 pub use decode::{AnswerLength, BookedSequence, DecodeLoad, SAFE_DEVIATIONS, Sharing};
 pub use deployment::{DeploymentLoad, FleetView};
 pub use flex::{FlexBooking, FlexView};
+pub use memory_forecast::TAIL_PROBABILITY;
 pub use output_lengths::{HORIZON_STEPS, OutputLengths, get_certain_tokens};
 pub use pins::PinnedBlocks;
 pub use prefill::{PrefillJob, PrefillQueue};
@@ -43,10 +45,8 @@ const UNCLAIMED_TIMEOUT_SECONDS: f64 = 0.5;
 /// A backlog of over this many first-token targets that neither a report nor a booking explains is
 /// that of cancelled attempts.
 const UNREPORTED_BACKLOG_TARGETS: f64 = 4.0;
-/// The link rate that is assumed for a worker without rate limiters, in bytes per second.
-const UNLIMITED_LINK_RATE: f64 = 50e9;
-/// The SSD read rate that is assumed for a worker without rate limiters, in bytes per second.
-const UNLIMITED_SSD_RATE: f64 = 7e9;
+/// Recent samples replace an estimate only if they differ from it by this many standard deviations.
+const CHANGE_DEVIATIONS: f64 = 4.0;
 /// A transfer needs both of its ends at once, so the links of a busy fleet deliver only this share
 /// of their measured rates (journal/link-scheduling.md).
 pub const PLANNED_LINK_SHARE: f64 = 0.94;
@@ -209,7 +209,7 @@ impl Fleet {
     /// Returns the bytes per second that the link of `worker` has by its profile.
     pub fn get_nominal_link_rate(&self, worker: WorkerIndex) -> f64 {
         match self[worker].nominal_link_seconds {
-            0.0 => UNLIMITED_LINK_RATE,
+            0.0 => get_default_link_rate(),
             seconds => self.get_view(self[worker].state.deployment).block_bytes as f64 / seconds,
         }
     }
@@ -273,8 +273,11 @@ impl Fleet {
         let create_calendar = |rate: Option<f64>, unlimited_rate| {
             Calendar::new(1.0 / rate.unwrap_or(unlimited_rate), window_seconds / 2.0)
         };
-        let link = create_calendar(profile.link_bytes_per_second, UNLIMITED_LINK_RATE);
-        let ssd = create_calendar(profile.ssd_read_bytes_per_second, UNLIMITED_SSD_RATE);
+        let link = create_calendar(profile.link_bytes_per_second, get_default_link_rate());
+        let ssd = create_calendar(
+            profile.ssd_read_bytes_per_second,
+            HardwareProfile::default().ssd_read_rate.as_u64() as f64,
+        );
         let speed = PrefillSpeed::new(
             profile.prefill_tokens_per_second,
             profile.prefill_context_tokens,
@@ -462,6 +465,11 @@ impl Fleet {
         }
         load.totals.add_scaled(&view.totals, 1.0);
     }
+}
+
+/// A worker without rate limiters has the default profile's rates until it reports measured ones.
+fn get_default_link_rate() -> f64 {
+    HardwareProfile::default().link_rate.as_u64() as f64
 }
 
 fn convert_to_prefill_key(free_time: f64) -> i64 {

@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use kvfleet_protocol::{OutputLimits, PlanRequest};
 
+use super::CHANGE_DEVIATIONS;
+
 /// The number of future steps at which decode memory is forecast.
 pub const POINT_COUNT: usize = 64;
 /// Those steps: 2 apart at first, and then each about an eighth later than the one before.
@@ -27,16 +29,10 @@ const PRIOR_MEAN_TOKENS: f64 = 500.0;
 const PRIOR_END_COUNT: f64 = 4.0;
 /// Estimates are refreshed after this many ends, or the tokens of this many mean sequences.
 const SEQUENCES_PER_REFRESH: f64 = 32.0;
-/// Bounds that number of tokens, because the mean grows without limit while no answer ends.
-const MAX_TOKENS_PER_REFRESH: f64 = 32_000.0;
-/// Estimates from few ends are refreshed when those have doubled, but not before this many more.
-const MIN_ENDS_PER_REFRESH: f64 = 8.0;
 /// The weight that the counts keep at each refresh, so that about the last 4,000 sequences count.
 const RETAINED_WEIGHT: f64 = 0.992;
 /// The same weight for the comparison of observed and predicted ends: about the last 300 sequences.
 const RECENT_RETAINED_WEIGHT: f64 = 0.9;
-/// The traffic has changed if those differ by this many standard deviations.
-const CHANGE_DEVIATIONS: f64 = 4.0;
 /// The most weight that the counts then keep, so that the new traffic outweighs any history in seconds.
 const MAX_CHANGE_RETAINED_WEIGHT: f64 = 0.2;
 /// The history that a change leaves, as a number of ends. With less, the prior causes any error.
@@ -271,10 +267,11 @@ impl OutputLengths {
         let exposed_tokens = self.sum_buckets(get_exposure);
         let mean_tokens =
             (exposed_tokens + PRIOR_END_COUNT * PRIOR_MEAN_TOKENS) / (end_count + PRIOR_END_COUNT);
-        self.tokens_until_refresh =
-            (SEQUENCES_PER_REFRESH * mean_tokens).min(MAX_TOKENS_PER_REFRESH);
+        // The mean grows without limit while no answer ends.
+        self.tokens_until_refresh = (SEQUENCES_PER_REFRESH * mean_tokens).min(HORIZON_STEPS);
         self.is_learned |= end_count >= SEQUENCES_PER_REFRESH;
-        self.ends_until_refresh = end_count.clamp(MIN_ENDS_PER_REFRESH, SEQUENCES_PER_REFRESH);
+        // Estimates from few ends are refreshed when those have doubled.
+        self.ends_until_refresh = end_count.clamp(MIN_HISTORY_WEIGHT, SEQUENCES_PER_REFRESH);
         for bucket in &mut self.buckets {
             bucket.hazard = (bucket.end_count + PRIOR_END_COUNT)
                 / (get_exposure(bucket) + PRIOR_END_COUNT * mean_tokens);

@@ -1,5 +1,7 @@
 //! A worker's speed, learned from its reports.
 
+use super::CHANGE_DEVIATIONS;
+
 /// The weight of the nominal speed, as a share of the averaging window.
 const PRIOR_WINDOW_SHARE: f64 = 0.01;
 /// Keeps the sums over the fleet finite, whatever a worker reports.
@@ -8,8 +10,6 @@ const MAX_FACTOR: f64 = 1000.0;
 const MAX_OUTLIER_FACTOR: f64 = 4.0;
 /// A report's weight in the fit of the context term falls by a factor of e over this many reports.
 const FIT_WINDOW_REPORTS: f64 = 1024.0;
-/// The fitted context term replaces the profile's only if they differ by this many standard errors.
-const SIGNIFICANT_ERRORS: f64 = 4.0;
 
 /// The ratio of measured time to the time that the worker's profile predicts for the same work.
 #[derive(Clone, Copy, Debug)]
@@ -96,10 +96,10 @@ impl ContextFit {
         // The effective sample size: many reports of a few tokens each are little evidence.
         let sample_count = self.sums[0] * self.sums[0] / self.squared_weights;
         // A line fits a few samples by chance, so these do not count.
-        let free_count = sample_count - SIGNIFICANT_ERRORS.powi(2);
+        let free_count = sample_count - CHANGE_DEVIATIONS.powi(2);
         let standard_error = (residual / variance / free_count).sqrt();
         let difference = (slope - prior_growth * intercept).abs();
-        let is_significant = free_count > 0.0 && difference > SIGNIFICANT_ERRORS * standard_error;
+        let is_significant = free_count > 0.0 && difference > CHANGE_DEVIATIONS * standard_error;
         (variance > 1.0 && intercept > 0.0 && is_significant).then(|| (slope / intercept).max(0.0))
     }
 }

@@ -30,8 +30,8 @@ pub const OVERLOAD_QUEUE_SHARE: f64 = 0.2;
 const CREDIT_QUEUE_SHARE: f64 = 0.1;
 /// In sustained overload, this share of the decode memory stays available, plus a typical prompt.
 const OVERLOAD_FREE_MEMORY_SHARE: f64 = 0.02;
-/// Past demand for decode memory sheds nothing while this share of it is available.
-const UNCONTENDED_MEMORY_SHARE: f64 = 0.5;
+/// Decode memory is uncontended while this share of it is available. Past demand then sheds nothing.
+pub const UNCONTENDED_MEMORY_SHARE: f64 = 0.5;
 /// Demand over its share leaves this many standard deviations of the other demand's memory available.
 /// It takes memory whenever the other demand is lowest, so the reserve spans from there to the peak.
 const MEMORY_RESERVE_DEVIATIONS: f64 = 5.0;

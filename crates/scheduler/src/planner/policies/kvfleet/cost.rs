@@ -6,6 +6,7 @@ use kvfleet_protocol::{BlockRange, Role};
 
 use super::paths::price_path;
 use crate::WorkerIndex;
+use crate::health::SLOW_FACTOR;
 use crate::planner::context::PlanContext;
 use crate::planner::links::LinkIndex;
 use crate::planner::load::{Calendar, RecentSamples, WorkerView};
@@ -24,10 +25,6 @@ const LINK_SCARCITY_WEIGHT: f64 = 2.0;
 const SSD_PRICE_SHARE: f64 = 0.4;
 /// A long transfer is booked at once, so without this limit one sample could dominate a pool's mean.
 const MAX_SAMPLED_UTILIZATION: f64 = 2.0;
-/// Queueing is forecast for at most this utilization, since plans avoid longer queues.
-const MAX_QUEUEING_UTILIZATION: f64 = 0.6;
-/// A device is slow if it takes this many times the mean time of its kind in its pool.
-const SLOW_DEVICE_FACTOR: f64 = 2.0;
 
 /// Returns the price of a second of a resource.
 pub fn price_utilization(utilization: f64) -> f64 {
@@ -107,7 +104,7 @@ struct DeviceSamples {
 
 impl DeviceSamples {
     fn get_slow_seconds(&self) -> f64 {
-        self.block_times.get_mean().unwrap_or(f64::INFINITY) * SLOW_DEVICE_FACTOR
+        self.block_times.get_mean().unwrap_or(f64::INFINITY) * SLOW_FACTOR
     }
 }
 
@@ -201,7 +198,8 @@ impl PlanHistory {
                 BlockPrice {
                     cost: seconds
                         * (device.price_second(utilization) + device.price_scarcity(utilization)),
-                    seconds: seconds / (1.0 - utilization.min(MAX_QUEUEING_UTILIZATION)),
+                    // Plans avoid the queues of busier devices.
+                    seconds: seconds / (1.0 - utilization.min(UNIT_PRICE_UTILIZATION)),
                 }
             });
             DevicePrices {

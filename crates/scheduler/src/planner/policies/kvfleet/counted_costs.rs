@@ -4,10 +4,8 @@
 use kvfleet_protocol::RequestId;
 
 use super::demand::PerResource;
+use crate::planner::bookings::BUCKET_COUNT;
 use crate::table::hash_identifier;
-
-/// Keeps an entry for about half a second at 30,000 requests/s.
-const SLOT_COUNT: usize = 16_384;
 
 /// A lossy table: a request whose entry is overwritten keeps the cost of its estimate.
 #[derive(Debug)]
@@ -18,13 +16,13 @@ pub struct CountedCosts {
 impl Default for CountedCosts {
     fn default() -> Self {
         Self {
-            slots: vec![None; SLOT_COUNT],
+            slots: vec![None; BUCKET_COUNT],
         }
     }
 }
 
 fn get_slot_index(request: RequestId) -> usize {
-    hash_identifier(request) as usize % SLOT_COUNT
+    hash_identifier(request) as usize % BUCKET_COUNT
 }
 
 impl CountedCosts {

@@ -3,6 +3,7 @@
 use kvfleet_protocol::{Role, TenantId};
 use smallvec::SmallVec;
 
+use super::admission::UNCONTENDED_MEMORY_SHARE;
 use super::candidate::{
     CandidateList, MAX_SCANNED_WORKERS, Search, extend_candidates, find_holders,
 };
@@ -12,22 +13,18 @@ use super::paths::{Destination, DomainHoldings};
 use super::prefill::Segment;
 use crate::WorkerIndex;
 use crate::planner::context::PlanContext;
+use crate::planner::load::TAIL_PROBABILITY;
 use crate::planner::load::{
     AnswerLength, BookedSequence, HORIZON_STEPS, SAFE_DEVIATIONS, Sharing, get_certain_tokens,
 };
 use crate::topology::LocationIndex;
 
-/// A sequence's memory is checked, and its deadline, up to the length that it exceeds with this
-/// probability.
-const TAIL_PROBABILITY: f64 = 0.005;
 /// The pool packs its sequences once no worker has room for this many of the longest recent
 /// prompts. Until then, even batches give the most throughput.
 const PACKING_PROMPT_COUNT: f64 = 1.5;
 /// The share of the longest prompt's length that is remembered at each further request.
 const LONGEST_PROMPT_RETENTION: f64 = 0.9995;
 
-/// A worker with over this share of its memory available takes a prompt that would wait for another's.
-const UNDERUSED_FREE_SHARE: f64 = 0.5;
 /// A deadline within this many first-token targets goes before other tenants' shares and before
 /// interrupted answers. A later one could keep them from its worker for hours.
 const NEAR_DEADLINE_TARGETS: f64 = 15.0;
@@ -54,7 +51,7 @@ impl DecodeWork {
             token_steps: (f64::from(request.prompt_tokens) + step_count / 2.0) * step_count,
             step_count,
             required_tokens: lengths.predict_required_tokens(request),
-            tail_tokens: lengths.predict_tail_tokens(request.limits, TAIL_PROBABILITY),
+            tail_tokens: lengths.predict_tail_tokens(request.limits, TAIL_PROBABILITY.into()),
         }
     }
 
@@ -473,7 +470,7 @@ fn has_failover_room(context: &PlanContext, worker: WorkerIndex, sharing: Sharin
 
 pub fn is_underused(context: &PlanContext, worker: WorkerIndex) -> bool {
     let view = &context.fleet[worker];
-    view.available_tokens > view.decode.get_capacity_tokens() * UNDERUSED_FREE_SHARE
+    view.available_tokens > view.decode.get_capacity_tokens() * UNCONTENDED_MEMORY_SHARE
 }
 
 /// Returns whether the request's tenant would hold over its max-min share of the memory of `worker`.
