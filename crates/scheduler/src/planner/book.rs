@@ -15,7 +15,7 @@ use crate::WorkerIndex;
 
 /// The share of a request's spare time that others may use. The rest covers its handoff, whose link
 /// time stays booked at the predicted time.
-const LENDABLE_SHARE: f64 = 0.85;
+const LENDABLE_SHARE: f64 = 0.8;
 
 #[derive(Clone, Copy)]
 pub(super) enum PlanOrigin {

@@ -516,7 +516,9 @@ impl KvfleetPolicy {
         let is_decode_idle = context.fleet[decode.worker].decode.get_sequence_count() == 0;
         // No later plan would be faster, so only the deadline can refuse such a request.
         let is_fleet_idle = context.booking_count == 0 && is_decode_idle;
-        let latest_start_time = now + budget.safe_seconds - decode.first_step_seconds;
+        // The sequence waits for half a step on average, and for a whole one at most.
+        let latest_start_time =
+            now + budget.safe_seconds - decode.first_step_seconds - decode.step_seconds / 2.0;
         if request.is_credited {
             return Ok(());
         } else if decode.block_time > latest_start_time && !is_fleet_idle {
