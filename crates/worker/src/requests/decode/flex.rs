@@ -94,7 +94,8 @@ impl DecodeRequests {
             STEP_TIME_SHARE * step_seconds.min(self.token_interval_target.as_secs_f64());
         let cost = estimator.get_decode_cost();
         let attended_tokens = (step_seconds - cost.step_base_seconds) / cost.step_seconds_per_token;
-        let resident_tokens = self.memory_tokens as f64 * (1.0 - FREE_MEMORY_SHARE);
+        let resident_tokens =
+            self.memory_tokens as f64 * (1.0 - FREE_MEMORY_SHARE) + self.get_shared_tokens() as f64;
         attended_tokens.min(resident_tokens) - other_tokens as f64
     }
 
