@@ -427,10 +427,10 @@ impl Admission {
     }
 
     pub fn record_stalled_request(&mut self, context: &PlanContext, demand: &RequestDemand) {
-        (self.stalled_budget).end_exemption(context.request.attempt.request);
-        if self
-            .stalled_budget
-            .is_contended(context, demand.wait_seconds)
+        if (self.stalled_budget).record_plan(context.now, context.request.attempt.request)
+            && self
+                .stalled_budget
+                .is_contended(context, demand.wait_seconds)
         {
             let worker_count = context.fleet.count_workers(Role::Prefill);
             let pool_seconds = demand.cost[Resource::PrefillTime as usize] / worker_count;

@@ -40,6 +40,8 @@ pub struct StalledBudget {
     backlog_end_time: f64,
     /// The first and the last time at which each urgent request has asked for the plan that it lacks.
     urgent_requests: FxHashMap<RequestId, (f64, f64)>,
+    /// The last time at which each request got a plan.
+    plan_times: FxHashMap<RequestId, f64>,
     next_pruning_time: f64,
     /// The most workers that the fleet has had recently, and when it last had them.
     peak_workers: (f64, f64),
@@ -56,6 +58,7 @@ impl StalledBudget {
             contention_end_time: 0.0,
             backlog_end_time: 0.0,
             urgent_requests: FxHashMap::default(),
+            plan_times: FxHashMap::default(),
             next_pruning_time: 0.0,
             peak_workers: (0.0, 0.0),
             is_degraded: false,
@@ -99,10 +102,7 @@ impl StalledBudget {
     pub fn check_exemption(&mut self, context: &PlanContext, output_tokens: f64) -> bool {
         let (now, request, target) = (context.now, context.request, self.first_token_target);
         let exemption_seconds = EXEMPTION_TARGETS * target;
-        if now >= self.next_pruning_time {
-            self.next_pruning_time = now + exemption_seconds;
-            (self.urgent_requests).retain(|_, times| now - times.1 < exemption_seconds);
-        }
+        self.prune_requests(now);
         let spare_seconds = request.deadline_after.as_secs_f64()
             - output_tokens * context.fleet.targets.token_interval_seconds;
         if spare_seconds >= MIN_SPARE_TARGETS * target {
@@ -113,8 +113,22 @@ impl StalledBudget {
         now - times.0 < exemption_seconds
     }
 
-    pub fn end_exemption(&mut self, request: RequestId) {
+    fn prune_requests(&mut self, now: f64) {
+        let lifetime = EXEMPTION_TARGETS * self.first_token_target;
+        if now >= self.next_pruning_time {
+            self.next_pruning_time = now + lifetime;
+            (self.urgent_requests).retain(|_, times| now - times.1 < lifetime);
+            self.plan_times.retain(|_, time| now - *time < lifetime);
+        }
+    }
+
+    /// Ends the request's exemption, and returns whether its plan adds work. One that follows another
+    /// within the first-token target does not: workers have rejected that one, as for a lack of DRAM.
+    pub fn record_plan(&mut self, now: f64, request: RequestId) -> bool {
+        self.prune_requests(now);
         self.urgent_requests.remove(&request);
+        (self.plan_times.insert(request, now))
+            .is_none_or(|time| now - time >= self.first_token_target)
     }
 
     pub fn has_balance(&self, now: f64) -> bool {
@@ -155,6 +169,13 @@ mod tests {
             }
         }
         covered_count
+    }
+
+    #[test]
+    fn plans_that_replace_a_rejected_one_add_no_work() {
+        let mut budget = StalledBudget::new(2.0);
+        let adds_work = [0.0, 0.1, 1.5, 3.0, 20.0].map(|now| budget.record_plan(now, RequestId(1)));
+        assert_eq!(adds_work, [true, false, false, false, true]);
     }
 
     #[test]

@@ -142,8 +142,9 @@ impl LinkAdmission {
         if !budget.check_exemption(context, output_tokens) && !budget.has_balance(context.now) {
             return Err(RefusalReason::PrefillOverload);
         }
-        budget.end_exemption(context.request.attempt.request);
-        budget.charge_seconds(context.now, bottleneck.own_seconds);
+        if budget.record_plan(context.now, context.request.attempt.request) {
+            budget.charge_seconds(context.now, bottleneck.own_seconds);
+        }
         Ok(())
     }
 
