@@ -61,7 +61,13 @@ unhealthy gateway, and the period is five.
 gateway was already superseded: up to 11 of 100 responses failed. Dropped after its claim, it left one that kept the old gateway from restarting. It now runs in its own task.
 
 **An attachment that failed after its claim blocked every restart.** The loss of the worker during an attachment was enough, or a store that took over 3 s. Nobody could tell
-whether the claimant had sent tokens. It now creates `result-N` before the first one, and a restart overtakes the claim by creating that object first. This adds a write to
+whether the claimant had sent tokens. It now creates `claim-N-result` before the first one, and a restart overtakes the claim by creating that object first. This adds a write to
 each resumption. Claiming only after the worker's reply would not, but leaves holes in the tokens when the gateway dies in between. The simulator's store still refuses such restarts.
 
 **An attachment during the prefill reported the whole prompt as cached.** The first lease had the count from before any worker had reported. It now has the plan's.
+
+**A cancelled response could be continued.** A disconnect stopped the cancellation after its first write, and the answer's gateway then stored its turn. Operations on
+stored responses now outlive their connection, and a follow-up of a background response also reads its outcome.
+
+**Smaller ones.** Two gateways that finished one answer each streamed their own `completed_at`, so the last event now has the stored bytes. With `n` over 1, an early choice's
+lease expired while others ran. A starting gateway gave a 404 for models whose workers it had not reached.

@@ -320,3 +320,31 @@ fn workers_that_restart_with_another_geometry_serve_and_erase_their_old_blocks()
     assert_eq!(complete_document(&client, 0, None), 0);
     assert_eq!(count_cached_tokens(), 0);
 }
+
+#[test]
+fn a_gateway_that_has_not_reached_the_cluster_calls_no_model_unknown() {
+    let (cluster, _) = start_two_pairs();
+    for name in ["scheduler-0", "gateway-0"] {
+        kill_node(&cluster, name);
+    }
+    let _gateway = restart_node(&cluster, "gateway-0");
+    let client = create_client(&cluster, "a");
+    let url = cluster.get_process("gateway-0")["admin_url"]
+        .as_str()
+        .unwrap();
+    wait_until("the gateway listens", || {
+        ureq::get(format!("{url}/metrics")).call().ok()
+    });
+    let body = json!({"prompt": "a", "model": "other"});
+    wait_until("the request is refused", || {
+        let status = (client.send("POST", COMPLETIONS, body.to_string()))
+            .unwrap()
+            .status;
+        assert_ne!(status, 404);
+        (status == 503).then_some(())
+    });
+    let _scheduler = restart_node(&cluster, "scheduler-0");
+    wait_until("the model is unknown", || {
+        (client.post(COMPLETIONS, &body).status == 404).then_some(())
+    });
+}

@@ -469,8 +469,6 @@ pub(crate) struct Driver {
     deletions: Slab<oneshot::Sender<DeletionOutcome>>,
     lease_tasks: Option<mpsc::UnboundedSender<LeaseTask>>,
     models: ModelDiscovery,
-    /// The gateway has been ready with every deployment loaded. Later ones do not affect its health.
-    has_started: bool,
 }
 
 impl Driver {
@@ -502,7 +500,6 @@ impl Driver {
                 deletions: Slab::new(),
                 lease_tasks: None,
                 models,
-                has_started: false,
             },
             Submitter {
                 commands: sender,
@@ -568,8 +565,7 @@ impl Driver {
             self.models
                 .set_deployment_states(self.manager.get_deployments());
             let mut status = self.manager.get_status(now);
-            self.has_started = self.has_started || (status.is_ready && !self.models.is_loading());
-            status.is_ready &= self.has_started;
+            status.is_ready &= self.models.update_startup(status.is_ready);
             *self.status.manager.lock() = status;
             self.status
                 .deployments

@@ -55,6 +55,8 @@ pub enum LeaseKind {
     Revocable,
     /// It waits for its client to reconnect.
     Resumable,
+    /// The same for one of several choices. It is kept until the deadline, because a resumption needs all of them.
+    ResumableChoice,
     /// The worker also offers it to other gateways, which find its request in the response store. Each of its
     /// fencing tokens is claimed there.
     Background {

@@ -24,6 +24,8 @@ pub(crate) struct ModelCatalog {
     pub(super) default_name: Option<String>,
     /// A deployment with workers is being loaded, so any name may be about to appear.
     pub is_loading: bool,
+    /// The gateway has never been ready, so it may not know the workers of any name.
+    pub(super) is_starting: bool,
     /// The most tokens of one request that each deployment's workers can hold, where that is known.
     pub(super) worker_limits: Vec<(DeploymentId, u32)>,
 }
@@ -70,10 +72,12 @@ impl ModelCatalog {
         if versions.is_empty() {
             versions.extend(departed_models.iter().rfind(has_name).cloned());
         }
-        match (versions.is_empty(), self.is_loading) {
+        match (versions.is_empty(), self.is_loading || self.is_starting) {
             (false, _) => Ok(versions),
             (true, true) => Err(ApiError {
-                message: "the request was refused: the gateway is loading a new model".into(),
+                message:
+                    "the request was refused: the gateway is still loading the cluster's models"
+                        .into(),
                 ..Refusal::Unavailable.into()
             }),
             (true, false) => Err(ApiError::reject(

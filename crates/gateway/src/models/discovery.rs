@@ -77,6 +77,7 @@ pub(crate) struct ModelDiscovery {
     entries: Vec<Entry>,
     /// `config` names a model, as opposed to having the default name of one that was never served.
     has_default_name: bool,
+    is_starting: bool,
     states: Arc<[DeploymentState]>,
     loads: JoinSet<(DeploymentId, LoadResult)>,
     catalog: watch::Sender<Arc<ModelCatalog>>,
@@ -101,9 +102,10 @@ impl ModelDiscovery {
         let has_default_name = config.model.name != DEFAULT_MODEL_NAME;
         Ok(Self {
             config: config.clone(),
-            catalog: watch::Sender::new(build_catalog(&entries, &[], has_default_name)),
+            catalog: watch::Sender::new(build_catalog(&entries, &[], has_default_name, true)),
             entries,
             has_default_name,
+            is_starting: true,
             states: Arc::default(),
             loads: JoinSet::new(),
             tokenizers,
@@ -114,8 +116,13 @@ impl ModelDiscovery {
         self.catalog.subscribe()
     }
 
-    pub fn is_loading(&self) -> bool {
-        self.catalog.borrow().is_loading
+    /// Returns whether the gateway has ever been ready while no deployment was being loaded.
+    pub fn update_startup(&mut self, is_ready: bool) -> bool {
+        if self.is_starting && is_ready && !self.catalog.borrow().is_loading {
+            self.is_starting = false;
+            self.publish_catalog();
+        }
+        !self.is_starting
     }
 
     /// Takes [`crate::requests::RequestManager::get_deployments`].
@@ -265,6 +272,7 @@ impl ModelDiscovery {
             &self.entries,
             &self.states,
             self.has_default_name,
+            self.is_starting,
         ));
     }
 }
@@ -273,6 +281,7 @@ fn build_catalog(
     entries: &[Entry],
     states: &[DeploymentState],
     has_default_name: bool,
+    is_starting: bool,
 ) -> Arc<ModelCatalog> {
     let (live_entries, departed_entries): (Vec<_>, Vec<_>) =
         entries.iter().partition(|entry| !entry.workers.is_empty());
@@ -285,6 +294,7 @@ fn build_catalog(
         worker_limits: (states.iter().filter(|state| state.max_context_tokens > 0))
             .map(|state| (state.deployment.get_id(), state.max_context_tokens))
             .collect(),
+        is_starting,
         // Only a first attempt counts, or one broken deployment would keep the gateway unhealthy.
         is_loading: live_entries.iter().any(|entry| {
             entry.download_count == 1

@@ -130,7 +130,7 @@ impl Records {
         fencing_token: u32,
         result: &'static str,
     ) -> Result<bool> {
-        let path = get_path(tenant, id, &format!("result-{fencing_token}"));
+        let path = get_path(tenant, id, &format!("claim-{fencing_token}-result"));
         Ok(self.create_object(&path, result.into()).await?.is_none())
     }
 

@@ -121,21 +121,21 @@ impl ResponseStore {
         started_at.elapsed() > STALL_THRESHOLD
     }
 
-    /// Succeeds once the response is durable, and fails by `deadline`.
+    /// Returns the JSON of the response once it is durable, and fails by `deadline`.
     pub fn save_response(
         &self,
         tenant: String,
         id: ResponseId,
         (input, output): (Arc<StoredInput>, StoredOutput),
         deadline: Instant,
-    ) -> impl Future<Output = Result<(), ApiError>> + use<> {
+    ) -> impl Future<Output = Result<Bytes, ApiError>> + use<> {
         let max_wait = STORE_TIMEOUT.min(deadline - Instant::now());
         let saving = self.run_task(max_wait, move |records| async move {
             records
                 .write_response(&tenant, id, &input, output, get_unix_time())
                 .await
         });
-        async move { saving.await?.then_some(()).ok_or(Failure::Revoked.into()) }
+        async move { saving.await?.ok_or(Failure::Revoked.into()) }
     }
 
     /// Returns `None` unless the response and all its ancestors exist.

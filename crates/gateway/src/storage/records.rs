@@ -7,7 +7,7 @@
 //! | `conversations/NAME/ID.events` | The events of a completed background response, without the last |
 //! | `conversations/NAME/ID.pending`, `ID.input` | The options and the input of a background response, until its outcome |
 //! | `conversations/NAME/ID.claim-N` | The kind of the [`crate::requests::Claim`] that took fencing token N |
-//! | `conversations/NAME/ID.result-N` | Whether that claim was confirmed, or a restart overtook it |
+//! | `conversations/NAME/ID.claim-N-result` | Whether that claim was confirmed, or a restart overtook it |
 //! | `expiry/HOUR/NAME` | Nothing. See `expiry`. |
 //!
 //! `NAME` is a hash of the tenant and [`ResponseId::conversation`]. A turn, a response and its events are
@@ -138,7 +138,7 @@ impl Records {
         }
     }
 
-    /// Returns false if the response was deleted or has another outcome.
+    /// Returns the JSON that is stored, or `None` if the response was deleted or has another outcome.
     pub async fn write_response(
         &self,
         tenant: &str,
@@ -146,7 +146,7 @@ impl Records {
         input: &StoredInput,
         output: StoredOutput,
         now: u64,
-    ) -> Result<bool> {
+    ) -> Result<Option<Bytes>> {
         let parent = input.ancestors.first();
         ensure!(
             now <= parent.unwrap_or(&id).expires_at + LATE_WRITE_SECONDS,
@@ -155,25 +155,24 @@ impl Records {
         let [turn_path, events_path, response_path] =
             [TURN, EVENTS, RESPONSE].map(|kind| get_path(tenant, id, kind));
         let create_turn = self.create_object(&turn_path, encode_turn(input, &output.items)?);
-        let create_response = self.create_object(&response_path, output.response.into());
+        let create_response = self.create_object(&response_path, output.response.clone().into());
         if !id.is_background() {
             self.open_conversation(tenant, id, input).await?;
-            return Ok(futures::try_join!(create_turn, create_response)? == (None, None));
+            let is_stored = futures::try_join!(create_turn, create_response)? == (None, None);
+            return Ok(is_stored.then_some(output.response));
         }
         // The response decides the outcome, so it comes last.
         let create_events = self.create_object(&events_path, output.events.into());
         if futures::try_join!(create_turn, create_events)? != (None, None) {
-            return Ok(false);
+            return Ok(None);
         }
         // A gateway that stored the same answer earlier may have given it another `completed_at`.
-        if create_response
-            .await?
-            .is_some_and(|other| !ResponseStatus::parse(&other).is_complete())
-        {
-            return Ok(false);
+        let response = create_response.await?.unwrap_or(output.response);
+        if !ResponseStatus::parse(&response).is_complete() {
+            return Ok(None);
         }
         self.delete_pending(tenant, id).await?;
-        Ok(true)
+        Ok(Some(response))
     }
 
     /// Precedes the first text of a conversation, so that a crash leaves none that would never expire.
@@ -225,6 +224,20 @@ impl Records {
         if now > id.expires_at {
             return Ok(None);
         }
+        // A background response's turn precedes its outcome, which can still be a cancellation.
+        let check_outcome = async {
+            if !id.is_background() {
+                return Ok(true);
+            }
+            let response = self.read_object(&get_path(tenant, id, RESPONSE)).await?;
+            Ok(response.is_some_and(|response| ResponseStatus::parse(&response).is_complete()))
+        };
+        let (is_complete, history) =
+            futures::try_join!(check_outcome, self.read_turns(tenant, id))?;
+        Ok(history.filter(|_| is_complete))
+    }
+
+    async fn read_turns(&self, tenant: &str, id: ResponseId) -> Result<Option<History>> {
         let (mut history, mut next_ids) = (History::default(), vec![id]);
         while !next_ids.is_empty() {
             let turns = try_join_all(

@@ -196,13 +196,58 @@ async fn a_completion_that_races_a_cancellation_has_a_turn_only_if_it_wins() {
                 .await
         };
         let completing = records.write_response("tenant", id, &input, output, 0);
-        let (is_complete, outcome) = tokio::try_join!(completing, cancel_response).unwrap();
-        let outcome = outcome.unwrap();
+        let (stored, outcome) = tokio::try_join!(completing, cancel_response).unwrap();
+        let (is_complete, outcome) = (stored.is_some(), outcome.unwrap());
         assert_eq!(is_complete, outcome != "cancelled");
         assert_eq!(is_complete, read_history(&records, id, 0).await.is_some());
         assert_eq!(
             records.read_state("tenant", id, 0).await.unwrap(),
             ResponseState::Final(outcome)
+        );
+    }
+}
+
+#[tokio::test]
+async fn the_turn_of_a_response_whose_cancellation_was_interrupted_has_no_history() {
+    let ((records, _directory), (id, input, output)) =
+        (create_records(), create_background_response());
+    let path = records::get_path("tenant", id, records::RESPONSE);
+    records
+        .create_object(&path, r#"{"status":"cancelled"}"#.into())
+        .await
+        .unwrap();
+    assert_eq!(
+        records
+            .write_response("tenant", id, &input, output, 0)
+            .await
+            .unwrap(),
+        None
+    );
+    assert!(
+        records
+            .read_history("tenant", id, 0)
+            .await
+            .unwrap()
+            .is_none()
+    );
+}
+
+#[tokio::test]
+async fn the_second_gateway_to_store_an_answer_gets_the_first_response() {
+    let ((records, _directory), (id, input, first)) =
+        (create_records(), create_background_response());
+    let expected = Some(first.response.clone());
+    let second = StoredOutput {
+        response: r#"{"status":"completed","completed_at":1}"#.into(),
+        ..create_background_response().2
+    };
+    for output in [first, second] {
+        assert_eq!(
+            records
+                .write_response("tenant", id, &input, output, 0)
+                .await
+                .unwrap(),
+            expected
         );
     }
 }

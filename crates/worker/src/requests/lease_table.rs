@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    AnswerDeltas, AnswerState, AttachCondition, AttemptId, Lease, LeaseQuery, NodeId, StreamFence,
-    StreamKey, Timestamp,
+    AnswerDeltas, AnswerState, AttachCondition, AttemptId, Lease, LeaseKind, LeaseQuery, NodeId,
+    StreamFence, StreamKey, Timestamp,
 };
 use rustc_hash::FxHashMap;
 
@@ -115,7 +115,10 @@ impl LeaseTable {
                 answer.orphaned_at.get_or_insert(now);
             }
         }
-        answer.expires_at = answer.deadline_at.min(now + ANSWER_RETENTION);
+        answer.expires_at = match answer.lease.terms.kind {
+            LeaseKind::ResumableChoice => answer.deadline_at,
+            _ => answer.deadline_at.min(now + ANSWER_RETENTION),
+        };
         self.insert_answer(answer);
     }
 
@@ -146,6 +149,55 @@ impl LeaseTable {
         {
             self.fence_expiries.pop_first();
             self.fences.remove(&stream);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kvfleet_protocol::{FinishReason, LeaseTerms, OutputLimits};
+
+    use super::*;
+
+    #[test]
+    fn only_a_finished_choice_is_kept_until_its_deadline() {
+        let (stream, attempt) = (StreamKey([1; 16]), AttemptId::default());
+        let deadline_at = Timestamp::ZERO + 10 * ANSWER_RETENTION;
+        for (kind, is_kept) in [
+            (LeaseKind::Resumable, false),
+            (LeaseKind::ResumableChoice, true),
+        ] {
+            let mut table = LeaseTable::default();
+            table.insert_answer(LeasedAnswer {
+                lease: Lease {
+                    terms: LeaseTerms { stream, kind },
+                    fencing_token: 0,
+                    prompt: None,
+                    limits: OutputLimits::default(),
+                    cached_tokens: 0,
+                    granted_lifetime: Default::default(),
+                    tokens: Vec::new(),
+                    deltas: Vec::new(),
+                },
+                state: AnswerState::Running { offset: 0 },
+                attempt,
+                engine_attempt: attempt,
+                gateway: None,
+                gateway_process: (std::net::SocketAddr::from(([127, 0, 0, 1], 1)).into(), 0),
+                orphaned_at: None,
+                offer_count: 0,
+                deadline_at,
+                expires_at: deadline_at,
+            });
+            table.record_attempt_end(
+                Timestamp::ZERO,
+                attempt,
+                AttemptEnd::Finished(FinishReason::Stop),
+            );
+            table.remove_expired(Timestamp::ZERO + 2 * ANSWER_RETENTION);
+            assert_eq!(table.find_answer_mut(stream).is_some(), is_kept);
+            table.remove_expired(deadline_at);
+            assert!(table.find_answer_mut(stream).is_none());
         }
     }
 }

@@ -14,11 +14,11 @@ use kvfleet_protocol::{AttachCondition, DeploymentId, Namespace, OutputLimits, R
 use serde::{Deserialize, Serialize};
 
 use super::choices::{ChoiceSubmitter, Choices};
-use super::relay::{EventSender, create_relay};
+use super::relay::{EventSender, count_events, create_relay};
 use super::stored::UnsavedResponse;
 use super::stream::build_relay_response;
 use super::{CompletionHandler, RequestHead, Response};
-use crate::answer::{AnswerHead, AnswerWriter, leaves_outcome_open};
+use crate::answer::{AnswerHead, AnswerWriter, leaves_outcome_open, write_stored_end};
 use crate::api::Api;
 use crate::clock::{get_time_until, to_unix_milliseconds};
 use crate::driver::OpenRequest;
@@ -30,7 +30,7 @@ use crate::models::ServedModel;
 use crate::parsing::SavedOptions;
 use crate::preparation::PreparedRequest;
 use crate::requests::{Claim, Failure};
-use crate::storage::{ResponseId, ResponseStore};
+use crate::storage::{ResponseId, ResponseStatus, ResponseStore};
 
 const RECORD_VERSION: u32 = 1;
 
@@ -83,8 +83,14 @@ impl BackgroundTask {
         tokio::spawn(async move {
             let mut output = Vec::new();
             match self.generate_and_save(&mut relay).await {
-                Ok(()) => {
-                    self.writer.write_end(&mut output);
+                Ok((response, event_count)) => {
+                    // Another gateway may have stored the same answer, with another `completed_at`.
+                    write_stored_end(
+                        &response,
+                        ResponseStatus::parse(&response),
+                        event_count,
+                        &mut output,
+                    );
                     record.record_completion(self.writer.usage);
                     relay.send_events(self.writer.finish_output(output), true);
                 }
@@ -98,7 +104,11 @@ impl BackgroundTask {
         });
     }
 
-    async fn generate_and_save(&mut self, relay: &mut EventSender) -> Result<(), ApiError> {
+    /// Returns the stored response, and the number of events before the last.
+    async fn generate_and_save(
+        &mut self,
+        relay: &mut EventSender,
+    ) -> Result<(Bytes, u64), ApiError> {
         let UnsavedResponse {
             store,
             tenant,
@@ -127,7 +137,11 @@ impl BackgroundTask {
                 .write_tokens(0, &tokens, outcome.transpose()?, &mut events);
             relay.send_events(Bytes::copy_from_slice(&events[start..]), false);
         }
-        self.unsaved.save(&self.writer, events.into()).await
+        let event_count = count_events(&events);
+        Ok((
+            self.unsaved.save(&self.writer, events.into()).await?,
+            event_count,
+        ))
     }
 
     /// Fails unless `error` becomes the outcome, or is none by its nature.

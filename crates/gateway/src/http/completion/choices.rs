@@ -258,6 +258,7 @@ impl ChoiceSubmitter<'_> {
         choice_index: u32,
     ) -> Option<LeaseTerms> {
         let kind = match options.api {
+            _ if options.has_event_ids() && options.choice_count > 1 => LeaseKind::ResumableChoice,
             _ if options.has_event_ids() => LeaseKind::Resumable,
             Api::Responses if options.is_streaming && self.handler.store.is_some() => {
                 LeaseKind::Revocable

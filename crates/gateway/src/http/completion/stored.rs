@@ -33,7 +33,7 @@ impl UnsavedResponse {
         &self,
         writer: &AnswerWriter,
         events: Bytes,
-    ) -> BoxFuture<'static, Result<(), ApiError>> {
+    ) -> BoxFuture<'static, Result<Bytes, ApiError>> {
         let mut output = writer
             .build_stored_output()
             .expect("only the Responses API has a stored input");

@@ -49,7 +49,7 @@ struct AnswerStream {
     tokens: Vec<u32>,
     unsaved: Option<Box<UnsavedResponse>>,
     /// Replaces `unsaved` after the last token.
-    saving: Option<BoxFuture<'static, Result<(), ApiError>>>,
+    saving: Option<BoxFuture<'static, Result<Bytes, ApiError>>>,
 }
 
 pub(super) fn build_stream_response(

@@ -3,8 +3,8 @@
 use std::sync::{Arc, Weak};
 
 use axum::extract::Query;
-use http::Method;
 use http::request::Parts;
+use http::{Method, Uri};
 use http_body_util::Either;
 use kvfleet_protocol::LeaseKind;
 use serde::Deserialize;
@@ -36,33 +36,44 @@ impl Router {
         if head.method == Method::DELETE {
             require_full_access(access, "delete a response")?;
         }
-        let _counted = self.status.active_requests.create_guard();
+        let counted = self.status.active_requests.create_guard();
         let permit = self.acquire_request_permit(connection, &tenant)?;
-        let stored = self.completions.find_stored_response(&tenant, id)?;
-        let response = match head.method {
+        let (router, id, head) = (
+            self.clone(),
+            id.to_owned(),
+            (head.method.clone(), head.uri.clone()),
+        );
+        // A deletion, a cancellation and an attachment have several steps, which a disconnect must not interrupt.
+        let serving = tokio::spawn(async move {
+            let _guards = (counted, permit);
+            router.run_stored_operation(&tenant, &id, head).await
+        });
+        serving.await.map_err(|_| Failure::StoreFailed)?
+    }
+
+    async fn run_stored_operation(
+        &self,
+        tenant: &str,
+        id: &str,
+        (method, uri): (Method, Uri),
+    ) -> Result<Response, ApiError> {
+        let stored = self.completions.find_stored_response(tenant, id)?;
+        let response = match method {
             Method::DELETE => stored.delete_response().await,
             Method::POST => stored.cancel_response().await,
             _ => {
                 let Query(ReadParameters {
                     stream,
                     starting_after,
-                }) = Query::try_from_uri(&head.uri)
+                }) = Query::try_from_uri(&uri)
                     .map_err(|error| ApiError::reject_value(error.body_text()))?;
                 if stream {
                     let first_number = starting_after
                         .and_then(|number| u64::try_from(number).ok())
                         .map_or(0, |number| number + 1);
-                    // An attachment supersedes the previous gateway, so a disconnect must not interrupt it.
-                    let (router, id) = (self.clone(), id.to_owned());
-                    let resuming = tokio::spawn(async move {
-                        let _permit = permit;
-                        (router.completions.find_stored_response(&tenant, &id)?)
-                            .resume_stream(first_number, || {
-                                router.create_background_record(&tenant)
-                            })
-                            .await
-                    });
-                    return resuming.await.map_err(|_| Failure::StreamLost)?;
+                    return stored
+                        .resume_stream(first_number, || self.create_background_record(tenant))
+                        .await;
                 }
                 stored.read_response().await
             }
