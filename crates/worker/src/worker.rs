@@ -392,6 +392,11 @@ impl<E: Engine> Worker<E> {
         self.requests
             .fill_load(now, engine_load.decode_steps, &mut load);
         self.blocks.fill_load(now, &mut load);
+        // Flex attempts with a common prefix pin it once.
+        let profile = self.engine.get_profile();
+        let pinned_tokens =
+            load.dram_pinned_bytes / profile.block_bytes * u64::from(profile.block_tokens);
+        load.flex.pinned_tokens = load.flex.pinned_tokens.min(pinned_tokens);
         load
     }
 }

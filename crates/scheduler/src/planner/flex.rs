@@ -20,30 +20,29 @@ impl PlanContext<'_> {
         view.flex.spare_tokens - view.decode.unreported_tokens as f64
     }
 
-    /// Returns whether `worker` can take the flex request. Its blocks stay pinned while it waits there,
-    /// so the worker's share of DRAM limits the queue too.
+    /// Returns whether `worker` can take the flex request.
     pub(super) fn has_spare_capacity(&self, worker: WorkerIndex) -> bool {
-        let view = &self.fleet[worker];
+        let (fleet, view) = (self.fleet, &self.fleet[worker]);
         let (load, max_seconds) = (view.flex.load, self.first_token_target * MAX_QUEUE_SHARE);
+        // Waiting requests pin their blocks. In a small DRAM tier, the share would not hold one worker's queue.
+        let queue_tokens = max_seconds * fleet.totals.prefill_tokens_per_second
+            / fleet.count_workers(Role::Prefill);
         let share_tokens =
             view.pins.get_capacity_blocks() * f64::from(self.block_tokens) * FLEX_DRAM_SHARE;
-        if view.state.role == Role::Prefill {
-            let seconds_per_token = view
-                .prefill
-                .speed
-                .get_seconds_per_token(self.request.prompt_tokens.into());
-            let queue_seconds = view.prefill.get_free_time(self.now) - self.now
-                + load.prefill_tokens as f64 * seconds_per_token;
-            return queue_seconds < max_seconds
-                && load.pinned_tokens as f64 <= share_tokens.max(max_seconds / seconds_per_token);
+        let has_blocks =
+            || 2 * self.get_local_blocks(worker).get_prefix_length() > self.get_block_count();
+        if load.pinned_tokens as f64 > share_tokens.max(queue_tokens) && !has_blocks() {
+            return false;
+        } else if view.state.role == Role::Prefill {
+            let flex_seconds = load.prefill_tokens as f64
+                * (view.prefill.speed).get_seconds_per_token(self.request.prompt_tokens.into());
+            return view.prefill.get_free_time(self.now) - self.now + flex_seconds < max_seconds;
         }
         // New sequences take the free part, and so seldom preempt a flex sequence.
         let needed_tokens =
             f64::from(self.request.prompt_tokens) + view.decode.memory_tokens * FLEX_DRAM_SHARE;
-        let is_empty = load.is_empty() && view.decode.get_sequence_count() == 0;
-        is_empty
-            || load.pinned_tokens as f64 <= share_tokens
-                && needed_tokens <= self.get_spare_decode_tokens(worker)
+        needed_tokens <= self.get_spare_decode_tokens(worker)
+            || load.is_empty() && view.decode.get_sequence_count() == 0
     }
 }
 

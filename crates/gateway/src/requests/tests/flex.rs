@@ -111,11 +111,15 @@ fn a_request_is_refused_if_its_predicted_wait_exceeds_a_quarter_of_its_timeout()
     (0..4).for_each(|id| submit_flex(&mut harness, id, "batch", 0, id));
     assert_eq!(harness.events[2..], [Observed::Admitted, NO_SPARE_CAPACITY]);
     submit_flex(&mut harness, 4, "batch", -1, 4);
-    submit_flex(&mut harness, 5, "other", 0, 5);
-    assert_eq!(
-        harness.events[4..],
-        [Observed::Admitted, Observed::Admitted]
+    // A shared prefix doubles the limit.
+    (5..8).for_each(|id| submit_flex(&mut harness, id, "batch", 0, 0));
+    submit_flex(&mut harness, 8, "other", 0, 8);
+    let is_admitted = Vec::from_iter(
+        harness.events[4..]
+            .iter()
+            .map(|event| *event == Observed::Admitted),
     );
+    assert_eq!(is_admitted, [true, true, true, false, true]);
 }
 
 #[test]
