@@ -28,6 +28,8 @@ waits for it for at most a reply timeout. Waiting before the reservations would 
 | Reports only | 20 | 110 | 5 | 262 |
 | With receipts | 30 | 100 | 25 | 145 |
 
+The likely cause of the other five is a scheduler that got no CPU within the timeout, which was not traced. No idle machine was measured.
+
 Four older modules divided one gateway's CPU time and memory while those are scarce. The two for an HTTP thread's time are now one,
 `thread_share`. None could hold a limit, which needs the plan, the other gateways and the simulator. So it is a step of admission in the
 state machine, like credit, and adds no accounting to the HTTP threads.
@@ -40,7 +42,8 @@ Their number is unknown at admission. Simulated, 3 gateways, twice the limit for
 | --- | --- | --- |
 | Charge `max_tokens`, and refund at the end | Not built: about 50% by calculation, for 2,048 against a mean of 400 | |
 | Charge the tenant's mean length, refund at the end, and charge any excess as it is generated (1 seed) | 106.5% | 116% |
-| Charge the expected length given the length so far, from a hazard for each half octave (3 seeds, chosen) | 100.8 to 101.7% | 104.4% |
+| Charge the expected length given the length so far, from a hazard for each half octave (7 seeds) | 100.1 to 102.2% | 105.6% |
+| The same, and keep 2.5% of the limit for answers that outgrow it (12 seeds, 5 of them new; chosen) | 97.4 to 99.8% | 104.1% |
 
 The wrong guess was that the errors of the mean cancel. They do, but short answers are refunded at once and long ones are charged
 many seconds later, so the ledger was always too low. A prediction covers only what can be generated in 60 s, and a longer answer moves to

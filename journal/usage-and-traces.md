@@ -32,3 +32,23 @@ counts in `other` until it has a label, and starts at 0 then.
 
 The exporter uses OTLP over HTTP, since `reqwest` was already a dependency and gRPC would add `tonic`. It adds 7 crates. The Jaeger of conda-forge is 1.31, which
 predates OTLP, and neither conda-forge nor Debian offered the OpenTelemetry Collector, so the test uses the collector Rotel, from its makers' PyPI package.
+
+## Costs
+
+Change of a gateway's CPU time for each request of 200 bytes (0.39 to 0.44 ms), in 4 runs of `benchmarks/tenant_costs.py`. The machine had a load of 90 to 145.
+
+| Setting | Runs, % |
+| --- | --- |
+| None, as a control | +1.7, -1.9, -0.8, +0.3 |
+| 1% traced | +2.7, 0.0, +1.1, +0.3 |
+| The same, and the collector refuses connections | +3.2, +0.4, +1.2, +1.4 |
+| The same, and it hangs | +3.4, +0.1, -0.4, +0.8 |
+| All traced | +14.9, +12.0, +11.8, +12.6 |
+| Usage records | +6.6, +4.5, +6.4, +5.9 |
+| Rate limits | +5.5, +3.6, +3.4, +4.3 |
+
+With 240 KB of text, the control varied by 4%, as much as any setting. The workers' CPU time was not measured.
+
+## Bug: the check blamed a drain that was cut short
+
+`chaos` ends a drain with SIGKILL when the fault ends. The first check excused only kills, and reported that gateway's open requests as missing.
