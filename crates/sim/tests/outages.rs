@@ -145,11 +145,9 @@ fn new_requests_are_served_while_resumed_answers_near_their_deadlines() {
     check_seed(5_505_181);
 }
 
-/// Known issue: a fleet with one fixed prefill worker can refuse requests after its faults have ended.
 #[test]
-#[should_panic(expected = "known refusals")]
 fn a_small_fixed_fleet_recovers_from_faults_in_overload() {
-    check_known_refusals(7_300_926, 1, 22);
+    check_seed(7_300_926);
 }
 
 /// The prefill pool refuses requests until a decode worker with a few long answers has joined it.
@@ -168,7 +166,7 @@ fn an_elastic_fleet_regains_its_prefill_workers_after_a_partition() {
 #[test]
 #[should_panic(expected = "known refusals")]
 fn a_fleet_of_four_fixed_workers_recovers_with_tight_deadlines() {
-    check_known_refusals(8_119_152, 7, 27);
+    check_known_refusals(8_119_152, 13, 27);
 }
 
 /// Known issue: after a refill in overload, a small fleet with tight deadlines can keep refusing requests.
