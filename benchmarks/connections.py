@@ -83,7 +83,7 @@ def measure_cluster(args: argparse.Namespace, stack: ExitStack) -> dict[str, Any
     )
     totals = []
     for seconds in (WARM_UP_SECONDS, WARM_UP_SECONDS + SCORED_SECONDS):
-        time.sleep(start_time + seconds - time.time())
+        time.sleep(max(0, start_time + seconds - time.time()))
         socket_counts = [count_sockets(worker) for worker in workers]
         totals.append(read_totals(processes))
     bench.wait()

@@ -50,6 +50,8 @@ pub use task::{Decision, LocatedRequest, PlannerTask};
 
 /// A request that has waited longer for its decision shows a backlog.
 const BACKLOGGED_WAIT: Duration = Duration::from_millis(1);
+/// In a backlog, random workers serve mostly to measure their pools' devices, and this share of the decisions is enough.
+const BACKLOGGED_SAMPLE_SHARE: f64 = 0.125;
 
 type PlannerRng = rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -285,7 +287,13 @@ impl Planner {
         explanation: &mut Explanation,
     ) -> Result<Plan, RefusalReason> {
         let (request, deployment) = (&*located.request, located.deployment);
-        let sampled_workers = self.sample_workers(deployment);
+        let is_backlogged = now - located.received_at > BACKLOGGED_WAIT;
+        let needs_sample =
+            !is_backlogged || request.is_resumed() || self.rng.random_bool(BACKLOGGED_SAMPLE_SHARE);
+        let sampled_workers = match needs_sample {
+            true => self.sample_workers(deployment),
+            false => SmallVec::new(),
+        };
         let sources = self.prepare_attempt(now, located, index);
         let min_weight = self.select_min_weight(now, located, &sources);
         let delays = Delays::new(request, self.forwarding_seconds);
@@ -302,7 +310,7 @@ impl Planner {
             is_flex,
             margin_seconds: accuracy.get_margin_seconds(),
             booking_count: self.bookings.get_deployment_count(deployment),
-            is_backlogged: now - located.received_at > BACKLOGGED_WAIT,
+            is_backlogged,
             fleet,
             links: &self.links,
             sources: &sources,

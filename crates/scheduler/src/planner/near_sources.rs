@@ -11,6 +11,9 @@ use crate::WorkerIndex;
 
 impl Planner {
     pub(super) fn localize_plan(&self, now: f64, plan: &mut Plan, sources: &ChainSources) {
+        if self.is_within_one_domain(plan, sources) {
+            return;
+        }
         let handoff_source = plan.prefill.last().map(|assignment| assignment.worker);
         let prefill = plan.prefill.iter_mut().map(|assignment| (assignment, None));
         for (assignment, last_source) in prefill.chain([(&mut plan.decode, handoff_source)]) {
@@ -21,6 +24,15 @@ impl Planner {
                 self.add_remote_sources(assignment, reader, last_source, sources);
             }
         }
+    }
+
+    fn is_within_one_domain(&self, plan: &Plan, sources: &ChainSources) -> bool {
+        let participants = (plan.prefill.iter().chain([&plan.decode]))
+            .filter_map(|assignment| self.fleet.find_index(assignment.worker));
+        let workers = participants.chain(sources.sources.iter().map(|source| source.worker));
+        let mut locations = workers.map(|worker| self.fleet[worker].state.location);
+        let first = locations.next();
+        locations.all(|location| Some(location) == first)
     }
 
     /// Gives each step that would cross a shared link a nearer source, if one can meet its due time. So a

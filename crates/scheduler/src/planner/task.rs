@@ -181,7 +181,9 @@ impl Planner {
             }
             (PlannerTask::Decide(_, decision), PrefetchStage::Third) => {
                 self.bookings.prefetch_request(&decision.located.request);
-                if let Some(holding) = decision.located.lookup.get_holdings().first() {
+                let holdings = decision.located.lookup.get_holdings();
+                (holdings.iter()).for_each(|holding| self.fleet.prefetch_source_arrays(holding));
+                if let Some(holding) = holdings.first() {
                     self.fleet.prefetch_neighbors(holding.worker);
                 }
             }

@@ -394,7 +394,7 @@ impl Scheduler {
     }
 
     /// A driver sets this while it cannot keep up with reports. Suspending their senders would
-    /// turn its own overload into refusals and repair work.
+    /// turn its own overload into refusals and repair work. The planner then gets half of the reports.
     pub fn set_input_backlogged(&mut self, is_backlogged: bool) {
         self.fleet.set_input_backlogged(is_backlogged);
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{Message, RoleAuthority, Timestamp, WorkerReport};
+use kvfleet_protocol::{AttemptUpdate, Message, RoleAuthority, Timestamp, WorkerReport};
 
 /// The time between measurements of a stream's report age.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
@@ -63,6 +63,8 @@ pub(super) struct ReportStream {
     report_age: Duration,
     is_snapshot_received: bool,
     is_indexed: bool,
+    /// Those of the previous report, if the planner has not got that one.
+    skipped_updates: Option<Vec<AttemptUpdate>>,
 }
 
 impl ReportStream {
@@ -150,6 +152,18 @@ impl ReportStream {
         }
     }
 
+    /// Returns whether the planner gets `report`, which then also has the updates of a skipped one.
+    /// With `can_skip`, it gets every second report, and the later load replaces the earlier.
+    pub fn coalesce_report(&mut self, report: &mut WorkerReport, can_skip: bool) -> bool {
+        if let Some(mut updates) = self.skipped_updates.take() {
+            updates.append(&mut report.updates);
+            report.updates = updates;
+        } else if can_skip && report.profile.is_none() && report.path_deliveries.is_empty() {
+            self.skipped_updates = Some(std::mem::take(&mut report.updates));
+        }
+        self.skipped_updates.is_none()
+    }
+
     /// Ends the stream after a gap. Returns whether a `Resync` is due.
     pub fn abandon(&mut self, now: Timestamp) -> bool {
         self.next_sequence_number = None;
@@ -158,5 +172,30 @@ impl ReportStream {
             self.resync_sent_at = Some(now);
         }
         is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_skips_every_second_report_and_keeps_all_updates_in_order() {
+        let (mut stream, mut batches) = (ReportStream::default(), Vec::new());
+        let create_update = |number| AttemptUpdate::PrefillFinished {
+            attempt: (kvfleet_protocol::RequestId(1), number).into(),
+        };
+        for (number, can_skip) in (0..).zip([false, true, true, true, false, false]) {
+            let mut report = WorkerReport {
+                updates: vec![create_update(number)],
+                ..WorkerReport::default()
+            };
+            if stream.coalesce_report(&mut report, can_skip) {
+                batches.push(report.updates);
+            }
+        }
+        let expected =
+            [0..1, 1..3, 3..5, 5..6].map(|numbers| Vec::from_iter(numbers.map(create_update)));
+        assert_eq!(batches, expected);
     }
 }

@@ -326,10 +326,14 @@ impl FleetTracker {
         let events = std::mem::take(&mut report.events);
         (self.index_feed).submit_events(worker, session.stream.is_indexed(), events);
         let written_at = now - session.stream.get_report_age();
+        let old_state = self.workers[worker];
         self.update_state(now, worker, &report);
         self.count_remote_bytes(worker, &report, &mut telemetry.totals);
         // A report that changes the role can end attempts of the old one, so its load applies first.
-        self.queue_task(PlannerTask::ApplyReport(worker, written_at, report));
+        let can_skip = self.silence.is_input_backlogged && self.workers[worker] == old_state;
+        if (self.sessions[worker].stream).coalesce_report(&mut report, can_skip) {
+            self.queue_task(PlannerTask::ApplyReport(worker, written_at, report));
+        }
         self.apply_changes();
     }
 

@@ -7,6 +7,7 @@ use kvfleet_protocol::AttemptId;
 use smallvec::SmallVec;
 
 use super::average::DecayingRate;
+use crate::prefetch::prefetch_vector;
 
 /// A calendar with more intervals merges its two closest ones.
 const MAX_INTERVALS: usize = 16;
@@ -51,12 +52,6 @@ pub struct Calendar {
     recent_bookings: SmallVec<[(f64, f64, AttemptId); 3]>,
 }
 
-fn shrink_to_inline<A: smallvec::Array>(items: &mut SmallVec<A>) {
-    if items.len() < A::size() {
-        items.shrink_to_fit();
-    }
-}
-
 impl Calendar {
     /// The utilization is an average over `window_seconds`.
     pub fn new(seconds_per_byte: f64, window_seconds: f64) -> Self {
@@ -65,6 +60,16 @@ impl Calendar {
             intervals: SmallVec::new(),
             recent_bookings: SmallVec::new(),
             utilization: DecayingRate::new(window_seconds),
+        }
+    }
+
+    /// A busy device's lists are on the heap.
+    pub fn prefetch_arrays(&self) {
+        if self.intervals.spilled() {
+            prefetch_vector(&self.intervals);
+        }
+        if self.recent_bookings.spilled() {
+            prefetch_vector(&self.recent_bookings);
         }
     }
 
@@ -160,9 +165,6 @@ impl Calendar {
         let reported_end =
             (report_time + backlog_bytes * self.seconds_per_byte + recent_seconds).max(now);
         self.intervals.retain(|interval| interval.end > now);
-        // Decisions prefetch only what is stored inline.
-        shrink_to_inline(&mut self.intervals);
-        shrink_to_inline(&mut self.recent_bookings);
         let missing_seconds = reported_end - now - self.get_backlog_seconds(now);
         if missing_seconds > 0.0 {
             self.insert_work(now, missing_seconds, now, None);

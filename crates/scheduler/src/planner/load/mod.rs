@@ -234,6 +234,16 @@ impl Fleet {
         }
     }
 
+    /// Starts loading the arrays of what [`Self::prefetch_source`] has loaded.
+    pub fn prefetch_source_arrays(&self, holding: &Holding) {
+        if let Some(view) = self.workers.get(holding.worker as usize) {
+            view.egress.prefetch_arrays();
+            if holding.tier == Tier::Ssd {
+                view.ssd.prefetch_arrays();
+            }
+        }
+    }
+
     /// Starts loading the least loaded worker of each role in the domain of `holder`.
     pub fn prefetch_neighbors(&self, holder: WorkerIndex) {
         if let Some(WorkerView { state, .. }) = self.workers.get(holder as usize) {
@@ -250,6 +260,9 @@ impl Fleet {
     pub fn prefetch_arrays(&self, worker: WorkerIndex) {
         if let Some(view) = self.workers.get(worker as usize) {
             let load = &self.deployments[view.state.deployment as usize];
+            for calendar in [&view.ingress, &view.egress, &view.ssd] {
+                calendar.prefetch_arrays();
+            }
             if view.state.role == Role::Prefill {
                 view.prefill.prefetch_arrays();
                 load.prefill_ranking.prefetch_worker(worker);

@@ -114,7 +114,11 @@ pub fn iter_recomputations(
         (context.fleet.count_workers(Role::Prefill)).min(MAX_PREFILL_SEGMENTS as f64);
     let slow_time = context.now
         + f64::from(!context.is_stalled()) * SLOW_ROUTE_TARGET_SHARE * context.first_token_target;
-    let deliveries = SmallVec::<[_; 16]>::from_iter(iter_deliveries(context, routes, worker));
+    let location = context.get_location(worker);
+    let has_slow_route =
+        (routes.iter()).any(|route| route.finish_time > slow_time || route.location != location);
+    let deliveries = iter_deliveries(context, routes, worker).take_while(|_| has_slow_route);
+    let deliveries = SmallVec::<[_; 16]>::from_iter(deliveries);
     let mut slowest_first = deliveries.clone();
     slowest_first.sort_unstable_by(|first, second| second.time.total_cmp(&first.time));
     let find_cutoff_time = |speedup: f64| {
@@ -154,8 +158,11 @@ pub fn iter_recomputations(
         }
         best.1
     };
-    let mut cutoff_times = SmallVec::<[f64; 2]>::from_elem(find_cutoff_time(1.0), 1);
-    cutoff_times.extend(can_split.then(|| find_cutoff_time(segment_count)));
+    let mut cutoff_times = SmallVec::<[f64; 2]>::new();
+    if has_slow_route {
+        cutoff_times.push(find_cutoff_time(1.0));
+        cutoff_times.extend(can_split.then(|| find_cutoff_time(segment_count)));
+    }
     cutoff_times.dedup();
     (cutoff_times.into_iter().filter(|time| time.is_finite())).map(move |time| {
         Routes::from_iter(
