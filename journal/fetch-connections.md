@@ -65,13 +65,24 @@ every connection of their domains. My guess is that preconnects timed out during
 1,020 workers saturated the three cores while they started, so there is no figure for that size. Every gateway still dials every worker,
 which at nine gateways would add 6 sockets to the 31.
 
-Both sizes then ran side by side on 32 cores, in a release build with default settings, at load 0.2 with seed 4392. Both were 100% good. At load 0.5, over HTTP/1.1, a run of 1,000 workers
-collapsed to 0.08% good, with late and missing outcomes. The generator's lag was not recorded, and the cause is not traced.
+Both sizes then ran side by side on 32 cores, in a release build with default settings, at load 0.2 with seed 4392. Both were 100% good.
 
 | Workers | Gateways | Mean sockets (most) | CPU ms a request | p99 TTFT, ms |
 | --- | --- | --- | --- | --- |
 | 120 | 3 | 34.4 (39) | 21.0 | 300 |
 | 1,000 | 8 | 36.8 (42) | 17.7 | 301 |
+
+At load 0.5, a run of 1,000 workers collapsed to 0.08% good, with late and missing outcomes. The machine was out of CPU. These runs scored 15 to 25 s after 25 s, one at a time on 32 idle cores:
+
+| Workers | Load | Good | CPU ms a request: workers | Gateways | Three schedulers |
+| --- | --- | --- | --- | --- | --- |
+| 120 | 0.2 | 100% | 17.1 | 6.0 | 6.4 |
+| 1,000 | 0.2 | 100% | 17.2 | 5.5 | 2.5 |
+| 120 | 0.5 | 100% | 12.6 | 4.6 | 3.3 |
+
+No kind of node costs more for a request in the larger fleet. But 1,500 requests/s at 20 ms are 30 cores before the generator. Two repeats, over HTTP/1.1 and HTTP/2, had under 5% of idle time, and
+their measurement fell behind its schedule. [Earlier runs](thousand-processes.md) fitted twice that rate with 1 byte a token and four gateways. After 50 s, the 1,000 workers still had 54 sockets each against 37,
+which I attribute to connections of the start that had not reached their idle timeout of 60 s.
 
 Dialing workers on demand was not built. Any gateway can get any session, so at rated load each of 8 gateways would use each of 1,000 workers about every 1.3 s, by calculation. No connection
 would be idle, and a handshake would count against the admission cutoff.

@@ -212,3 +212,43 @@ candidates whose lower load cannot pay for their path, a zone ranks only the fir
 
 The target of 10 ms is missed, and the p99 with domains rose, which was not traced. One planner thread is nearly full even on a flat network: decisions take 0.67 cores, and its other work, with 50,000 reports a second, takes the rest.
 No function exceeds 10% of it. Most runs also had a background step of over 20 ms. They precede the staggered growth of the index's shards.
+
+### Where the planner's time goes
+
+That step was the role manager's: once a second it visited every sequence of every decode worker four times, under the planner's lock. It now reads 256 workers in each tick, and the
+longest background step fell to 5 ms in most runs. The p99 stayed at 18 to 28 ms, because the planner is saturated. Time stamps between its phases, at 26,800 decisions and 50,000 reports a second:
+
+| Phase | Share of the thread | us for each request |
+| --- | --- | --- |
+| Reports, with forecast rebuilds (3.7%) and ends of bookings | 16.6% | 6.2 |
+| Prefetching for a batch | 5.6% | 2.1 |
+| Sources, candidates and budget | 17.5% | 6.5 |
+| Routes, prefill and decode placement, admission | 23.1% | 8.6 |
+| Assignments and near sources | 9.0% | 3.4 |
+| Booking, its insertion and its admission | 19.6% | 7.3 |
+| Waiting for the lock, and waking the decision thread | 8.4% | 3.1 |
+
+At 30,000 requests/s the budget is 33 us, and the sum is 37. A p99 under 10 ms was seen at 25,000, so it needs about 15% of slack, or 28 us. The roofline is far below that: by my count a request
+reads or writes about 500 cache lines of 10 workers, 5 sources and 1.7 reports, which take about 5 us at 170 ns with 16 misses in flight. The rest is dependent loads and branches, with no
+function above 7%. A flat fleet was as slow on that host (25,815 admitted against 25,853), so the topology is no longer the cause.
+
+| Variant, one run each; 25,112 and 25,853 without | Admitted a second |
+| --- | --- |
+| Always the fewest candidates | 27,054 |
+| No splits | 26,416 |
+| Reports every 300 ms, which `scheduler.worker_timeout` does not allow | 28,657 |
+
+So a backlogged planner now gets every second report, with the updates of both. It samples devices in an eighth of its decisions, calendars stay on the heap and are prefetched, and a
+plan within one domain skips the searches for recomputations and near sources. These were measured together, in alternating runs:
+
+| | Admitted a second | p99 round trip, ms |
+| --- | --- | --- |
+| Before | 25,722, 23,731, 24,506 | 22, 27, 28 |
+| After | 27,568, 23,914, 28,107 | 18, 24, 25 |
+| After, offered 25,000 | 25,086 | 4.9 |
+
+Waking the decision thread was then 4.9% of the planner, so three batches return together. That change has no measurement.
+
+**The target is missed.** Even a policy that cost nothing would leave 19 us of serial work. Threads that evaluate requests in parallel need a policy without mutable state, and move each view between
+cores before its booking. One planner for each zone is the better design, since under 0.1% of the bytes leave a zone. It needs fair shares, credit and role demand summed over the planners, and a second decision for a request that its zone
+refuses. It is not built. The decision thread, at 0.7 cores, would be the next limit.

@@ -66,7 +66,24 @@ A later set used seed 4394, `--rates 89.3`, and 10 cores for each run. The gener
 
 The question: do schedulers learn a zone link's rate through a real bottleneck that blocks, prompts and control messages share, and does each side serve while one zone is cut off?
 One machine cannot show it, because there control traffic bypasses the shaped link. Three machines are the fewest that can.
-The run has not been made. Its design: a scheduler, a gateway and a `bench --shard` on each machine, 6+4, 3+7 and 3+7 workers so that handoffs must cross, 128 bytes a token, and each machine capped at 300 Mbit/s.
+
+One run of `benchmarks/separate_zones.py` on 6c24fee8 (dev profile), seed 4701: three 4-core machines with 6+4, 3+7 and 3+7 workers, so that handoffs must leave zone 0. Each had a
+scheduler, a gateway and a generator, and was capped at 200 Mbit/s each way, through a user-space tunnel with a round trip of 2 ms. At 128 bytes a token that is 1.4% of its workers' links, and the prior is 1,429 Mbit/s.
+The load of 0.9 was 87% of the ceiling, which small caches without SSDs set. Zone 2 was cut off from about 95 to 125 s.
+
+| Seconds | Good in zones 0 and 1 | In zone 2 | Refused, all zones | Zone 0's outbound rate at its scheduler, Mbit/s |
+| --- | --- | --- | --- | --- |
+| 30 to 60 | 95.3% | 96.1% | 4.3% | 174 to 203 |
+| 60 to 94 | 90.3% | 80.6% | 4.2% | 191 to 216 |
+| 100 to 125, cut | 87.0% | 42.1% | 26.9% | 186 to 211 |
+| 135 to 170 | 84.9% | 89.7% | 13.0% | 124 to 193 |
+
+- **Rates are learned.** The first crossings came after 10 s, and by 20 s all three schedulers had 195 to 204 Mbit/s for the busy link.
+- **They are biased low elsewhere.** Inbound directions that share that bottleneck, and rarely used directions, got 51 to 211 Mbit/s. After the heal the busy link's estimate fell too, and
+  more was refused than before the cut. Traffic that the estimator does not count, or a lack of CPU time, may be the cause; it was not traced.
+- **Each side served.** All 12,210 answers were right, and each request had one outcome. Zone 2 refused more than its 3+7 workers explain, and one of its first tokens took 32 s. Neither was traced.
+- **One of 1,373 refusals took 80 ms,** on the machine whose generator lagged by up to 98 ms.
+- 96.8% of the admitted requests were good over the scored 140 s. Of the others, 270 had a chunk gap and 49 a late first token.
 
 ## Cost on a flat network
 
