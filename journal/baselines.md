@@ -81,7 +81,14 @@ its worst range of prompt lengths is only 89% to 97% good.
 
 ### The same seed for every policy
 
-[The manual](../docs/topology.md#simulated-figures) has the capacities. They use constant loads and the build before shedding on shared links. With it, `kvfleet`'s last passing run of each workload changed by at most 0.05 points.
+[The manual](../docs/performance.md#zones-simulated) has the capacities. They use constant loads and the build before shedding on shared links. With it, `kvfleet`'s last passing run of each workload changed by at most 0.05 points.
+
+A check on f0745404, with seed 4609 and 60 s scored after 240 s, kept the order. The caches were not full, which favors both policies:
+
+| Good, % | `rated` at 1.125 | `hot-prefix` at 1.1 | `shared-documents` at 1.125 | `bursty` at 1.05 |
+| --- | --- | --- | --- | --- |
+| `kvfleet` | 99.99 | 99.49 | 100 | 99.80 |
+| `mooncake`, `least-tokens` | 99.15 | 98.96 | 100 | 98.45 |
 
 The gain on shared content is small because 48+72 workers are bound by decode there, and `kvfleet` is at that ceiling. On `shared-documents`, prefill alone could serve load 1.93.
 A better split moves both: 120 elastic workers reach 1.34 of a ceiling of 1.38, and `least-tokens` on 36+84 reaches 1.31 of 1.34.

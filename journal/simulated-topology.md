@@ -95,6 +95,33 @@ All six runs were 100% good. The difference includes every change between the tw
 | 3af3484 | 1,272, 1,243, 1,245 ms | 52.9, 60.5, 50.6 s |
 | 81837c6 | 1,263, 1,356, 1,330 ms | 61.9, 53.2, 56.8 s |
 
+In the simulator, 40+60 workers on f0745404 and on release 0.4.0, with 60 s scored after 240 s:
+
+| Load, seed | Good, new; old | p99 TTFT of completed, ms |
+| --- | --- | --- |
+| 1.0, 4611 | 100%; 100% | 608; 607 |
+| 1.125, 4610 | 99.73%; 99.73% | 1,392; 1,400 |
+| 1.15, 4610 | 99.09%; 98.98% | 1,700; 1,723 |
+
+## Longer runs
+
+The manual's runs are of f0745404, before decode workers shared prefixes. These earlier ones, with the same columns, had longer warm-ups and preceded the fix of starved imports.
+
+| Run | Seed | Warm-up | Load (ceiling) | Good | p99 TTFT of completed | Bytes that leave a domain | A zone |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `rated` | 4301 | 900 s | 1.1 (1.15) | 100.00% | 1.18 s | 0.020 | 0.000 |
+| `rated` | 4308 | 600 s | 1.125 (1.15) | 99.43% | 1.82 s | 0.087 | 0.006 |
+| `hot-prefix` | 4302 | 600 s | 1.0 (1.09) | 100.00% | 0.54 s | 0.010 | 0.001 |
+| `hot-prefix` | 4310 | 600 s | 1.05 (1.10) | 100.00% | 0.55 s | 0.009 | 0.001 |
+| `shared-documents` | 4303 | 600 s | 1.0 (1.17) | 100.00% | 0.41 s | 0.004 | 0.000 |
+| `shared-documents` | 4313 | 600 s | 1.1 (1.06) | 96.98% | 0.73 s | 0.115 | 0.004 |
+| `bursty` | 4309 | 600 s | 1.0 (1.16) | 99.99% | 1.77 s | 0.008 | 0.000 |
+| `--single-role-domains --oversubscription 4` | 4304 | 600 s | 1.0 (1.14) | 100.00% | 0.81 s | 1.060 | 0.000 |
+| One domain in each zone | 4305 | 600 s | 1.0 (1.16) | 100.00% | 0.73 s | 0.000 | 0.000 |
+| `--gateway-zones 1`, and one uplink at 25% for 30 s | 4306 | 600 s | 1.0 (1.14) | 100.00% | 0.72 s | 0.008 | 0.000 |
+| 400+600, `rated` | 4314 | 70 s | 1.1 (1.16) | 100.00% | 0.67 s | 0.042 | 0.000 |
+| 400+600, `hot-prefix` | 4312 | 45 s | 1.0 (1.08) | 100.00% | 0.47 s | 0.033 | 0.005 |
+
 ## 5,000 workers
 
 `simulate --prefill 2000 --zones 3 --domain-size 20 --report-delay 300ms --jitter 10% --short-run --warm-up 0s --duration 25s --seed 7102`
