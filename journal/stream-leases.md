@@ -71,3 +71,6 @@ stored responses now outlive their connection, and a follow-up of a background r
 
 **Smaller ones.** Two gateways that finished one answer each streamed their own `completed_at`, so the last event now has the stored bytes. With `n` over 1, an early choice's
 lease expired while others ran. A starting gateway gave a 404 for models whose workers it had not reached.
+
+**Choices were lost when their first connection was still open.** The first attachment superseded the old gateway, which released the other choices before they were found.
+A released choice now stops and keeps its tokens.

@@ -324,3 +324,79 @@ fn a_share_and_a_rollback_apply_at_one_gateway_and_survive_a_restart_of_the_cont
     kill_node(&cluster, "decode-0");
     wait_for_share(8);
 }
+
+#[test]
+fn a_gateway_follows_a_change_of_aliases_under_one_label() {
+    let (cluster, [client, _]) = start_pairs();
+    let names = ["prefill-1", "decode-1"];
+    for name in names {
+        kill_node(&cluster, name);
+    }
+    for alias in ["old", "new"] {
+        let _workers = names.map(|name| {
+            restart_node_with(&cluster, name, |argv| {
+                argv.push(format!("--set=model.version={VERSION}"));
+                argv.push(format!("--set=model.aliases=[{alias:?}]"));
+            })
+        });
+        wait_until("the alias is served", || {
+            let body = json!({"prompt": [1], "max_tokens": 1, "model": alias});
+            (client.post(COMPLETIONS, &body).status == 200).then_some(())
+        });
+    }
+}
+
+#[test]
+fn a_cached_prompt_is_admitted_as_cached_beside_a_version_with_other_timeouts() {
+    let flags =
+        "--prefill 2 --decode 2 --schedulers 1 --set hardware.prefill_tokens_per_second=10000";
+    let cluster = TestCluster::start(&Vec::from_iter(flags.split(' ')));
+    let mut client = Client::new(cluster.get_gateway_url(0));
+    let _workers = ["prefill-1", "decode-1"]
+        .map(|name| switch_version(&cluster, name, &["requests.base_timeout=77s"]));
+    wait_until("the version is served", || {
+        let body = json!({"prompt": [1], "max_tokens": 1, "model": VERSION});
+        (client.post(COMPLETIONS, &body).status == 200).then_some(())
+    });
+    let body = json!({"prompt": vec![7; 40_000], "max_tokens": 1});
+    client.post(COMPLETIONS, &body).read_json(200);
+    // Computing the prompt again takes 4 s.
+    client.headers.push(("x-request-timeout-ms", "3000".into()));
+    wait_until("the prompt is admitted", || {
+        let reply = client.send("POST", COMPLETIONS, body.to_string()).unwrap();
+        (reply.status == 200).then_some(())
+    });
+}
+
+#[test]
+fn a_scheduler_starts_with_damaged_traffic_rules() {
+    let (cluster, _) = start_pairs();
+    kill_node(&cluster, "scheduler-0");
+    let directory = cluster.get_process("scheduler-0")["data_dir"]
+        .as_str()
+        .unwrap();
+    std::fs::write(format!("{directory}/traffic-rules.json"), "{").unwrap();
+    let _scheduler = restart_node(&cluster, "scheduler-0");
+    wait_until("the scheduler is healthy", || {
+        is_node_healthy(&cluster, "scheduler-0").then_some(())
+    });
+}
+
+/// A known issue: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a worker whose tokenizer no node has is healthy")]
+fn a_worker_whose_tokenizer_no_node_has_fails_its_health_check() {
+    let (cluster, _) = start_pairs();
+    let _worker = switch_version(
+        &cluster,
+        "decode-1",
+        &["gateway.tokenizer=/missing/tokenizer"],
+    );
+    for _ in 0..200 {
+        assert!(
+            !is_node_healthy(&cluster, "decode-1"),
+            "a worker whose tokenizer no node has is healthy"
+        );
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+}

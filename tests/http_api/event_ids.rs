@@ -224,3 +224,16 @@ fn an_event_id_is_valid_only_for_its_request_and_tenant() {
         assert_eq!(client.post(COMPLETIONS, request).status, expected_status);
     }
 }
+
+#[test]
+fn choices_resume_while_their_first_connection_is_still_served() {
+    let cluster = start_cluster();
+    let mut stream = Stream::new(&cluster, COMPLETIONS, build_request(3));
+    let _first = stream.read_chunks(0, 8);
+    let mut client = stream.create_client(1);
+    client.headers.push(("x-regenerate", "false".into()));
+    let reply = client.post(COMPLETIONS, &stream.request);
+    assert_eq!(reply.status, 200);
+    stream.chunks.extend(reply.read_chunks());
+    stream.assert_complete(3);
+}

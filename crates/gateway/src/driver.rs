@@ -102,9 +102,9 @@ impl StopFilter {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum SubmitMode {
     Prompt,
-    /// No work starts before [`OpenRequest::release_hold`].
+    /// No work starts before [`OpenRequest::start_request`].
     Held,
-    /// The prompt is a placeholder for `token_count` tokens until [`OpenRequest::provide_prompt`].
+    /// The prompt is a placeholder for `token_count` tokens until [`OpenRequest::start_request`].
     Estimate {
         token_count: u32,
         cached_prefix: Option<CachedPrefix>,
@@ -119,14 +119,13 @@ pub(crate) enum SubmitMode {
 )]
 enum Command {
     Submit(Submission, SubmitMode, RequestContext),
-    ReleaseHold(RequestId),
     SetLease(RequestId, LeaseTerms),
     FinishClaim(RequestId, Result<u32, Failure>),
     DeclineOffer(NodeId, StreamKey),
     RevokeStream(StreamKey, Duration),
-    ProvidePrompt(
+    StartRequest(
         RequestId,
-        Arc<Prompt>,
+        Option<Arc<Prompt>>,
         OutputLimits,
         Duration,
         Option<Box<StopFilter>>,
@@ -241,9 +240,10 @@ impl OpenRequest {
 
     /// `stop_text` and `deltas` replace those of the estimate, which lacks the end of the prompt and may
     /// be another version's.
-    pub fn provide_prompt(
+    /// An estimate needs a `prompt`, and a held request has one.
+    pub fn start_request(
         &mut self,
-        prompt: Arc<Prompt>,
+        prompt: Option<Arc<Prompt>>,
         limits: OutputLimits,
         timeout: Duration,
         stop_text: Option<AnswerText>,
@@ -251,7 +251,7 @@ impl OpenRequest {
     ) {
         self.deltas.clone_from(&deltas);
         let stop_filter = stop_text.map(StopFilter::new);
-        self.send(Command::ProvidePrompt(
+        self.send(Command::StartRequest(
             self.id,
             prompt,
             limits,
@@ -259,10 +259,6 @@ impl OpenRequest {
             stop_filter,
             deltas,
         ));
-    }
-
-    pub fn release_hold(&self) {
-        self.send(Command::ReleaseHold(self.id));
     }
 
     pub fn set_lease(&self, terms: LeaseTerms) {
@@ -650,12 +646,16 @@ impl Driver {
                 self.manager
                     .submit_follow_up(now, submission, token_count, cached_prefix, context);
             }
-            Command::ProvidePrompt(id, prompt, limits, timeout, stop_filter, deltas) => {
+            Command::StartRequest(id, prompt, limits, timeout, stop_filter, deltas) => {
                 if let Some(context) = self.manager.find_context_mut(id) {
                     (context.stop_filter, context.deltas) = (stop_filter, deltas);
                 }
-                self.manager
-                    .provide_prompt(now, id, prompt, limits, timeout);
+                match prompt {
+                    Some(prompt) => self
+                        .manager
+                        .provide_prompt(now, id, prompt, limits, timeout),
+                    None => self.manager.release_hold(now, id, limits, timeout),
+                }
             }
             Command::Submit(submission, SubmitMode::Held, context) => {
                 self.manager.submit_held(now, submission, context)
@@ -663,7 +663,6 @@ impl Driver {
             Command::Submit(submission, SubmitMode::Attach(condition), context) => self
                 .manager
                 .attach_stream(now, submission, condition, context),
-            Command::ReleaseHold(id) => self.manager.release_hold(now, id),
             Command::SetLease(id, terms) => self.manager.set_lease(id, terms),
             Command::FinishClaim(id, result) => {
                 if let (

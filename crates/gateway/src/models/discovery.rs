@@ -26,10 +26,18 @@ const DEPARTED_RETENTION: Duration = Duration::from_secs(3600);
 type LoadResult = anyhow::Result<Vec<Arc<ServedModel>>>;
 
 enum State {
-    Downloading { source: NodeId, bytes: Vec<u8> },
-    Loading,
+    Downloading {
+        source: NodeId,
+        bytes: Vec<u8>,
+    },
+    Loading {
+        source: NodeId,
+    },
     Failed,
-    Loaded(Vec<Arc<ServedModel>>),
+    /// Aliases and limits can change under one label, so the description is loaded again when its `source` leaves.
+    Loaded {
+        source: Option<NodeId>,
+    },
 }
 
 struct Entry {
@@ -37,6 +45,8 @@ struct Entry {
     id: DeploymentId,
     workers: Vec<NodeId>,
     state: State,
+    /// Those of the last description that was loaded.
+    models: Vec<Arc<ServedModel>>,
     /// The last progress of the download or, once the entry is loaded, the last departure of a worker.
     changed_at: Timestamp,
     download_count: usize,
@@ -56,13 +66,6 @@ impl Entry {
 
     fn is_downloading_from(&self, worker: NodeId) -> bool {
         matches!(self.state, State::Downloading { source, .. } if source == worker)
-    }
-
-    fn get_models(&self) -> &[Arc<ServedModel>] {
-        match &self.state {
-            State::Loaded(models) => models,
-            _ => &[],
-        }
     }
 }
 
@@ -95,7 +98,8 @@ impl ModelDiscovery {
             deployment,
             id,
             workers: Vec::new(),
-            state: State::Loaded(list_served_models(id, config, &tokenizer)),
+            state: State::Loaded { source: None },
+            models: list_served_models(id, config, &tokenizer),
             changed_at: Timestamp::ZERO,
             download_count: 0,
         }];
@@ -160,6 +164,7 @@ impl ModelDiscovery {
                 id,
                 workers: Vec::new(),
                 state: State::Failed,
+                models: Vec::new(),
                 changed_at: now,
                 download_count: 0,
             });
@@ -182,7 +187,9 @@ impl ModelDiscovery {
             return;
         };
         entry.workers.retain(|&other| other != worker);
-        if entry.is_downloading_from(worker) {
+        if entry.is_downloading_from(worker)
+            || matches!(entry.state, State::Loaded { source } if source == Some(worker))
+        {
             entry.start_download(now, endpoint);
         }
         if entry.workers.is_empty() {
@@ -211,7 +218,7 @@ impl ModelDiscovery {
             }
             let (id, bytes) = (entry.id, std::mem::take(bytes));
             let (config, tokenizers) = (self.config.clone(), self.tokenizers.clone());
-            entry.state = State::Loading;
+            entry.state = State::Loading { source: worker };
             self.loads.spawn(async move {
                 let load = move || load_models(id, &bytes, config, &tokenizers);
                 let result = tokio::task::spawn_blocking(load).await;
@@ -233,8 +240,14 @@ impl ModelDiscovery {
         entry.changed_at = now;
         entry.state = match result {
             Ok(models) => {
-                tracing::info!(%deployment, "serving a new deployment");
-                State::Loaded(models)
+                tracing::info!(%deployment, "loaded a deployment");
+                entry.models = models;
+                match entry.state {
+                    State::Loading { source } if entry.workers.contains(&source) => State::Loaded {
+                        source: Some(source),
+                    },
+                    _ => State::Failed,
+                }
             }
             Err(error) => {
                 tracing::error!(%deployment, "cannot serve a deployment: {error:#}");
@@ -287,9 +300,9 @@ fn build_catalog(
         entries.iter().partition(|entry| !entry.workers.is_empty());
     Arc::new(ModelCatalog {
         models: (live_entries.iter().chain(&departed_entries))
-            .flat_map(|entry| entry.get_models().iter().cloned())
+            .flat_map(|entry| entry.models.iter().cloned())
             .collect(),
-        live_count: (live_entries.iter().map(|entry| entry.get_models().len())).sum(),
+        live_count: (live_entries.iter().map(|entry| entry.models.len())).sum(),
         default_name: has_default_name.then(|| entries[0].deployment.name.clone()),
         worker_limits: (states.iter().filter(|state| state.max_context_tokens > 0))
             .map(|state| (state.deployment.get_id(), state.max_context_tokens))
@@ -298,7 +311,10 @@ fn build_catalog(
         // Only a first attempt counts, or one broken deployment would keep the gateway unhealthy.
         is_loading: live_entries.iter().any(|entry| {
             entry.download_count == 1
-                && matches!(entry.state, State::Downloading { .. } | State::Loading)
+                && matches!(
+                    entry.state,
+                    State::Downloading { .. } | State::Loading { .. }
+                )
         }),
     })
 }

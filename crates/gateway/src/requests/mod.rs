@@ -179,11 +179,27 @@ impl<C> RequestManager<C> {
         }
     }
 
-    pub fn release_hold(&mut self, now: Timestamp, id: RequestId) {
-        if let Some(slot) = self.requests.find_slot(id)
-            && std::mem::take(&mut self.requests[slot].is_held)
-            && self.requests[slot].phase == Phase::AwaitingPrompt
-        {
+    /// `limits` and `timeout` are those of the admitted version. Workers that reserved for others are asked again.
+    pub fn release_hold(
+        &mut self,
+        now: Timestamp,
+        id: RequestId,
+        limits: OutputLimits,
+        timeout: Duration,
+    ) {
+        let Some(slot) = self.requests.find_slot(id) else {
+            return;
+        };
+        let request = &mut self.requests[slot];
+        if !std::mem::take(&mut request.is_held) {
+            return;
+        }
+        let submission = &mut request.submission;
+        let has_changed = (submission.limits, submission.timeout) != (limits, timeout);
+        (submission.limits, submission.timeout) = (limits, timeout);
+        if has_changed && request.is_admitted() {
+            self.replace_estimate(now, slot);
+        } else if request.phase == Phase::AwaitingPrompt {
             self.start_attempt(now, slot);
         }
     }

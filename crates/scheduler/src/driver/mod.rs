@@ -53,7 +53,7 @@ pub async fn run_scheduler(
 ) -> anyhow::Result<()> {
     let opened = data_directory.as_deref().map(LogDirectory::open);
     let (log_directory, saved_log) = opened.transpose()?.unzip();
-    let rules = traffic_rules::read_rules(data_directory.as_deref())?;
+    let rules = traffic_rules::read_rules(data_directory.as_deref());
     let admin =
         AdminServer::bind(options.admin_listen, &config.security, &options.reloader).await?;
     let mut endpoint =

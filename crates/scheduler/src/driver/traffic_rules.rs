@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Context;
 use axum::extract::{self, State};
 use axum::http::StatusCode;
 use axum::routing::{delete, put};
@@ -20,20 +19,19 @@ const FILE_NAME: &str = "traffic-rules.json";
 /// The longest delay until a rule from another scheduler is saved.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(super) fn read_rules(data_directory: Option<&Path>) -> anyhow::Result<TrafficRules> {
+/// A damaged file does not stop the scheduler, because the other schedulers and the gateways have the rules too.
+pub(super) fn read_rules(data_directory: Option<&Path>) -> TrafficRules {
     let Some(path) = data_directory
         .map(|directory| directory.join(FILE_NAME))
         .filter(|path| path.exists())
     else {
-        return Ok(TrafficRules::default());
+        return TrafficRules::default();
     };
     std::fs::read(&path)
         .and_then(|bytes| Ok(serde_json::from_slice(&bytes)?))
-        .with_context(|| {
-            format!(
-                "cannot read {}; if it is deleted, the other nodes' traffic rules apply",
-                path.display()
-            )
+        .unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot read {}, so only the other nodes' traffic rules apply", path.display());
+            TrafficRules::default()
         })
 }
 

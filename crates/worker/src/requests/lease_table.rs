@@ -106,17 +106,19 @@ impl LeaseTable {
         let Some(mut answer) = stream.and_then(|stream| self.remove_answer(stream)) else {
             return;
         };
+        let is_choice = answer.lease.terms.kind == LeaseKind::ResumableChoice;
         match end {
-            AttemptEnd::Released => return,
-            AttemptEnd::Aborted(_) => answer.state = AnswerState::Stopped,
+            // A gateway releases all choices when one is superseded, possibly before the others are attached.
+            AttemptEnd::Released if !is_choice => return,
+            AttemptEnd::Released | AttemptEnd::Aborted(_) => answer.state = AnswerState::Stopped,
             AttemptEnd::Finished(reason) => {
                 (answer.state, answer.lease.prompt) = (AnswerState::Finished(reason), None);
                 // Its gateway may stop before it stores the answer, and sends no more heartbeats.
                 answer.orphaned_at.get_or_insert(now);
             }
         }
-        answer.expires_at = match answer.lease.terms.kind {
-            LeaseKind::ResumableChoice => answer.deadline_at,
+        answer.expires_at = match answer.state {
+            AnswerState::Finished(_) if is_choice => answer.deadline_at,
             _ => answer.deadline_at.min(now + ANSWER_RETENTION),
         };
         self.insert_answer(answer);

@@ -154,32 +154,26 @@ impl ChoiceSubmitter<'_> {
                     || (other.options.text == first.options.text
                         && Arc::ptr_eq(&other_model.tokenizer, &model.tokenizer)))
         };
-        if versions[1..].iter().all(ends_like_first) {
-            // The lease of a background response needs its id, which depends on the version.
-            let mode = match first.options.choice_count > 1 || first.options.is_background {
-                true => SubmitMode::Held,
-                false => SubmitMode::Prompt,
-            };
-            let candidates: SmallVec<[_; 2]> = (versions.iter())
-                .map(|(model, prepared)| Candidate {
-                    model,
-                    options: &prepared.options,
-                    limits: prepared.limits,
-                    prompt: prepared.prompt.clone(),
-                    mode,
-                })
-                .collect();
-            let index = self.submit_choices(&candidates, choices).await?;
-            drop(candidates);
-            return Ok(versions.swap_remove(index));
-        }
-        let estimates = PerVersion::from_iter(versions.iter().map(|(model, prepared)| {
-            (
-                model.clone(),
-                prepared.to_estimate(model.config.model.block_tokens),
-            )
-        }));
-        Ok(versions.swap_remove(self.submit_estimates(&estimates, choices).await?))
+        // The lease of a background response needs its id, which depends on the version.
+        let needs_hold = first.options.choice_count > 1
+            || first.options.is_background
+            || !versions[1..].iter().all(ends_like_first);
+        let mode = match needs_hold {
+            true => SubmitMode::Held,
+            false => SubmitMode::Prompt,
+        };
+        let candidates: SmallVec<[_; 2]> = (versions.iter())
+            .map(|(model, prepared)| Candidate {
+                model,
+                options: &prepared.options,
+                limits: prepared.limits,
+                prompt: prepared.prompt.clone(),
+                mode,
+            })
+            .collect();
+        let index = self.submit_choices(&candidates, choices).await?;
+        drop(candidates);
+        Ok(versions.swap_remove(index))
     }
 
     /// Returns the index of the version that answers. No work starts before [`Self::start_choices`].
@@ -211,7 +205,7 @@ impl ChoiceSubmitter<'_> {
         self.submit_choices(&candidates, choices).await
     }
 
-    /// Lets held choices start, and gives estimates their prompt.
+    /// Gives held choices and estimates the limits of their version, and estimates their prompt.
     pub async fn start_choices(
         &self,
         choices: &mut Choices,
@@ -221,18 +215,19 @@ impl ChoiceSubmitter<'_> {
         if choices.requests.len() > 1 {
             choices.wait_for_admission().await?;
         }
-        if choices.mode == Some(SubmitMode::Held) {
-            choices.requests.iter().for_each(OpenRequest::release_hold);
-        }
-        if !matches!(choices.mode, Some(SubmitMode::Estimate { .. })) {
+        if !matches!(
+            choices.mode,
+            Some(SubmitMode::Estimate { .. } | SubmitMode::Held)
+        ) {
             return Ok(());
         }
         let timeout = self.get_timeout(model, &prepared.options, prepared.limits);
         for (index, request) in (0..).zip(&mut choices.requests) {
-            let prompt = self.derive_choice_prompt(&prepared.prompt, index);
+            let prompt = (choices.mode != Some(SubmitMode::Held))
+                .then(|| self.derive_choice_prompt(&prepared.prompt, index));
             let stop_text = create_stop_text(model, &prepared.options);
             let deltas = prepared.options.is_engine_formatted.then(Arc::default);
-            request.provide_prompt(prompt, prepared.limits, timeout, stop_text, deltas);
+            request.start_request(prompt, prepared.limits, timeout, stop_text, deltas);
         }
         Ok(())
     }
