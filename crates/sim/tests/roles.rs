@@ -42,3 +42,15 @@ fn a_pool_that_only_standby_schedulers_reach_is_refilled() {
     assert_eq!(count_refusals(&report, 40), 0);
     assert_eq!(report.total.counts.get_failed_count(), 0);
 }
+
+/// The admitted mix follows each switch, and a controller that follows it in turn never settles.
+#[test]
+fn a_well_divided_fleet_keeps_its_roles_at_three_times_its_load() {
+    let mut scenario = create_scenario(4, 200, &[]);
+    scenario.topology.elastic_workers = 10;
+    scenario.has_real_payloads = false;
+    (scenario.workload.load, scenario.workload.short_run) = (3.0, true);
+    scenario.workload.warm_up = Some(std::time::Duration::ZERO);
+    let switch_count = run_scenario(&scenario).figures["role_switches"];
+    assert!(switch_count <= 2.0, "{switch_count} switches");
+}

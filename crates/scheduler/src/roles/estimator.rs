@@ -61,7 +61,7 @@ impl DemandEstimator {
             observation.queued_workers / self.forecast.min_window as f64,
             0.0,
         ];
-        self.forecast.add_sample([0, 1].map(|pool| {
+        let sample = [0, 1].map(|pool| {
             if is_predicted {
                 // The planner predicts only the requests that it decides on.
                 return observation.offered_workers[pool] * (1.0 + counts.shared / request_count);
@@ -70,6 +70,7 @@ impl DemandEstimator {
             observation.busy_workers[pool] * (1.0 + shed_count / request_count)
                 + pool_sizes[pool] as f64 * counts.refused_by_pool[pool] / request_count
                 + queues[pool]
-        }))
+        });
+        self.forecast.add_sample(sample, pool_sizes.iter().sum())
     }
 }

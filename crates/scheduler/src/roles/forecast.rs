@@ -128,7 +128,7 @@ impl Forecast {
     }
 
     /// Takes the demand of one second. Returns `None` while the history is too short or has no demand.
-    pub fn add_sample(&mut self, sample: PerPool) -> Option<DemandEstimate> {
+    pub fn add_sample(&mut self, sample: PerPool, worker_count: usize) -> Option<DemandEstimate> {
         self.history.truncate(HISTORY_LENGTH - 1);
         self.history.push_front(sample);
         // The idle time before the first request is no evidence of its mix.
@@ -143,7 +143,10 @@ impl Forecast {
         })
         .take_while(|&length| length <= samples.len())
         .collect();
-        let noise = measure_noise(samples);
+        // In overload, the mix is that of the admitted requests, which follows the queues and each switch
+        // for tens of seconds. Successive differences miss that noise, which grows with the refused share.
+        let overload_factor = compute_mean_total(samples) / worker_count.max(1) as f64;
+        let noise = measure_noise(samples) * overload_factor.max(1.0).sqrt();
         let fit = (lengths.iter().enumerate().rev()).find_map(|(index, &length)| {
             let fit = MixFit::new(&samples[..length], noise);
             let is_consistent = |&length: &usize| fit.is_consistent(&samples[..length]);
