@@ -46,7 +46,7 @@ fn a_pool_that_only_standby_schedulers_reach_is_refilled() {
 /// The admitted mix follows each switch, and a controller that follows it in turn never settles.
 #[test]
 fn a_well_divided_fleet_keeps_its_roles_at_three_times_its_load() {
-    let mut scenario = create_scenario(4, 200, &[]);
+    let mut scenario = create_scenario(4, 400, &[]);
     scenario.topology.elastic_workers = 10;
     scenario.has_real_payloads = false;
     (scenario.workload.load, scenario.workload.short_run) = (3.0, true);

@@ -12,8 +12,8 @@ use crate::planner::{Explanation, PlannerRng, ShedCause};
 
 /// Retries that use less than this share of the fleet rank as first attempts, so they do not starve.
 const MIN_RETRY_SHARE: f64 = 0.02;
-/// Leaves first attempts over half of the first-token target, and 1% of the decode memory.
-const MAX_RETRY_PRESSURE: f64 = 1.4;
+/// Leaves first attempts over half of the first-token target, and over 1% of the decode memory.
+const MAX_RETRY_PRESSURE: f64 = 1.2;
 /// Splitting all prompts of this share of the prefill pool costs the others 3% of it.
 const MAX_URGENT_SHARE: f64 = 0.3;
 
