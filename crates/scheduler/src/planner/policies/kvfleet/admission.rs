@@ -119,7 +119,7 @@ pub struct Admission {
     pub totals: DemandTotals,
     counted_costs: CountedCosts,
     excess: PerResource<ExcessDemand>,
-    stalled_budget: StalledBudget,
+    pub stalled_budget: StalledBudget,
     retry_forecast: RetryForecast,
     /// The share of the fleet that admitted retries use.
     retry_share: DecayingRate,

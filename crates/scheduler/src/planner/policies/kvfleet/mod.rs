@@ -656,6 +656,18 @@ impl KvfleetPolicy {
             }
         }
         self.check_plan(context, options, &decode)?;
+        let pins = (pipeline.segments.iter())
+            .map(|segment| (segment.worker, segment.block_count))
+            .chain([(decode.worker, decode.received_blocks)]);
+        if context.is_stalled()
+            && (self.admission.stalled_budget).would_fill_dram(
+                context,
+                options.work.step_count,
+                pins,
+            )
+        {
+            return Err(RefusalReason::PrefillOverload);
+        }
         if let Some(bottleneck) = bottleneck.filter(|_| context.is_stalled()) {
             (self.link_admission).check_stalled_request(
                 context,

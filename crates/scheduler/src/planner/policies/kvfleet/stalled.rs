@@ -4,6 +4,7 @@
 use kvfleet_protocol::{RequestId, Role};
 use rustc_hash::FxHashMap;
 
+use crate::WorkerIndex;
 use crate::planner::context::PlanContext;
 use crate::planner::load::DecayingRate;
 
@@ -49,6 +50,12 @@ pub struct StalledBudget {
     is_degraded: bool,
 }
 
+fn is_urgent(context: &PlanContext, output_tokens: f64) -> bool {
+    let spare_seconds = context.request.deadline_after.as_secs_f64()
+        - output_tokens * context.fleet.targets.token_interval_seconds;
+    spare_seconds < MIN_SPARE_TARGETS * context.first_token_target
+}
+
 impl StalledBudget {
     pub fn new(first_token_target: f64) -> Self {
         Self {
@@ -92,10 +99,31 @@ impl StalledBudget {
     /// Returns whether the bucket applies. Otherwise stalled requests only use idle time.
     pub fn is_contended(&self, context: &PlanContext, wait_seconds: f64) -> bool {
         let (now, totals) = (context.now, &context.fleet.totals);
-        let is_backlog_filling_decode = self.get_spent_seconds(now) > BURST_SECONDS / 2.0
+        let is_backlog_filling_decode = self.is_backlog_large(now)
             && totals.decode_committed_tokens
                 > totals.decode_capacity_tokens * CONTENDED_MEMORY_SHARE;
         wait_seconds > 0.0 || now < self.contention_end_time || is_backlog_filling_decode
+    }
+
+    fn is_backlog_large(&self, now: f64) -> bool {
+        self.get_spent_seconds(now) > BURST_SECONDS / 2.0
+    }
+
+    /// Returns whether a stalled request must wait before it pins these block counts on these workers.
+    /// Workers reject new requests once pins fill their DRAM, so a large backlog gets only its share of that.
+    pub fn would_fill_dram(
+        &self,
+        context: &PlanContext,
+        output_tokens: f64,
+        mut pins: impl Iterator<Item = (WorkerIndex, u32)>,
+    ) -> bool {
+        self.is_backlog_large(context.now)
+            && !is_urgent(context, output_tokens)
+            && pins.any(|(worker, block_count)| {
+                let predict_share =
+                    |count| context.fleet[worker].pins.predict_share(context.now, count);
+                predict_share(0) > 0.0 && predict_share(block_count) > BURST_SHARE
+            })
     }
 
     /// Returns whether a stalled request with `output_tokens` to go may overdraw the bucket.
@@ -103,9 +131,7 @@ impl StalledBudget {
         let (now, request, target) = (context.now, context.request, self.first_token_target);
         let exemption_seconds = EXEMPTION_TARGETS * target;
         self.prune_requests(now);
-        let spare_seconds = request.deadline_after.as_secs_f64()
-            - output_tokens * context.fleet.targets.token_interval_seconds;
-        if spare_seconds >= MIN_SPARE_TARGETS * target {
+        if !is_urgent(context, output_tokens) {
             return false;
         }
         let times = (self.urgent_requests.entry(request.attempt.request)).or_insert((now, now));
