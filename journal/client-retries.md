@@ -66,14 +66,25 @@ the backlog to end after 68, 73 and 67 s.
 | 1.4 (chosen) | 98.2 to 98.8% | 74, 92, 64 | 1.29 | 95.2 to 97.3% |
 | 1.4, falling with any excess demand | 99.0 to 99.2% | 137, 141, 126 | 1.38 to 1.46 | |
 
-The first four rows precede the rule that the limit falls in overload, and the combination was not measured on this scenario.
+The first four rows precede the rule that the limit falls in overload. With both, seed 1 took 131 s. A trace of the decisions showed why: follow-ups
+had computed the backlog's prompts, so its retries were 95% cached. They were still refused for a minute because first attempts overloaded prefill,
+while 20 to 60% of the decode memory was free. Afterwards decode memory was the limit.
 
-From 10 to 25 s after the outage, only 95.1% are good. Retries were the wrong guess: it is 94.8% without any, and 95.0% without
-their minimum share. The likely cause is the uncached follow-ups of refused uploads.
+| Change | Backlog, s | Attempts | `zone-relief-retries` good |
+| --- | --- | --- | --- |
+| A retry under a quarter of the mean prefill cost keeps its limit in overload (chosen) | 76, 88, 58 | 1.22 to 1.26 | 98.9, 99.2, 100% |
+| A retry under 20 ms of prefill ignores the queue. Dropped: any client can send the header, and so escape its tenant's share | 72, 85, 58 | 1.18 to 1.21 | |
+| The first, with a limit of 1.1 for queues | 81, 95, 66 | 1.27 to 1.28 | 100% |
+| The first, with a limit of 1.2 (chosen) | 76, 93, 64 | 1.25 to 1.28 | 99.9, 100, 100% |
 
-Twelve real clusters side by side on 32 cores gave no usable timing. They used 21 cores on average, and only 50 to 59% of new arrivals
-were good. Ten at load 2 had 10 to 27 late refusals each, of up to 142 ms. The examples were late by the gateway's own clock too.
-Both need repeating with at most four clusters.
+**The dip of a short run.** From 10 to 25 s after the outage, only 95% are good. Retries were the wrong guess: it is 94.8% without any. The follow-ups
+of refused uploads are uncached, and a short run sends them within 12 s instead of 120. In those 15 s of seed 1, first attempts ask for 231 s of prefill,
+and the pool has 180. Refusing only the most expensive ones would still refuse 3.2%. With full think times and the outage at 300 s,
+seeds 101 to 103 are 100, 100 and 99.4% good in that window.
+
+**Real processes.** Twelve clusters side by side on 32 cores had only 50 to 59% good arrivals, and at load 2 refusals of up to 142 ms. That was the host:
+three clusters on the same machine agree with the simulator. [The performance page](../docs/performance.md#recovery-and-deadlines) has those runs.
+A `chaos` run with gateway faults had been 98.53% good after healing on a busy machine. Its schedule was not kept. Three idle runs of the `gateways` scenario are 100% good.
 
 ## Fault seeds
 
@@ -106,3 +117,7 @@ left 1 miss in 2,862 at load 1, but admitted 3 points fewer. Ranking decode work
 
 The required length was exceeded by 10.1, 9.9 and 11.4% of exponential, Pareto and uniform answers, but by 26.5% of bimodal ones. In
 `OutputLengths`, a bucket without ends contradicts its prior, is discounted, and so returns to the prior. Not discounting it gave 4.2%.
+
+**Calibration.** With exponential lengths of mean 100 at load 1, the shortest admitted timeout is about 3.2 s. If that one misses with a chance of 10%,
+log-uniform timeouts from there to 10 s miss with 2.85%. On seeds 101 to 103, after 20 s of warm-up, 66 of 2,376 did, or 2.78%. Idle workers took 8 shorter ones, and 2 of
+those missed. The 8% in the table include the first seconds, in which no length is known.

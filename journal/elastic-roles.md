@@ -157,4 +157,16 @@ admission, which cost 0.3 points in a run without a switch.
 | 4 of 8 prefill workers lost, 20, 0.7 | 99.87%, 3 | 99.87%, 3 |
 | Mean of 10 `random` workloads, 8, 0.9 | 93.98%, 16 | 94.06%, 15; from 3.5 points less to 5.1 more |
 
-Open: at load 3 the new controller switches too often. Probably it follows the admitted mix, which varies more than its noise estimate assumes.
+### Oscillation in overload
+
+At load 3 the controller moved between 2+8 and 6+4 workers for the whole run. In overload it follows the admitted mix, which changes for tens of seconds after each
+switch, while decode memory fills or empties. Successive differences miss such slow noise, so the forecast extrapolated it.
+
+Good share and switches in short runs, seeds 1 to 4.
+
+| Option | `rated`, 10 workers, load 3 | `shifting-mix`, 12, load 1.5 |
+| --- | --- | --- |
+| Before | 39.4%, 55 | 79.2%, 78 |
+| No trend above 1.5 times the fleet's capacity | 46.4%, 0 | 79.1%, 50 |
+| A saturated pool gives no worker, even to a saturated one | 41.3%, 43 | 79.7%, 65 |
+| Noise times the root of demand over capacity (chosen) | 46.4%, 0 | 80.2%, 69 |

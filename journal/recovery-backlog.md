@@ -121,6 +121,39 @@ the dead gateway's 296 requests did not complete. Good input tokens were 90 to 9
 Chosen: ignore the bucket, and charge no overdraft, while the fleet has fewer workers than within the last minute. Such a fleet refuses
 new requests anyway. It broke none of the frozen seeds in `outages.rs`.
 
+## Three seeds that lack capacity
+
+7300926, 8119152 and 9320012 have one or two prefill workers, 30 s deadlines and load 2 until their faults end. The faults leave a backlog and a cold cache.
+In the healed phase, new requests alone then ask for 1.2 to 2 times the prefill pool of 7300926 and 8119152. The only decode worker of 9320012 refuses until a switch ends.
+
+Means of 8 histories: the requests completed after healing, and in parentheses the admitted requests that failed. The check needs 25, 36 and 54.
+
+| Change | 7300926 | 8119152 | 9320012 |
+| --- | --- | --- | --- |
+| None | 24.0 (9.6) | 35.4 (6.1) | 51.5 (10.6) |
+| Urgent answers are exempt for two targets, not four | 27.0 (17.5) | 44.8 (17.2) | 58.1 (17.6) |
+| A rejected plan does not renew the exemption | 24.0 (9.6) | 45.5 (22.9) | 55.9 (23.1) |
+| No plan for a resumed request while booked pins fill the DRAM | 24.0 (9.6) | 45.2 (30.1) | 51.5 (11.0) |
+| No exemption with under 25 ms for each predicted token | 24.8 (11.2) | 42.9 (8.0) | 51.5 (10.6) |
+| No shedding (a bound) | 24.0 (9.6) | 40.9 (7.8) | 51.5 (10.6) |
+| No share for long prompts (a bound) | 24.0 (9.6) | 42.5 (8.0) | 51.1 (10.2) |
+| A restarted scheduler averages demand over its own age | 21.4 (9.2) | 33.9 (5.8) | 41.8 (10.9) |
+| Plans that workers reject are charged once (kept; 16 histories, from 35.9) | 24.0 (9.3) | 39.1 (7.5) | 50.3 (11.0) |
+
+Only the shorter exemption passes on average on all three. It does so by failing 26 more admitted answers to refuse 19 fewer new requests, so it was not kept, and the seeds stay expected failures.
+
+## A backlog that pins the DRAM
+
+Seed 8118821 failed in about one history of 24, so any change of the planner could fail its test. With 16 GB of DRAM, the handoffs of a few resumed prompts pinned all of it,
+and every decode worker rejected new requests while 40% of its decode memory was free. A resumed request now waits if booked pins would exceed a limit.
+
+| Limit | Completed of 82 after healing, in 24 histories: least, mean. The check needs 65 |
+| --- | --- |
+| None | 65, 75.3 |
+| 100% | 71, 77.2 |
+| 50% | 76, 78.4 |
+| 55%, only for a large backlog and not for urgent answers, which it had failed in 8119152 (chosen) | 75, 79.1 |
+
 ## Requests that engines fail under
 
 Migration carried a request that crashed an engine to each engine in turn. A plain limit of two engine failures would

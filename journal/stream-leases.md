@@ -74,3 +74,6 @@ lease expired while others ran. A starting gateway gave a 404 for models whose w
 
 **Choices were lost when their first connection was still open.** The first attachment superseded the old gateway, which released the other choices before they were found.
 A released choice now stops and keeps its tokens.
+
+**The checker took a valid restart for a duplicate (seed 21000555).** A client's attachment waited in a paused gateway, and the client attached elsewhere. The first then attached with
+a later fencing token, and so owned the answer. The checker had ordered attachments by when the client sent them. It now counts an abandoned request's own attachment.
