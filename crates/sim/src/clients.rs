@@ -267,8 +267,12 @@ impl Clients {
             return;
         }
         if let RequestEvent::Tokens(tokens) = event {
-            // A client needs its tokens only to resume after a fault, and to decide on a retry.
-            if !self.scenario.faults.is_empty() || self.plan.retry_policy.max_retries > 0 {
+            // A client needs its tokens only to resume, and to decide on a retry. With a lease, it
+            // also leaves a gateway that is unhealthy without a fault.
+            if !self.scenario.faults.is_empty()
+                || self.scenario.has_stream_leases
+                || self.plan.retry_policy.max_retries > 0
+            {
                 self.clients[slot].state.handle_tokens(tokens);
             }
             return self.checker.add_chunk(slot, elapsed, tokens);
