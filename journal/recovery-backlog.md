@@ -140,7 +140,10 @@ Means of 8 histories: the requests completed after healing, and in parentheses t
 | A restarted scheduler averages demand over its own age | 21.4 (9.2) | 33.9 (5.8) | 41.8 (10.9) |
 | Plans that workers reject are charged once (kept; 16 histories, from 35.9) | 24.0 (9.3) | 39.1 (7.5) | 50.3 (11.0) |
 
-Only the shorter exemption passes on average on all three. It does so by failing 26 more admitted answers to refuse 19 fewer new requests, so it was not kept, and the seeds stay expected failures.
+Only the shorter exemption passes on average on all three. It does so by failing 26 more admitted answers to refuse 19 fewer new requests, so it was not kept.
+7300926 passes since decode workers share prefixes, which changed its history and not its cause. The other two stay expected failures.
+
+Of the new seeds 21000000..21004000, two more miss the check: 21001483 under `mooncake`, and 21002988, which passes on a later build. 21005187 does under `local-cache`. None was traced.
 
 ## A backlog that pins the DRAM
 

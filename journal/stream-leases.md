@@ -77,3 +77,6 @@ A released choice now stops and keeps its tokens.
 
 **The checker took a valid restart for a duplicate (seed 21000555).** A client's attachment waited in a paused gateway, and the client attached elsewhere. The first then attached with
 a later fencing token, and so owned the answer. The checker had ordered attachments by when the client sent them. It now counts an abandoned request's own attachment.
+
+**A run without faults reported failures without admission (seed 21005187).** Simulated clients kept their tokens only in runs with faults, but one with a lease also leaves a gateway that is
+unhealthy without any. It then could not continue after a failed attachment. They now keep them whenever they have a lease.
