@@ -49,6 +49,13 @@ The wrong guess was that the errors of the mean cancel. They do, but short answe
 many seconds later, so the ledger was always too low. A prediction covers only what can be generated in 60 s, and a longer answer moves to
 a new entry, so that an answer of ten minutes counts at its speed.
 
+## Bug: two schedulers ordered one burst
+
+Fault seed 21004208 served 39 requests with a limit of 30. Its two gateways planned with different schedulers, and each scheduler saw its own
+gateway's half of a burst first. A request now waits for the receipt of the live scheduler of the lowest rank, and also asks its plan's.
+That did not fix the seed: on its saturated zone links, neither scheduler had the other zone's charges after 18 ms. Only refusing without
+a receipt would, at the price of refusing tenants below their limits whenever a scheduler stalls. It remains a known issue.
+
 ## Checks
 
 A tenth of the fault seeds has limits during the faults. The checker counts the requests that clients were served, except while a fault

@@ -506,7 +506,7 @@ impl<C> RequestManager<C> {
             Message::TrafficRules(rules) => self.relay_traffic_rules(&rules),
             Message::RateUpdates(updates) => self.rate_limiter.merge_updates(now, &updates),
             Message::RateReceipt(attempt, totals) => {
-                self.handle_rate_receipt(now, attempt, *totals)
+                self.handle_rate_receipt(now, scheduler, attempt, *totals)
             }
             Message::PoolRefilling => self.last_refill_notice_at = now,
             Message::Credit(credit) if self.schedulers.can_grant_credit(now, scheduler) => {

@@ -107,6 +107,8 @@ struct Charge {
 /// The check of an attempt's charge that a scheduler's receipt will repeat.
 struct AwaitedReceipt {
     attempt: AttemptId,
+    /// The one whose receipt ends the wait. That of the plan's scheduler can only refuse.
+    scheduler: NodeId,
     /// What the request needs of the limits, which can differ from its charge.
     required: RateAmounts,
     /// Only the receipt is missing for admission.
@@ -414,17 +416,22 @@ impl<C> RequestManager<C> {
             .filter(|_| cached_blocks.is_some() && !request.is_admitted())
             .and_then(|placement| placement.booking_schedulers.last().copied());
         self.send_rate_report(now);
-        if let Some(scheduler) = scheduler {
+        if let Some(plan_scheduler) = scheduler {
+            let scheduler = self
+                .schedulers
+                .find_first_live(now)
+                .unwrap_or(plan_scheduler);
             let receipt = AwaitedReceipt {
                 attempt,
+                scheduler,
                 required,
                 is_reserved: false,
             };
             self.rate_limiter.receipts.insert(attempt.request, receipt);
-            (self.commands).push_back(NetworkCommand::Send(
-                scheduler,
-                Message::RateQuery(attempt, tenant),
-            ));
+            let queries = BTreeSet::from([scheduler, plan_scheduler])
+                .into_iter()
+                .map(|peer| NetworkCommand::Send(peer, Message::RateQuery(attempt, tenant)));
+            self.commands.extend(queries);
         }
         true
     }
@@ -460,6 +467,7 @@ impl<C> RequestManager<C> {
     pub(super) fn handle_rate_receipt(
         &mut self,
         now: Timestamp,
+        scheduler: NodeId,
         attempt: AttemptId,
         totals: RateAmounts,
     ) {
@@ -490,7 +498,10 @@ impl<C> RequestManager<C> {
             self.refuse_with_forecast(now, slot, Refusal::RateLimit(kind), wait);
         } else if now >= request.get_failure_time() {
             self.handle_request_timer(now, slot);
-        } else if !self.end_rate_receipt_wait(now, slot) {
+        } else if (limiter.receipts.get(&attempt.request))
+            .is_some_and(|receipt| receipt.scheduler == scheduler)
+            && !self.end_rate_receipt_wait(now, slot)
+        {
             self.rate_limiter.receipts.remove(&attempt.request);
         }
     }

@@ -186,6 +186,14 @@ impl SchedulerSet {
         (self.links.iter().map(|link| link.heartbeat)).filter(|heartbeat| heartbeat.is_ready)
     }
 
+    /// Returns the scheduler of the lowest rank that still sends, on which gateways agree even if they
+    /// prefer different ones for plans.
+    pub fn find_first_live(&self, now: Timestamp) -> Option<NodeId> {
+        let live =
+            (self.links.iter()).filter(|link| now - link.last_received_at <= HEARTBEAT_TIMEOUT);
+        live.min_by_key(|link| link.rank).map(|link| link.id)
+    }
+
     pub fn iter_ids(&self) -> impl Iterator<Item = NodeId> {
         self.links.iter().map(|link| link.id)
     }

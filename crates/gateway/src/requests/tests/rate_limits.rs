@@ -154,3 +154,59 @@ fn a_receipt_orders_concurrent_charges_and_a_lost_one_only_delays_admission() {
         assert_eq!(harness.events, [expected]);
     }
 }
+
+#[test]
+fn gateways_that_plan_with_different_schedulers_wait_for_the_same_receipt() {
+    let mut harness = create_gateway(1, [10, 0, 0, 0]);
+    let (attempt, scope) = (get_attempt(1), CacheScope::new("acme", None));
+    let submission = harness.create_submission(REQUEST);
+    (harness.manager).submit(
+        harness.now,
+        Submission {
+            scope,
+            ..submission
+        },
+        (),
+    );
+    harness.receive_plan(1, attempt, 0);
+    for worker in [get_prefill(0), get_decode(0)] {
+        harness.receive(worker, Message::ReserveReply(attempt, Ok(())));
+    }
+    let queried = harness.find_recipients(|message| matches!(message, Message::RateQuery(..)));
+    assert_eq!(queried, [get_scheduler(0), get_scheduler(1)]);
+    for (rank, total) in [(1, 1), (0, 11)] {
+        harness.receive(
+            get_scheduler(rank),
+            Message::RateReceipt(attempt, [total, 0, 0, 0].into()),
+        );
+    }
+    assert_eq!(harness.events, [create_refusal(RateKind::Requests)]);
+}
+
+/// Known issue: a gateway that hears nothing of the others in time admits by its own replica.
+#[test]
+#[should_panic(expected = "both gateways admitted")]
+fn a_limit_holds_while_receipts_and_updates_are_late() {
+    let events = [1, 2].map(|seed| {
+        let mut harness = create_gateway(seed, [1, 0, 0, 0]);
+        let (submission, scope) = (
+            harness.create_submission(REQUEST),
+            CacheScope::new("acme", None),
+        );
+        (harness.manager).submit(
+            harness.now,
+            Submission {
+                scope,
+                ..submission
+            },
+            (),
+        );
+        harness.accept_attempt(get_attempt(1), 0);
+        harness.advance_milliseconds(29);
+        harness.events[0].clone()
+    });
+    assert!(
+        events.iter().any(|event| *event != Observed::Admitted),
+        "both gateways admitted"
+    );
+}
