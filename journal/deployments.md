@@ -15,6 +15,7 @@ requests and reservations carry its hash, and block keys cover the version.
 | Equal deployments have equal weights | Handshake of control connections | A worker whose weights differ from its label's |
 | A candidate has the request's deployment | `PlanContext::is_candidate` | A plan with other workers. They still hold and serve blocks. |
 | A reservation names its deployment | `Attempt::parse` | Wrong blocks under a key, whatever the scheduler did |
+| `Start`, `Activate` and `Attach` name the admitted deployment | The worker's `Requests` | An answer under another version's name, whatever the gateway did |
 | `x-cache-epoch` names the deployment | `parse_epoch` | A client that continues an answer on another version's gateway. The first version missed this path. |
 | The version is part of the namespace | `derive_namespace` | A hit across versions, also where no digest tells the weights apart |
 

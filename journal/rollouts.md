@@ -47,11 +47,61 @@ Only an order that gives the new version its prefill workers early, and keeps so
 The failures are admitted answers that found no other worker of their version. A short run keeps the length of answers, so it drains ten
 times as many for each request, and kills the last worker after 6 s.
 
+## A lead for prefill, and an early end of the old version's traffic
+
+With full-size caches, the even order had a worst minute of 95.5%, and computed 17% more tokens (seed 1, 35 minutes scored).
+
+**The bound.** Each session enters the new version through one full prefill, so that version's prefill workers limit how fast the old
+one empties. Both pools are 78% busy at load 0.9. In a fluid model with the workload's think times, the worst excess of demand is:
+
+| Order | Follow the shares | Fill the new version | Also move sessions early |
+| --- | --- | --- | --- |
+| Both roles at one rate | 6.0% | 6.0% | 6.0%, or 4.3% with workers that are never idle |
+| Best of 13 orders with prefill ahead, at even intervals | 5.4% | 4.7% | 4.3% |
+| 80% of prefill in 40% of the time, decode nearly even | 1.8% | 1.4% | 0.2% |
+
+So no routing meets 99% when both fixed roles are replaced at one rate in 30 minutes. The last order is now that of `--rollout`,
+and replaces `--taper-rollout`. It suits traffic whose follow-ups are a large part of the decode load. Without follow-ups it would strand capacity; that was not measured.
+
+**Routing.** Short runs as above, with 200 s scored and prefill ahead. The extra tokens are against a perfect LRU cache.
+
+| Routing | Refused | Failed | Worst 6 s | Extra tokens |
+| --- | --- | --- | --- | --- |
+| New sessions fill the new version to a load of 0.8 | 2 | 129 | 97.1% | 7.4% |
+| And every old session moves below 0.8 | 3 | 0 | 99.8% | 19.0% |
+| Both at 0.7 | 0 | 4 | 99.8% | 16.6% |
+| Moves below 0.8, once the old share is under 25% | 0 | 0 | 99.9% | 13.5% |
+| **Moves below 0.7, while the old version is above 0.7**, with the drains below | 0 | 0 | 99.9% | 7.1% |
+| The same with `--even-rollout` | 252 | 0 | 96.9% | 9.6% |
+
+A move that is not needed yet displaces a new session to the old version, where it is computed twice. The last two rows also let a replaced worker
+finish its drain, as `bench` does, so their last workers return late. The simulator used to kill it after the downtime, and the fault seeds still do.
+
+The gain of each change, on 6+9 workers at load 0.4 with a quarter of them down (`a_rollout_fails_no_request_and_moves_no_session_twice`, seeds 1 to 3):
+
+| Change | Good |
+| --- | --- |
+| None | 97.8 to 98.9% |
+| Draining workers keep their answers | 98.5 to 99.1% |
+| And new sessions fill the new version | 99.3 to 99.6% |
+| And sessions leave a crowded version | 99.4 to 99.6% |
+
+Filling starts only when a version has lost a worker and is not idle, so a paused rollout and a quiet fleet follow the capacities.
+Drains are long only where the version lacks room, because a long drain idles most of a worker.
+
+**A rollback** that undid the replacements in their order had a worst 6 s of 87.3% on 12+18 workers (seed 1). The restored version had 3 prefill
+workers for all new sessions, while the other lost the decode workers that its sessions needed. With prefill first again it is 99.2%.
+Wrong guess: giving the rolled-back version new sessions before the other refuses them. That gave 88.0% in the first order, and 96.8% in the second.
+
+Not built: a worker that goes on serving after SIGTERM until its version can spare it. It would pace any orchestrator, but would also delay every eviction.
+
 ## Bugs
 
 - **The last workers failed their answers.** After `worker.drain_timeout` they returned them to gateways that had nowhere to place them.
-  Schedulers now tell a worker that its version is superseded, and it drains for up to 60 s.
+  Schedulers now tell a worker that its version is superseded, and it drains for up to 60 s. A version that is merely full needs that too.
 - **Credit changed the version of a reserving request.** After a rejection, a request at its cutoff is admitted on credit even if it has
   a second plan. Credit chose the version with the largest share, so the answer named one version and came from another. The checker saw
-  1 or 2 in 87,000 requests, and 590 fault seeds saw none.
+  1 or 2 in 87,000 requests, and 590 fault seeds saw none. A reservation precedes the admission that fixes the version, so the worker's check
+  of it could not help. `Start`, `Activate` and `Attach` now name the version too. A third of the seeds got old reports and 20 ms stalls
+  of all workers, and without the fix seeds 1000019 and 1000062 of the first 100 fail.
 - **The cache policy check assumed one block size**, and reported leaks in 4 of 500 seeds.

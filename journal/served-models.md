@@ -42,8 +42,9 @@ The tiers already held pool values of any size, and keys cover the geometry, so 
 
 - **Wrong guess:** copy orders need no size. A home on a worker of another geometry then failed the length check on every
   fetch. The order now has the size, which also selects the reservation and the kind of connection.
-- A block of another size counts as a pool value. Its slot is padded by up to an eighth, and after a restart the deletion of any of its
-  tenant's salts also erases it if it has no salt. That only costs recomputation.
+- A block of another size counts as a pool value. Its slot is padded by up to an eighth.
+- **Bug:** after a restart, a salt's deletion erased such blocks that had no salt. Recovery took them for values of release 0.3.0 by
+  their size. That rule was older than the saved sequence number that identifies those values, and 0.4.0 writes no value with salt 0.
 - The handshake's geometry check also stopped a worker without its config file, which would evict down to the default capacity. That
   case is still refused, by its default name, unless the scheduler has that name too.
 
