@@ -41,7 +41,7 @@ pub(crate) struct Lifecycle {
     engine_timeout: Duration,
     drain: DrainState,
     /// As of a scheduler's last ping. Zero for a worker without requests.
-    pub min_drain_timeout: Duration,
+    min_drain_timeout: Duration,
     is_engine_available: bool,
     engine_progress: EngineProgress,
     /// When the engine last showed progress or had no work.
@@ -90,6 +90,15 @@ impl Lifecycle {
         if self.drain == DrainState::Serving {
             self.drain = DrainState::Decommissioning { started_at: now };
         }
+    }
+
+    /// A drain keeps the longest `timeout`, because a restarted scheduler knows of no rollout yet.
+    pub fn set_min_drain_timeout(&mut self, timeout: Duration, has_requests: bool) {
+        self.min_drain_timeout = match (has_requests, self.drain) {
+            (false, _) => Duration::ZERO,
+            (true, DrainState::Serving) => timeout,
+            (true, _) => timeout.max(self.min_drain_timeout),
+        };
     }
 
     fn get_drain_timeout(&self) -> Duration {

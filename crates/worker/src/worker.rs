@@ -534,8 +534,7 @@ impl<E: Engine> Worker<E> {
             ..
         } = message
         {
-            self.lifecycle.min_drain_timeout =
-                min_drain_timeout * u32::from(self.requests.has_attempts());
+            (self.lifecycle).set_min_drain_timeout(min_drain_timeout, self.requests.has_attempts());
             self.startup.record_gateway_count(now, gateway_count);
             self.role.set_scheduler_authority(scheduler, authority);
         }

@@ -11,6 +11,7 @@ mod engine;
 mod executors;
 mod fetch_traces;
 mod inbound;
+mod join_guard;
 mod memory;
 mod memory_limit;
 mod metrics;
@@ -162,14 +163,14 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
         node.apply_input(|worker, now| worker.start_drain(now));
         node.drained.notified().await;
     };
-    tokio::select! {
-        () = drain => {}
+    let result = tokio::select! {
+        () = drain => Ok(()),
         result = &mut event_loop => result.context("the worker's event loop failed")?,
-    }
+    };
     drop(drive_tasks);
     node.close().await;
     drives::close_drives(&node).await;
     clock_stop.cancel();
     _ = tokio::time::timeout(CLOCK_SAVE_TIMEOUT, clock_tasks.join_all()).await;
-    Ok(())
+    result
 }

@@ -32,6 +32,7 @@ use super::emulation::EmulatedDevices;
 use super::engine::{EngineResources, JobRunner, ProcessEngine};
 use super::executors::Executors;
 use super::fetch_traces::FetchTraces;
+use super::join_guard::JoinGuard;
 use super::options::DriverOptions;
 use super::timer::Timer;
 use super::{inbound, outbound, role_file, shared_fetches};
@@ -78,6 +79,9 @@ struct Core<E: ProcessEngine> {
     /// The task of each fetch. An entry of a finished fetch stays until its slot is reused.
     fetches: SecondaryMap<FetchId, AbortHandle>,
     fetch_traces: FetchTraces,
+    join_guard: JoinGuard,
+    /// Ends the event loop.
+    fatal_error: Option<anyhow::Error>,
     /// A new stream can have the slot of one whose last replies are still queued.
     outbound_streams: FxHashMap<OutboundId, OutboundSender>,
 }
@@ -164,6 +168,8 @@ impl<E: ProcessEngine> Node<E> {
                     job_results,
                     fetches: SecondaryMap::new(),
                     fetch_traces: FetchTraces::default(),
+                    join_guard: JoinGuard::default(),
+                    fatal_error: None,
                     outbound_streams: FxHashMap::default(),
                 }),
                 clock,
@@ -252,7 +258,7 @@ impl<E: ProcessEngine> Node<E> {
     }
 
     /// Feeds network events and timeouts to the state machine until the node is closed.
-    pub async fn run_event_loop(self: Arc<Self>) {
+    pub async fn run_event_loop(self: Arc<Self>) -> anyhow::Result<()> {
         while let Some(lateness) = poll_fn(|context| self.poll_events(context)).await {
             if lateness > PAUSE_THRESHOLD {
                 // What arrived during the pause comes first, or live peers would time out. One
@@ -265,6 +271,7 @@ impl<E: ProcessEngine> Node<E> {
             // A timer that is always due must not keep the sockets from being polled.
             tokio::task::coop::consume_budget().await;
         }
+        self.core.lock().fatal_error.take().map_or(Ok(()), Err)
     }
 
     /// Delivers the queued control messages and closes the connections.
@@ -282,14 +289,14 @@ impl<E: ProcessEngine> Node<E> {
     }
 
     /// Handles the waiting network events and job results. Returns how late the timer is once it
-    /// has fired, or `None` if the node is closed.
+    /// has fired, or `None` if the node is closed or has failed.
     fn poll_events(self: &Arc<Self>, context: &mut Context<'_>) -> Poll<Option<Duration>> {
         let core = &mut *self.core.lock();
         if let Some(endpoint) = &core.endpoint {
             core.worker.set_scheduler_count(endpoint.count_schedulers());
         }
         loop {
-            let Some(endpoint) = &mut core.endpoint else {
+            let (Some(endpoint), None) = (&mut core.endpoint, &core.fatal_error) else {
                 return Poll::Ready(None);
             };
             let Poll::Ready(event) = endpoint.poll_receive(context) else {
@@ -300,8 +307,9 @@ impl<E: ProcessEngine> Node<E> {
             {
                 self.append_audit_line(attempt.request);
             }
-            if let NetworkEvent::Received(scheduler, Message::JoinRefused(reason)) = &event {
-                tracing::warn!(%scheduler, reason, "a scheduler has refused this worker");
+            if let Err(error) = core.join_guard.check_event(&event) {
+                core.fatal_error = Some(error);
+                return Poll::Ready(None);
             }
             if let NetworkEvent::Received(peer, Message::DescriptionRequest { offset }) = event {
                 let part = DescriptionPart::new(&self.description, offset);

@@ -133,15 +133,18 @@ fn a_drain_finishes_long_answers_within_the_schedulers_minimum_timeout() {
     let mut cluster = Cluster::new(Config::default(), 1, 1);
     let attempt = cluster.submit_request(create_reader(0, &[], 1).with_max_tokens(1000));
     cluster.run_for(milliseconds(1000));
-    let message = Message::FleetSize {
-        min_drain_timeout: milliseconds(60_000),
+    let create_message = |timeout| Message::FleetSize {
+        min_drain_timeout: milliseconds(timeout),
         worker_count: 2,
         gateway_count: 1,
         authority: RoleAuthority::Standby,
     };
-    cluster.send_message(SCHEDULER, 1, message);
+    cluster.send_message(SCHEDULER, 1, create_message(60_000));
     let started_at = cluster.now;
     cluster.nodes[1].worker.start_drain(started_at);
+    cluster.run_for(milliseconds(6000));
+    // As from a scheduler that has just restarted.
+    cluster.send_message(SCHEDULER, 1, create_message(0));
     cluster.expect_answer(attempt);
     cluster.run_until(|cluster| cluster.nodes[1].is_drained);
     assert_milliseconds(cluster.now - started_at, 10_000..13_000);
