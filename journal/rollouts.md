@@ -93,6 +93,16 @@ Drains are long only where the version lacks room, because a long drain idles mo
 workers for all new sessions, while the other lost the decode workers that its sessions needed. With prefill first again it is 99.2%.
 Wrong guess: giving the rolled-back version new sessions before the other refuses them. That gave 88.0% in the first order, and 96.8% in the second.
 
+**Results** are in [the performance page](../docs/performance.md#rollouts). 400+600 workers were not measured.
+
+| Run | Result |
+| --- | --- |
+| The `bench` run that gave a wrong answer, on three cores | All 23,346 answers were right. The cores were otherwise idle, so 99.4% were good, and few requests can have reached the cutoff. |
+| `chaos --load 0.4 --duration 90s --rollout 12s:55s`, seeds 7 to 9 | No violation. 99.1, 98.0 and 98.3% completed, and 6, 19 and 14 failed. |
+| Seeds 1000000 to 1001399 | No wrong answer. 1000728 (`local-cache`) and 1001251 (three zones, elastic) recover too slowly; the causes are not known. |
+| 100 elastic workers, short run of 180 s, seed 13 | 96.6% good, and 24 failed. A role switch keeps its 10 s there. |
+| 30 elastic workers, full size | The worst minute, 91.5%, is halfway. The cause was not examined. |
+
 Not built: a worker that goes on serving after SIGTERM until its version can spare it. It would pace any orchestrator, but would also delay every eviction.
 
 ## Bugs
@@ -104,4 +114,7 @@ Not built: a worker that goes on serving after SIGTERM until its version can spa
   1 or 2 in 87,000 requests, and 590 fault seeds saw none. A reservation precedes the admission that fixes the version, so the worker's check
   of it could not help. `Start`, `Activate` and `Attach` now name the version too. A third of the seeds got old reports and 20 ms stalls
   of all workers, and without the fix seeds 1000019 and 1000062 of the first 100 fail.
+- **A restarted scheduler gave a label to a refused worker**, which was still retrying, and then refused all the others. Such a worker now exits
+  when a scheduler restarts. That leaves a race with a worker that starts at that moment; saving each label's weights would close it.
+- **A restarted scheduler ended long drains** with its first ping, before it knew of the rollout. A drain now keeps its longest timeout.
 - **The cache policy check assumed one block size**, and reported leaks in 4 of 500 seeds.

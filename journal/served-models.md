@@ -65,4 +65,4 @@ Each was run once, at 85f07d5f, on three cores of an overloaded machine.
 
 The wrong answer differed from its named version at the first token, and was admitted at the cutoff, 31 ms after its arrival. At that commit,
 credit gave a request the version with the largest share even while it was reserving another version's workers. 970eeb47 keeps the
-planned version. That fits the record, but the run was not repeated.
+planned version. That fits the record. [Rollouts](rollouts.md) has the repeated runs.
