@@ -208,7 +208,9 @@ def test_the_table_of_deployments_compares_a_canary(start_cluster, page):
 
 
 def test_a_refused_worker_exits_before_a_restarted_scheduler_accepts_it(start_cluster):
-    cluster = start_cluster("--schedulers=1", "--models=m@v1:1")
+    cluster = start_cluster(
+        "--schedulers=1", "--prefill=2", "--decode=2", "--models=m@v0:1,m@v1:1"
+    )
     worker = cluster.start_process(
         *("worker", "--role=decode", "--name=other-weights"),
         *("--schedulers", cluster.nodes["scheduler-0"]["address"]),
