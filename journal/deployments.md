@@ -56,3 +56,6 @@ Three models on 40+60 workers against each on its own workers, in short runs of 
 | 2+3, 1,024 | 99.6% / 98.8% | 98.7% / 98.1% |
 
 At load 0.6, tripling the second model's traffic left it 77% good, and the others 100%.
+
+Seed 31 was not used for tuning. With 30 s of warm-up and 60 s scored at load 1.06, the three were 100%, 99.7% and 99.8% good together, and 100%, 99.6% and 99.5%
+alone. Tripling left the second model 80% good, and the others 100%.
