@@ -155,6 +155,9 @@ Shedding from 133 ms, planning with 70% of the rate and a limit of 500 ms for cr
 | Chosen | 100 | 89.1 | 97.3 | 99.9 | 99.9 | 92.8 | 100 |
 | Flat network | 100 | 99.3 | 100 | 100 | 100 | 96.3 | 100 |
 
+After decode workers shared prefixes, 24 loads of seed 5 gave a mean of 98.3% and a least of 93.2%, and four were under 97%. In the worst earlier run, imports seemed to outlive their cancelled bookings.
+Delaying a worker's blocks in flight to the end of its reported remote backlog gave 98.6% and 95.5%, and up to 3 points fewer good requests on seeds 11, 12 and 38. It was not kept.
+
 On seed 11 a block takes about 45 ms of a zone link, and gateways take workers for failed. The simulator sends a block as one packet, where a full-size block leaves in parts of 64 KiB. That is my
 explanation, and it was not tested.
 
@@ -230,7 +233,7 @@ longest background step fell to 5 ms in most runs. The p99 stayed at 18 to 28 ms
 
 At 30,000 requests/s the budget is 33 us, and the sum is 37. A p99 under 10 ms was seen at 25,000, so it needs about 15% of slack, or 28 us. The roofline is far below that: by my count a request
 reads or writes about 500 cache lines of 10 workers, 5 sources and 1.7 reports, which take about 5 us at 170 ns with 16 misses in flight. The rest is dependent loads and branches, with no
-function above 7%. A flat fleet was as slow on that host (25,815 admitted against 25,853), so the topology is no longer the cause.
+function above 7%. A flat fleet was as slow in one run (25,815 admitted against 25,853).
 
 | Variant, one run each; 25,112 and 25,853 without | Admitted a second |
 | --- | --- |
@@ -247,7 +250,19 @@ plan within one domain skips the searches for recomputations and near sources. T
 | After | 27,568, 23,914, 28,107 | 18, 24, 25 |
 | After, offered 25,000 | 25,086 | 4.9 |
 
-Waking the decision thread was then 4.9% of the planner, so three batches return together. That change has no measurement.
+Waking the decision thread was then 4.9% of the planner, so three batches return together. That change was not measured alone.
+
+Release 0.4.0 and a98c1731, which also has flex requests and shared prefixes in decode memory, then ran alternately three times, for 5 s each:
+
+| Fleet, offered | Version | Admitted a second | Mean decision, us | Planner cores | p99 round trip, ms |
+| --- | --- | --- | --- | --- | --- |
+| Flat, 20,000 | 0.4.0 | All | 25.8, 23.5, 22.7 | 0.77, 0.70, 0.68 | 9.0, 6.8, 5.6 |
+| | a98c1731 | All | 30.3, 29.6, 29.1 | 0.88, 0.87, 0.87 | 7.2, 5.2, 4.9 |
+| Flat, 30,000 | 0.4.0 | 29,690, 29,621, 29,855 | 22.2, 22.0, 21.4 | 0.95, 0.93, 0.92 | 14, 19, 14 |
+| | a98c1731 | 27,260, 28,867, 25,194 | 24.5, 23.2, 26.0 | 0.95, 0.94, 0.94 | 30, 21, 42 |
+| Domains of 20, 30,000 | a98c1731 | 23,516, 25,314, 19,757 | 28.8, 27.0, 34.2 | 0.96, 0.95, 0.96 | 34, 29, 17 |
+
+So a flat fleet plans 5 to 28% more slowly than in 0.4.0, against a target of 5%. The loss was not attributed to single changes. Domains cost a further 16 to 32% in these runs, unlike in the one above.
 
 **The target is missed.** Even a policy that cost nothing would leave 19 us of serial work. Threads that evaluate requests in parallel need a policy without mutable state, and move each view between
 cores before its booking. One planner for each zone is the better design, since under 0.1% of the bytes leave a zone. It needs fair shares, credit and role demand summed over the planners, and a second decision for a request that its zone

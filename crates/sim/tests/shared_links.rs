@@ -140,9 +140,20 @@ fn the_default_policy_keeps_its_blocks_off_narrow_links_and_survives_a_slow_upli
 
 #[test]
 fn a_fleet_with_saturated_zone_links_refuses_the_requests_that_would_be_late() {
+    check_admitted_requests(5);
+}
+
+/// See docs/known-issues.md.
+#[test]
+#[should_panic(expected = "admitted requests are late")]
+fn a_fleet_whose_zone_links_carry_few_blocks_a_second_refuses_the_requests_that_would_be_late() {
+    check_admitted_requests(11);
+}
+
+fn check_admitted_requests(seed: u64) {
     let workload = WorkloadOptions {
         workload: clap::ValueEnum::from_str("random", false).unwrap(),
-        seed: 5,
+        seed,
         load: 0.9,
         warm_up: Some(Duration::from_secs(40)),
         duration: Some(Duration::from_secs(30)),
