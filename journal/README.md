@@ -13,6 +13,9 @@ the code of their time, and [the docs](../docs/architecture.md) describe the pre
 - [prefill-placement](prefill-placement.md): Due times that follow each job's length let short jobs go first, without size classes.
 - [split-prefill](split-prefill.md): No queue order shortens the longest prompts' TTFT. Splitting does, and costs no capacity if it fades under load.
 - [decode-forecast](decode-forecast.md): Booking memory that answers will probably free gains under a point.
+- [shared-prefixes](shared-prefixes.md): Counting a shared prefix once in decode memory gives nearly all of the gain, and its price little.
+- [prefill-curve](prefill-curve.md): Credit and a block's price follow a token's position. Eviction cannot yet.
+- [scheduler-constants](scheduler-constants.md): How the constants are counted, and which were merged.
 - [elastic-roles](elastic-roles.md): A forecast moves workers better than feedback, and a leaving decode worker should finish its answers.
 - [baselines](baselines.md): With full caches, the Mooncake baseline collapses unless it writes each block to SSD only once.
 - [random-losses](random-losses.md): What any policy could reach on random workloads, and where this one loses requests.
