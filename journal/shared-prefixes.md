@@ -52,8 +52,9 @@ already gathers the questions about a document, and choosing the most free memor
 `hot-prefix`, but not on parallel questions, whose document it computes several times. Its higher unshared share comes with fewer good
 tokens (98.1% of the ceiling against 99.3%).
 
-On 99 `random` seeds from 7301 to 7400, at load 0.9 for 40 s after 40, a mean of 98.36% was good before and 98.47% after.
-Seed 7322 lost 3.5 points. Other changes of the planner lie between the two builds.
+On 100 `random` seeds from 7301 to 7400, at load 0.9 for 40 s after 40, a mean of 98.37% was good before and 98.49% after.
+Other changes of the planner lie between the two builds. Seed 7322 lost 3.5 points to refusals for prefill, and regains them with
+`hardware.decode_prefix_sharing = false`. The cause is not known.
 
 ## Tests whose outcome follows the history
 
