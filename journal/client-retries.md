@@ -82,6 +82,9 @@ of refused uploads are uncached, and a short run sends them within 12 s instead 
 and the pool has 180. Refusing only the most expensive ones would still refuse 3.2%. With full think times and the outage at 300 s,
 seeds 101 to 103 are 100, 100 and 99.4% good in that window.
 
+**At 400+600**, one simulation of seed 101 was cut to 55 s, so it scores only that dip: 95.4% good. All 30,024 requests of the backlog completed, at 1.63 attempts
+for each request of those 55 s. The full run was not done.
+
 **Real processes.** Twelve clusters side by side on 32 cores had only 50 to 59% good arrivals, and at load 2 refusals of up to 142 ms. That was the host:
 three clusters on the same machine agree with the simulator. [The performance page](../docs/performance.md#recovery-and-deadlines) has those runs.
 A `chaos` run with gateway faults had been 98.53% good after healing on a busy machine. Its schedule was not kept. Three idle runs of the `gateways` scenario are 100% good.
