@@ -37,14 +37,34 @@ The rows without a figure were found by reading the code or by a unit test.
 | Flex copies within their share were evicted before unwritten homes | Without an SSD, no preempted answer could resume from the pool | They are the last victims |
 | The last source of a handoff timed out after 400 ms | Background streams send `Pending` every 500 ms | The background timeout applies |
 | An interactive request waited for the blocks of a flex one on its worker | Its priority does not reach that one's sources | It fetches or computes them itself |
-| A request with the prefix of a waiting one was always admitted | Readers of one document were admitted without bound, and failed together | It gets twice the wait |
 | Strict order of arrival | 9% of the flex tokens hit the cache (8+12, `chat:1,batch:9:flex --load 2`) | Requests that share a started one's prefix follow it: 26 to 38% in similar runs |
+| A request with the prefix of a waiting one was always admitted | Readers of one document were admitted without bound, and failed together | It gets twice the wait |
+| Waiting requests could pin 5% of a decode worker's DRAM | With a tenth of the DRAM, 8+12 did 52% of its ceiling | At least one second of prefill: 56% |
+| Each reader of a prefix counted its pinned blocks | The same | They count once: 74%, or 86% without a delay of reports |
+
+## Measurements
+
+[The manual](../docs/tenants.md#flex-requests) has the runs on 40+60. They precede the last three rows of the table above, and shared prefixes in decode memory.
+When the other load stepped from 0.2 to 1.0 there, every second was 100% good. Flex hit ratios were 2 to 7%, so the prefill pool was full and
+decode was not. Only SSD space would close the gap to the ceiling with a perfect cache. In `decode-bound` on 8+12, flex sequences were preempted 19 times
+in one run and 87 times in one with that step, and under 0.1% of the prefill was wasted.
+
+On 8+12 real processes (`bench --warm-up 15s --duration 45s --seed 4803`, four cores of a busy machine, one run each, caches not yet full):
+
+| Other load | Good | p99 TTFT alone, and with flex | Fleet's ceiling for the actual hits |
+| --- | --- | --- | --- |
+| 0.2 | 100% | 309, 318 ms | 85% |
+| 0.5 | 100% | 422, 405 ms | 92% |
+| 0.9 | 100% | 1,161, 853 ms | 95% |
+| 0.2, then 1.0 | 99.5% | 1,398, 1,952 ms | 90% |
+
+In the last run, one second 20 s after the step was 88% good. The run without flex had other arrivals and no refusal, so the cause is open.
 
 ## Weights
 
 Weighted max-min shares of each resource gave `a:1,b:1 --load 3` with weights 3:1 uncached tokens of 3.14:1, but prompt tokens of 4.0:1.
 The lighter tenant's sessions are refused more often, so its hit ratio was 61% against 70%. An integral correction of the weights by the
-admitted tokens gave 3.10:1. It is off while no weight is configured, because equal tokens would give a tenant with costly
+admitted tokens gave 3.10:1, and 2.95:1 on 40+60. It takes several averaging windows: a minute on 8+12 real processes gave 4.5:1. It is off while no weight is configured, because equal tokens would give a tenant with costly
 prompts more of the fleet than it had.
 
 ## Priority in prefill queues
