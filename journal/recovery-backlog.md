@@ -143,7 +143,7 @@ Means of 8 histories: the requests completed after healing, and in parentheses t
 Only the shorter exemption passes on average on all three. It does so by failing 26 more admitted answers to refuse 19 fewer new requests, so it was not kept.
 7300926 passes since decode workers share prefixes, which changed its history and not its cause. The other two stay expected failures.
 
-Of the new seeds 21000000..21004000, two more miss the check: 21001483 under `mooncake`, and 21002988, which passes on a later build. 21005187 does under `local-cache`. 21010600 has no scored arrival after healing. None was traced.
+Of the new seeds 21000000..21004000, two more miss the check: 21001483 under `mooncake`, and 21002988, which passes on a later build. 21005187 does under `local-cache`. Of 21010000..21011000, 21010866 does, and 21010600 has no scored arrival after healing. None was traced.
 
 ## A backlog that pins the DRAM
 
