@@ -69,8 +69,23 @@ Whole, divided and striped homes were within 0.2 points of each other (with the 
 Admission now selects only if the SSD keeps blocks four times as long as DRAM. Of `random` seeds 1 to 100, that halved the four that lost over a point. On seeds 5501 to 5600, both
 levers gain 1.8 points on average, and one seed loses over a point (1.4). That is within the noise: LRU with 2% more network latency loses over a point to itself on four, up to 2.4.
 
+## Loops on a fleet
+
+Documents of 60,000 tokens that exceed the pool of 8+12 workers by half, as a trace with Poisson arrivals, scored from the fifth pass. LRU hits nothing.
+
+| Change; each row adds to the last | Period of 233 s | 525 s |
+| --- | --- | --- |
+| The share of a class that is kept follows the hash of each extent's first key | 29.9% | |
+| Schedulers give all turns and homes of a session one hash. SSD writes halve. | 40.6% | 35.9% |
+| A reuse counts at 1.1 times its bin's mean age, not at the bin's end | 40.7% | 47.0% |
+
+Three further loops with other sizes, rates and seeds hit 44.6, 45.2 and 46.6%. With `pool.placement=whole`, the second row gave 29%.
+
+On `random` seeds 7801 to 7900, both levers gain 2.0 points on average, and the worst loses 0.98. With caches of 3, 10 and 30% of the distinct blocks, they change the hits by
++1.0, +0.5 and -0.1 points on Mooncake's trace, and by +1.0 (4%), +0.9 and -1.5 on Bailian's first 3,000 rows. That last loss is eviction's, and no constant removes it:
+a density margin of 1.2 left -1.0, but cost the loop 5 points, and filling 1.3 times the capacity took the loop under 20%. So eviction stays LRU by default.
+
 ## Next
 
-Seed 14, whose documents take a fifth of an SSD, loses 5 points to learned eviction. A loop over 1.5 times the pool of 8+12 workers hits 33% in passes 5 to 8, against 1% for LRU and an
-aim of 40%. It writes 57% more than LRU, which suggests that blocks displace each other. Learned eviction is still off: the traces were not run again, pool values get no turn counts,
+Seed 14, whose documents take a fifth of an SSD, lost 5 points to learned eviction before these changes. Pool values get no turn counts,
 and the table's cost with 1,000 workers was not measured. Size and tenant are not features yet.

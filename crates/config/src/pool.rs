@@ -51,7 +51,7 @@ pub struct PoolConfig {
     pub lifetime_share: f64,
     /// Which blocks leave a full worker first: `lru`, or `learned`, those with the fewest expected hits
     /// for their space. That keeps hits through scans and loops, and is off because the learned orders
-    /// lost up to a point of hits on a public trace. Use it for such traffic. See journal/learned-value.md.
+    /// lost up to 1.5 points of hits on a public trace. Use it for such traffic. See journal/learned-value.md.
     pub eviction: BlockOrder,
     /// Which blocks are written if the SSD cannot take all: `lru`, the next to leave DRAM, or `learned`,
     /// those with the most expected hits, which saves about 7% of prefill. The default is `learned` with a

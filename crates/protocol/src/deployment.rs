@@ -95,6 +95,13 @@ impl TrafficRules {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DeploymentId(u64);
 
+impl DeploymentId {
+    /// Tells the versions of one name apart where a collision costs only a cache miss.
+    pub fn to_tag(self) -> u16 {
+        self.0 as u16
+    }
+}
+
 impl Deployment {
     pub fn get_id(&self) -> DeploymentId {
         let version = self.version.as_deref().unwrap_or_default();

@@ -85,6 +85,8 @@ impl Submission {
 /// The prompt of the previous turn of a conversation, as far as a response id has room for it.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct CachedPrefix {
+    /// [`DeploymentId::to_tag`] of the version that has `first_key`.
+    pub deployment_tag: u16,
     pub first_key: BlockKey,
     pub token_count: u32,
 }

@@ -226,7 +226,12 @@ impl<C> RequestManager<C> {
         cached_prefix: Option<CachedPrefix>,
         context: C,
     ) {
-        for (prompt, block_tokens) in submission.iter_prompts_mut() {
+        let others = submission
+            .other_versions
+            .iter()
+            .map(|other| other.deployment);
+        let deployments = Vec::from_iter(std::iter::once(submission.deployment).chain(others));
+        for ((prompt, block_tokens), deployment) in submission.iter_prompts_mut().zip(deployments) {
             let block_count = token_count / block_tokens;
             // An estimate computes nothing. Its keys are inverted, so that no prompt waits for its blocks.
             let keys = (prompt.chain.iter())
@@ -237,7 +242,7 @@ impl<C> RequestManager<C> {
                 .enumerate()
                 .map(|(index, key)| {
                     cached_prefix
-                        .filter(|_| index == 0)
+                        .filter(|prefix| index == 0 && prefix.deployment_tag == deployment.to_tag())
                         .map_or(key, |prefix| prefix.first_key)
                 });
             *prompt = Arc::new(Prompt {

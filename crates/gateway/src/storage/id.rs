@@ -38,6 +38,8 @@ pub(crate) struct ResponseId {
     pub byte_count: u32,
     /// The key of the first block of its prompt, or 0 if that has none.
     pub(super) first_key: u128,
+    /// See [`CachedPrefix::deployment_tag`].
+    pub(super) deployment_tag: u16,
 }
 
 impl ResponseId {
@@ -57,6 +59,7 @@ impl ResponseId {
     pub fn get_cached_prefix(self) -> Option<CachedPrefix> {
         (self.first_key != 0).then(|| CachedPrefix {
             first_key: BlockKey(self.first_key.to_le_bytes()),
+            deployment_tag: self.deployment_tag,
             token_count: self.prompt_tokens,
         })
     }
@@ -94,6 +97,7 @@ impl ResponseId {
             prompt_tokens: take_number(8)? as u32,
             byte_count: take_number(8)? as u32,
             first_key: take_number(32)?,
+            deployment_tag: take_number(4)? as u16,
         };
         (id.to_string() == text).then_some(id)
     }
@@ -103,13 +107,14 @@ impl fmt::Display for ResponseId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "resp_{:016x}{:032x}{:010x}{:08x}{:08x}{:032x}",
+            "resp_{:016x}{:032x}{:010x}{:08x}{:08x}{:032x}{:04x}",
             self.conversation,
             self.secret,
             self.expires_at,
             self.prompt_tokens,
             self.byte_count,
-            self.first_key
+            self.first_key,
+            self.deployment_tag
         )
     }
 }

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use bytes::Bytes;
 use kvfleet_config::GatewayConfig;
-use kvfleet_protocol::BlockKey;
+use kvfleet_protocol::{BlockKey, DeploymentId};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
@@ -86,7 +86,7 @@ impl ResponseStore {
         &self,
         stream_secret: u64,
         input: &StoredInput,
-        (prompt_tokens, first_key): (u32, Option<&BlockKey>),
+        (deployment, prompt_tokens, first_key): (DeploymentId, u32, Option<&BlockKey>),
         byte_count: usize,
     ) -> ResponseId {
         ResponseId {
@@ -96,6 +96,7 @@ impl ResponseStore {
             expires_at: get_unix_time() + self.retention.as_secs(),
             prompt_tokens,
             first_key: first_key.map_or(0, |key| u128::from_le_bytes(key.0)),
+            deployment_tag: deployment.to_tag(),
             byte_count: (input.history_bytes + byte_count)
                 .try_into()
                 .unwrap_or(u32::MAX),

@@ -22,6 +22,7 @@ async fn append_turn(records: &Records, history: History, now: u64) -> anyhow::R
         prompt_tokens: 1,
         byte_count: 1,
         first_key: 0,
+        deployment_tag: 0,
     }
     .bind_to_tenant("tenant", false);
     let input = StoredInput {
@@ -129,7 +130,7 @@ async fn a_deletion_keeps_the_directory_of_its_conversation_until_expiry() {
 #[tokio::test]
 async fn a_turn_of_format_1_is_read_and_one_of_a_later_format_fails() {
     let (records, _directory) = create_records();
-    let id = ResponseId::parse(&format!("resp_{}", "0".repeat(106))).unwrap();
+    let id = ResponseId::parse(&format!("resp_{}", "0".repeat(110))).unwrap();
     let path = format!("conversations/fc82de9e8db92faa6d3b8f3f18ae9b03/{id}.turn").into();
     for version in [1, 2] {
         let turn = format!("{{\"version\":{version},\"salt\":7,\"ancestors\":[]}}\n[1]");
@@ -148,6 +149,7 @@ fn create_background_response() -> (ResponseId, StoredInput, StoredOutput) {
         prompt_tokens: 1,
         byte_count: 1,
         first_key: 0,
+        deployment_tag: 0,
     };
     let input = StoredInput {
         salt: 7,

@@ -82,7 +82,11 @@ impl ChoiceSubmitter<'_> {
         let id = store.create_id(
             self.stream_secret,
             input,
-            (prompt_tokens, request.prompt.chain.first()),
+            (
+                model.deployment,
+                prompt_tokens,
+                request.prompt.chain.first(),
+            ),
             byte_count,
         );
         Some(Box::new(UnsavedResponse {

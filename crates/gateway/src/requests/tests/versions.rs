@@ -75,3 +75,29 @@ fn credit_does_not_change_the_version_of_a_request_that_is_reserving_workers() {
     harness.advance_milliseconds(15);
     assert_eq!(get_admitted_version(&harness), DeploymentId::default());
 }
+
+#[test]
+fn only_the_version_of_the_previous_turn_has_a_follow_ups_cached_prefix() {
+    let mut harness = Harness::new();
+    let mut submission = harness.create_submission(REQUEST);
+    let other = Deployment {
+        version: Some("v2".into()),
+        ..Deployment::default()
+    }
+    .get_id();
+    submission.other_versions.push(PromptVersion {
+        deployment: other,
+        block_tokens: submission.block_tokens,
+        prompt: submission.prompt.clone(),
+    });
+    let prefix = CachedPrefix {
+        deployment_tag: other.to_tag(),
+        first_key: BlockKey([7; 16]),
+        token_count: PROMPT_TOKENS,
+    };
+    (harness.manager).submit_follow_up(harness.now, submission, PROMPT_TOKENS, Some(prefix), ());
+    harness.collect_outputs();
+    let (_, request) = harness.get_last_plan_request();
+    assert_ne!(request.chain[0], prefix.first_key);
+    assert_eq!(request.other_versions[0].chain[0], prefix.first_key);
+}
