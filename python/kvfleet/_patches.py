@@ -114,6 +114,11 @@ class Patch(enum.Enum):
         "Another engine cannot repeat the random draws that verify drafts, so seeded requests get none.",
         "vllm.v1.core.sched.scheduler.Scheduler.add_request",
     )
+    VLLM_EMPTY_TOP_K = (
+        _VLLM,
+        "With speculation, `top_k` in a step without drafts crashes a CPU engine, and then the next one.",
+        "vllm.v1.sample.ops.topk_topp_sampler.apply_top_k_only",
+    )
     VLLM_GRAMMAR_BACKENDS = (
         _VLLM,
         "An engine serves only the back end of its first grammar, so engines would accept different requests.",

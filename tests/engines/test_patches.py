@@ -10,11 +10,13 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
+import torch
 from harness import BLOCK_BYTES, Cluster, build_connector_config
 from kvfleet import _plugins
 from kvfleet._patches import Patch, require_tested_version
 from kvfleet.lmcache import KvfleetL2Adapter
 from kvfleet.vllm import KvfleetWorkerConnector
+from kvfleet.vllm.crashes import allow_top_k_without_drafts
 from kvfleet.vllm.lmcache import KvfleetLMCacheConnector
 from kvfleet.vllm.speculation import exclude_seeded_requests
 from kvfleet.vllm.steps import observe_steps
@@ -29,6 +31,7 @@ from test_vllm_configuration import base_config, build_cache_config, config  # n
 from vllm.config import KVTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.v1.executor import Executor
+from vllm.v1.sample.ops.topk_topp_sampler import apply_top_k_top_p_pytorch
 
 CONNECTOR = build_connector_config("KvfleetWorkerConnector")
 # These change single objects or a subclass, and not the engine's classes.
@@ -229,3 +232,12 @@ def test_the_sglang_plugin_finds_the_back_end(
     Path("extra.toml").write_text("module_path = 'kvfleet.sglang'")
     start_scheduler(SimpleNamespace(hicache_storage_backend_extra_config=setting))
     assert imported_paths == ["kvfleet.sglang"]
+
+
+def test_top_k_applies_to_a_step_without_drafts() -> None:
+    allow_top_k_without_drafts()
+    for row_count in (0, 1):
+        logits = torch.arange(4.0).repeat(row_count, 1)
+        k = torch.full((row_count,), 2)
+        result = apply_top_k_top_p_pytorch(logits, k, None, allow_cpu_sync=True)
+        assert result.isfinite().sum() == 2 * row_count

@@ -313,20 +313,25 @@ def test_lmcache_keys_cover_the_weights(
 
 
 def test_lmcache_keys_cover_the_settings(pool_config: VllmConfig) -> None:
-    def hash_model(layout: str = "LBHNC") -> str:
-        executor = Mock(vllm_config=pool_config, collective_rpc=Mock(return_value=[]))
+    def hash_model(layout: str = "LBHNC", ranks: tuple[str, ...] = ()) -> str:
+        def call_ranks(method: str, **_: object) -> list[str]:
+            return list(ranks) if method == "describe_kvfleet_rank" else []
+
+        executor = Mock(vllm_config=pool_config, collective_rpc=call_ranks)
         Executor.initialize_from_config(executor, [Mock(kv_cache_layout=layout)])
         return _hash_model(pool_config)
 
-    digests = [hash_model(), hash_model("LBNHC")]
+    digests = [hash_model(), hash_model("LBNHC"), hash_model(ranks=("amx",))]
     pool_config.model_config.seed += 1
     assert hash_model() == digests[0]
     pool_config.model_config.hf_config.rms_norm_eps = 0.5
     digests.append(hash_model())
     pool_config.model_config.quantization_config = {"linear": "fp8_per_block"}
     digests.append(hash_model())
+    pool_config.cache_config.block_size *= 2
+    digests.append(hash_model())
     pool_config.cache_config.cache_dtype = "fp8"
-    assert len({*digests, hash_model()}) == 5
+    assert len({*digests, hash_model()}) == 7
 
 
 @pytest.mark.parametrize("has_error", [False, True])

@@ -1,4 +1,4 @@
-"""Finds the request that has crashed an engine, so that no other engine gets it."""
+"""Prevents a known crash, and finds the request behind any other, so that no other engine gets it."""
 
 from collections.abc import Callable
 from contextlib import suppress
@@ -41,3 +41,12 @@ def observe_crashes(report_cause: Callable[[SamplingParams], None]) -> None:
             raise
 
     Patch.VLLM_STEP_FAILURES.install(execute_step)
+
+
+def allow_top_k_without_drafts() -> None:
+    """Call it in the process of a rank."""
+
+    def apply_top_k(original: Any, logits: Any, k: Any) -> Any:
+        return original(logits, k) if len(logits) else logits
+
+    Patch.VLLM_EMPTY_TOP_K.install(apply_top_k)

@@ -49,15 +49,25 @@ _MODELS_WITH_RESIZED_ROPE = re.compile(
 def describe_layout(config: VllmConfig, layers: dict[str, torch.Tensor]) -> str:
     """Return how this rank arranges a block. It does not depend on the size of the cache."""
     layer = next(iter(layers.values()))
+    attention = describe_attention(config, layer.device.type)
+    return repr((*attention, layer.dtype, layer.shape[1:]))
+
+
+def describe_attention(config: VllmConfig, device_type: str) -> tuple[object, ...]:
+    """Return what selects the arrangement of the bytes within a page on this rank."""
     backends = [backend.get_name() for backend in get_current_attn_backends(config)]
     # The CPU back end packs K and V for the matrix instructions that the processor has.
-    instruction_set = layer.is_cpu and (
+    instruction_set = device_type == "cpu" and (
         platform.machine(),
         torch.cpu._is_amx_tile_supported(),
     )
-    return repr(
-        (backends, instruction_set, layer.device.type, layer.dtype, layer.shape[1:])
-    )
+    return backends, instruction_set, device_type
+
+
+def describe_rank(config: VllmConfig) -> str:
+    """Like `describe_layout` and `describe_platform`, before the rank has its cache."""
+    attention = describe_attention(config, current_platform.device_type)
+    return repr((attention, describe_platform()))
 
 
 def describe_platform() -> str:
@@ -107,9 +117,13 @@ def _describe_settings(config: VllmConfig) -> list[object]:
 
 def distribute_settings_digest(executor: Any, cache_layout: str | None) -> None:
     """A rank cannot compute the scheduler's digest, because it adjusts its settings as it loads."""
-    digest = hash_factors([*_describe_settings(executor.vllm_config), cache_layout])
+    config = executor.vllm_config
+    # A back end can pack each block, so even LMCache's chunks depend on the block size.
+    pages = config.cache_config.block_size, cache_layout
+    ranks = executor.collective_rpc("describe_kvfleet_rank")
+    digest = hash_factors([*_describe_settings(config), pages, ranks])
     executor.collective_rpc("set_kvfleet_settings_digest", args=(digest,))
-    executor.vllm_config.model_config.kvfleet_settings_digest = digest
+    config.model_config.kvfleet_settings_digest = digest
 
 
 def hash_factors(factors: list[object]) -> str:

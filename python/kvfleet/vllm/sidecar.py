@@ -30,7 +30,7 @@ from kvfleet._paged_cache import BlockView
 from kvfleet._patches import Patch
 from kvfleet.vllm.connector import BlockConnector, Transfer, create_executor, logger
 from kvfleet.vllm.continuation import extend_model_runner, restore_answer
-from kvfleet.vllm.crashes import observe_crashes
+from kvfleet.vllm.crashes import allow_top_k_without_drafts, observe_crashes
 from kvfleet.vllm.grammar import GrammarResumer, allow_several_backends
 from kvfleet.vllm.reloads import RELOAD_LISTENERS
 from kvfleet.vllm.speculation import exclude_seeded_requests
@@ -117,6 +117,7 @@ class KvfleetWorkerConnector(BlockConnector):
         if role == KVConnectorRole.WORKER:
             extend_model_runner(vllm_config)
             observe_crashes(self._report_crash)
+            allow_top_k_without_drafts()
         else:
             RELOAD_LISTENERS.add(self)
             allow_several_backends(vllm_config)

@@ -8,7 +8,7 @@ from vllm.config import KVTransferConfig, VllmConfig
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 
 from kvfleet._patches import Patch
-from kvfleet.vllm.fingerprint import distribute_settings_digest
+from kvfleet.vllm.fingerprint import describe_rank, distribute_settings_digest
 from kvfleet.vllm.preemptions import observe_preemptions
 from kvfleet.vllm.reloads import observe_reloads
 from kvfleet.vllm.steps import observe_steps
@@ -67,6 +67,7 @@ def _initialize_rank(
     original(rank, vllm_config, *args, **kwargs)
     if is_startup_observed(vllm_config):
         observe_loads(rank)
+        rank.describe_kvfleet_rank = functools.partial(describe_rank, vllm_config)
         rank.set_kvfleet_settings_digest = functools.partial(
             setattr, vllm_config.model_config, "kvfleet_settings_digest"
         )
