@@ -189,7 +189,13 @@ fn a_worker_whose_weights_differ_from_those_of_its_label_waits_until_the_label_i
     wait_until("the first worker joins", || {
         (list_new_workers() == ["prefill-1"]).then_some(())
     });
-    let _decode = switch_version(&cluster, "decode-1", &["model.fingerprint=other"]);
+    let decode = switch_version(&cluster, "decode-1", &["model.fingerprint=other"]);
+    wait_until("the scheduler refuses the other weights", || {
+        (decode
+            .read_log()
+            .contains("a scheduler has refused this worker"))
+        .then_some(())
+    });
     std::thread::sleep(Duration::from_secs(2));
     assert_eq!(list_new_workers(), ["prefill-1"]);
     assert!(!is_node_healthy(&cluster, "decode-1"));

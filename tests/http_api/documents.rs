@@ -117,6 +117,10 @@ impl RestartedNode {
         self.process.wait().unwrap();
     }
 
+    pub fn read_log(&self) -> String {
+        String::from_utf8_lossy(&std::fs::read(&self.stderr_file).unwrap()).into()
+    }
+
     pub fn send_signal(&self, signal: Signal) {
         kill(Pid::from_raw(self.process.id() as i32), signal).unwrap();
     }
@@ -127,11 +131,10 @@ impl Drop for RestartedNode {
         let exit_status = self.process.try_wait().unwrap();
         self.process.kill().unwrap();
         self.process.wait().unwrap();
-        let stderr = std::fs::read(&self.stderr_file).unwrap();
         eprintln!(
             "{} (earlier exit: {exit_status:?}):\n{}",
             self.name,
-            String::from_utf8_lossy(&stderr)
+            self.read_log()
         );
     }
 }

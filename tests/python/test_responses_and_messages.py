@@ -132,9 +132,9 @@ def test_a_lost_worker_raises_in_both_streams(tmp_path):
             messages=MESSAGES, max_tokens=5000, **options
         )
         os.kill(cluster.process_ids["decode-0"], signal.SIGKILL)
-        with pytest.raises(openai.APIError, match="were lost"):
+        with pytest.raises(openai.APIError, match="workers were lost"):
             list(response_stream)
-        with pytest.raises(anthropic.APIStatusError, match="were lost"):
+        with pytest.raises(anthropic.APIStatusError, match="workers were lost"):
             list(message_stream)
 
 

@@ -97,7 +97,7 @@ fn an_urgent_priority_overtakes_in_overload() {
     ));
     let [urgent, other] = [0, 1].map(|index| report.by_tenant[index].report.completed_ttft.p99);
     assert!(
-        urgent < Some(1.4) && other > Some(1.4),
+        urgent.unwrap() < 1.4 && other > Some(1.4),
         "{urgent:?}, {other:?}"
     );
 }

@@ -257,7 +257,10 @@ fn a_backlog_of_retries_ends_within_1_5_times_what_spare_capacity_allows() {
     let offered_rate = report.offered_requests_per_second;
     let min_seconds = 10.0 * offered_rate / (report.ceiling.requests_per_second - offered_rate);
     let seconds = report.recovery.unwrap().faults[0].backlog_seconds;
-    assert!(seconds < 1.5 * min_seconds, "{seconds} s, {min_seconds} s");
+    assert!(
+        seconds > 0.0 && seconds < 1.5 * min_seconds,
+        "{seconds} s, {min_seconds} s"
+    );
 }
 
 #[test]

@@ -486,6 +486,8 @@ fn a_refill_is_deferred_only_for_deadlines_and_for_a_bounded_time() {
         (20, 40.0, 15.0, 1),
         // They fit but cannot pause, and the lost workers may return within a switch time.
         (20, 300.0, 5.0, 10),
+        // They cannot pause, and end within the longest deferral.
+        (20, 40.0, 5.0, 40),
         // They can wait for memory.
         (30, 150.0, 200.0, 1),
         // They can after 30 s.
