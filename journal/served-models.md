@@ -66,3 +66,12 @@ Each was run once, at 85f07d5f, on three cores of an overloaded machine.
 The wrong answer differed from its named version at the first token, and was admitted at the cutoff, 31 ms after its arrival. At that commit,
 credit gave a request the version with the largest share even while it was reserving another version's workers. 970eeb47 keeps the
 planned version. That fits the record. [Rollouts](rollouts.md) has the repeated runs.
+
+## Bugs beside several versions
+
+**Cached prompts were admitted as uncached.** Versions with other limits or timeouts were submitted as estimates, whose keys are inverted. They are now held with their
+real keys, and planned again only if the admitted version's limits differ from the first one's.
+
+**A follow-up lost its version while its history loaded.** The id's first key went into every version's chain, so all tied. The id now has a tag of its deployment.
+
+**Aliases stayed stale.** A description was loaded once. It is now loaded again when the worker that sent it leaves, which a rolling restart does sooner or later.

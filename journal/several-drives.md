@@ -67,3 +67,10 @@ changed only that drive's spans. A verification pauses it about as long.
 
 In one run the worker answered nothing for 40 s. Small reads from the page cache run under its lock, and each read of the scrub starts the next.
 The scrub now always uses the drives' threads. The table is from before that change.
+
+## Bugs of decommissioning
+
+**`--absent` forgot every lost drive of a running worker.** With one drive dead and another only unmounted, a deletion then got a 200 with 50 blocks left. The guard
+against several absent disks had exempted connected workers, which could once have only one. It now applies to all.
+
+**The command waited forever for a worker that could not write.** It now fails as soon as a scheduler reports that worker's disk error.

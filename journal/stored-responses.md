@@ -41,6 +41,10 @@ Seeds 11 to 13 ran for 110 s, each on four otherwise idle cores. Every stored fo
 -7, +8 and -236 ms. At turn 50 it added 7 to 8 ms to the median, and 15, 90 and 706 ms to the p99, against a target of 30. That p99 is the fifth slowest of about 470 requests,
 and that of resent follow-ups varied from 206 to 825 ms, so the runs cannot tell the store's cost from prefill queues.
 
+So turn 50 is now sent in both forms on the same conversations. Sent at the same instant, the stored one always queued behind its twin, and was 22 to 32 ms later at the median.
+With 50 ms between them, on 14 idle cores with seeds 40 to 42, storing added 3 to 5 ms to the median, and -17, -4 and -9 ms to the p99 of 700 pairs. The other follow-ups are
+not paired; their p99 changed by +142, +12 and +6 ms. In that first run the machine's CPUs waited 85 s for its host.
+
 For 50 s, 40 clients branched conversations while nodes were killed 30 times and paused 10 times. After a restart of the cluster, all 9,780
 completed responses were readable, hidden from another tenant, and equal to the answer for the resent conversation.
 

@@ -46,6 +46,10 @@ Every stream with text completed, and the checker found no violation. Seed 13 mi
 of about 300 reconnects is the likely cause; it was not profiled. The excess prefill was not attributed. It includes the requests that a fault interrupted before
 their first token. About 8% of the new requests were refused, and 0.4% failed without a token.
 
+On 18 idle cores with six client processes, seeds 40 to 42 resumed 5,106, 5,135 and 5,073 streams, with p99 stalls of 214, 162 and 134 ms in the slower kind. So the
+earlier stalls were CPU starvation. A new counter showed that answers which had begun took 0.10, 0.18 and 0.11% of the prefill, 27 to 47 tokens for each resumed stream.
+That fits the tails of answers that a waking gateway moves before it learns that it is superseded; single requests were not traced.
+
 With SeaweedFS, 2+3 workers and 20 faults, among them two kills of the store, all 290 responses survived a kill of every node. 30 background clients gave up after their 20 connections.
 
 ## Bugs

@@ -74,6 +74,8 @@ The first design's claim that no message is needed was wrong: schedulers now sen
 At 10, 97% of the unlimited capacity now remains. At 3 the ratio is about 1.3 on this seed and 1.24 against the baseline of seed 4401. The model gives about 1.25, and
 1.3 only to an oracle that knows each session's probability of continuing, so twice `mooncake` is out of reach. Prefill at a fixed load of 1.0 differs by more (1.35 in the model), because a higher load also shortens retention.
 
+With eight simulated drives of 7.68 TB and a budget of 3, seed 8801 at load 1.0 was 99.48% good in the peak hour, and 97.11% above 150,000 tokens, at 1.96 drive writes a day (at most 2.29).
+
 ## Open
 
 - The first day is spent almost evenly, and the second day's morning has too few writes, so other hours are worse than the scored peak. No run covers a third day.
