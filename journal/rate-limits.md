@@ -56,6 +56,23 @@ gateway's half of a burst first. A request now waits for the receipt of the live
 That did not fix the seed: on its saturated zone links, neither scheduler had the other zone's charges after 18 ms. Only refusing without
 a receipt would, at the price of refusing tenants below their limits whenever a scheduler stalls. It remains a known issue.
 
+## Bug: a refused upload caused refusals of cached follow-ups
+
+To keep refused prompts out of the schedulers' demand, a gateway assumed for a second that every prompt of the tenant was as uncached as the last
+refused one. With 4 refused uploads a second, 15 of 15 follow-ups that fit got 429. The assumption now covers only repeats of a refused prompt,
+until 8 were refused within a second. Planning every prompt would be exact, but would let a limited tenant add unbounded demand. The 8 is not tuned.
+
+## Bug: resumed output was free
+
+A gateway refunds the prediction when its client disconnects, but the gateway that attached took the prediction as paid. Streams with `n` = 2 that
+reconnected once got 20,000 tokens with a limit of 2,000. The attaching gateway now charges from the client's position, and a superseded one refunds.
+The lease's length would not do, since a client could wait until the answer is complete. After a kill, the rest of an answer is charged twice.
+
+## Open bugs
+
+A queued flex request is admitted before its plan, so holding it to the cached-token limit needs a queue that can skip a tenant. An update has only
+its remaining time, so a node that reads it after a pause cannot tell its age without a shared clock. Both have expected-failure tests.
+
 ## Checks
 
 A tenth of the fault seeds has limits during the faults. The checker counts the requests that clients were served, except while a fault

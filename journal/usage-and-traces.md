@@ -52,3 +52,8 @@ With 240 KB of text, the control varied by 4%, as much as any setting. The worke
 ## Bug: the check blamed a drain that was cut short
 
 `chaos` ends a drain with SIGKILL when the fault ends. The first check excused only kills, and reported that gateway's open requests as missing.
+
+## Bug: a regenerated prompt was billed as cached
+
+Merging kept the completed record, whose cache hit was the answer's own first prefill: 148,992 of 150,000 new tokens. It now takes the least
+`cached_tokens` of the records with tokens.

@@ -157,3 +157,13 @@ def test_resumed_answers_count_once(tmp_path):
         file.write('{"answer_id":"12')
     (total,) = (row for row in read_usage(directory) if row["output_tokens"])
     assert (total["tenant"], total["requests"], total["output_tokens"]) == ("a", 3, 360)
+
+
+def test_first_token_histogram_excludes_flex_requests(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        create = cluster.client.with_options(max_retries=20).chat.completions.create
+        for tier in ("flex", "default", "flex"):
+            create(model=MODEL, messages=MESSAGES, max_tokens=1, service_tier=tier)
+        (gateway,) = (p for p in cluster.processes if p["role"] == "gateway")
+        metrics = httpx.get(f"{gateway['admin_url']}/metrics", trust_env=False).text
+        assert "kvfleet_gateway_first_token_seconds_count 1\n" in metrics

@@ -45,17 +45,19 @@ pub fn read_usage_records(
     Ok(())
 }
 
-/// One record for each answer: a completed one, or else the one with the most output.
+/// One record for each answer: a completed one, or else the one with the most output. It has the least
+/// `cached_tokens` of the records with tokens, since a regenerated answer hits its own first prefill.
 #[derive(Default)]
 pub struct MergedUsage(BTreeMap<(String, String), UsageRecord>);
 
 impl MergedUsage {
-    pub fn add_record(&mut self, record: UsageRecord) {
+    pub fn add_record(&mut self, mut record: UsageRecord) {
         // The later of two completed records is the one whose end the client has seen.
         let get_rank = |record: &UsageRecord| {
             (
                 record.is_completed(),
                 record.output_tokens,
+                record.prompt_tokens > 0,
                 record.arrived_at_ms,
             )
         };
@@ -64,10 +66,15 @@ impl MergedUsage {
             .entry((record.tenant.clone(), record.answer_id.clone()))
         {
             Entry::Vacant(entry) => _ = entry.insert(record),
-            Entry::Occupied(mut entry) if get_rank(entry.get()) < get_rank(&record) => {
-                _ = entry.insert(record)
+            Entry::Occupied(entry) => {
+                let kept = entry.into_mut();
+                if get_rank(kept) < get_rank(&record) {
+                    std::mem::swap(kept, &mut record);
+                }
+                if record.prompt_tokens > 0 {
+                    kept.cached_tokens = kept.cached_tokens.min(record.cached_tokens);
+                }
             }
-            Entry::Occupied(_) => {}
         }
     }
 

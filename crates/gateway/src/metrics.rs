@@ -61,7 +61,7 @@ impl Metrics {
             ),
             first_token_seconds: add_histogram(
                 "first_token",
-                "Time from arrival to the first token",
+                "Time from arrival to the first token, without flex requests",
                 &FIRST_TOKEN_BUCKETS,
             ),
             requests: add_metric(

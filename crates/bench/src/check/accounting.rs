@@ -90,7 +90,8 @@ impl CheckReport {
             match completed_answers.get(&record.answer_id) {
                 Some(&prompt_tokens) => recorded.add_request(
                     record.prompt_tokens + record.output_tokens,
-                    record.cached_tokens.min(prompt_tokens),
+                    // The client saw this request's own count, which merging can lower.
+                    (records_by_id[&record.request_id].cached_tokens).min(prompt_tokens),
                 ),
                 None => {
                     unseen_count += 1;

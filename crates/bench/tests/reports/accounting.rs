@@ -1,6 +1,6 @@
 //! The comparison of usage records with the clients' history, on planted differences.
 
-use kvfleet_bench::CheckReport;
+use kvfleet_bench::{CheckReport, MergedUsage};
 use kvfleet_protocol::UsageRecord;
 
 use super::*;
@@ -50,5 +50,41 @@ fn a_missing_repeated_or_wrong_usage_record_is_a_violation() {
         vec![modify_usage(|record| record.outcome = "cancelled".into())],
     ] {
         assert!(!is_accepted(&[], &records), "{records:?}");
+    }
+}
+
+#[test]
+fn a_regenerated_answer_keeps_the_cached_tokens_of_its_first_prefill() {
+    let create_record =
+        |outcome: &str, [prompt_tokens, cached_tokens, output_tokens]: [u32; 3]| UsageRecord {
+            outcome: outcome.into(),
+            prompt_tokens,
+            cached_tokens,
+            output_tokens,
+            ..UsageRecord::default()
+        };
+    let records = [
+        create_record("cancelled", [5000, 512, 1]),
+        create_record("failed", [0, 0, 0]),
+        create_record("completed", [5000, 4608, 100]),
+    ];
+    for order in [
+        [0, 1, 2],
+        [0, 2, 1],
+        [1, 0, 2],
+        [1, 2, 0],
+        [2, 0, 1],
+        [2, 1, 0],
+    ] {
+        let mut merged = MergedUsage::default();
+        for index in order {
+            merged.add_record(records[index].clone());
+        }
+        let expected = create_record("completed", [5000, 512, 100]);
+        assert_eq!(
+            Vec::from_iter(merged.iter_records()),
+            [&expected],
+            "{order:?}"
+        );
     }
 }

@@ -46,6 +46,10 @@ impl RequestMeter {
         self.state.lock().model = Some((model.clone(), tier));
     }
 
+    pub fn is_flex(&self) -> bool {
+        (self.state.lock().model.as_ref()).is_some_and(|(_, tier)| tier.is_flex())
+    }
+
     /// A first choice replaces those of an attachment that has failed.
     pub fn add_choice(&self, choice_index: u32, request: &OpenRequest) {
         let choices = &mut self.state.lock().choices;

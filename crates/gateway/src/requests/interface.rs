@@ -77,6 +77,10 @@ impl Submission {
         std::iter::once((&mut self.prompt, self.block_tokens)).chain(others)
     }
 
+    pub(super) fn is_background(&self) -> bool {
+        self.lease.as_ref().is_some_and(LeaseTerms::is_background)
+    }
+
     pub(super) fn count_prompt_tokens(&self) -> u32 {
         self.prompt.get_token_count(self.block_tokens)
     }

@@ -52,6 +52,8 @@ pub(super) struct LeaseState {
     candidates: Vec<(NodeId, u32)>,
     /// Some worker has not replied to the search.
     is_searching: bool,
+    /// Of an attaching request: the tokens that its client already has.
+    received_tokens: u32,
 }
 
 impl<C> RequestManager<C> {
@@ -80,6 +82,9 @@ impl<C> RequestManager<C> {
             return self.refuse_request(now, slot, Refusal::Unavailable);
         };
         self.requests[slot].lease.is_searching = true;
+        if let AttachCondition::HasPrefix(position) = condition {
+            self.requests[slot].lease.received_tokens = position.token_count;
+        }
         (self.requests).enter_phase(now, slot, Phase::Attaching, Timestamp::MAX);
         self.lease_search.queue_query(query);
         self.send_lease_batch(now);
@@ -344,6 +349,7 @@ impl<C> RequestManager<C> {
         self.counters.attachment_count += 1;
         self.send_lease_batch(now);
         let request = &mut self.requests[slot];
+        let received_tokens = request.lease.received_tokens;
         request.lease = LeaseState {
             fencing_token: lease.fencing_token,
             is_token_used: true,
@@ -360,7 +366,7 @@ impl<C> RequestManager<C> {
         request.history.leased_cached_tokens = Some(lease.cached_tokens);
         request.history.granted_lifetime = lease.granted_lifetime;
         let tokens = request.delivery.advance(now, request.output.len());
-        self.resume_rate_charge(now, slot);
+        self.resume_rate_charge(now, slot, received_tokens);
         self.requests
             .push_event(slot, QueuedEvent::Admitted(elapsed));
         if let AnswerState::Finished(reason) = state {

@@ -5,7 +5,7 @@
 //! request is charged when its plan says what is cached, which precedes its reservations. Its output
 //! is charged as a prediction for the next window, which follows the answer until that ends.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroU64;
 use std::time::Duration;
 
@@ -29,8 +29,11 @@ const UNREPORTED_DIVISOR: u64 = 32;
 const PREDICTION_STEP_TOKENS: u32 = 16;
 /// The fraction of an output limit that is kept for the answers that outgrow their predictions.
 const OUTPUT_MARGIN_DIVISOR: u64 = 40;
-/// How long a prompt that did not fit keeps similar ones from asking for a plan.
+/// How long a prompt that did not fit keeps its repeats from asking for a plan.
 const PROMPT_REFUSAL_LIFETIME: Duration = Duration::from_secs(1);
+/// After this many within that time, the tenant's other prompts are assumed to need as much as the last.
+/// That can refuse one that fits, but bounds what a flood adds to the schedulers' demand.
+const MAX_REFUSED_PROMPTS: usize = 8;
 const OUTPUT: usize = RateKind::OutputTokens as usize;
 
 /// One limit of a tenant.
@@ -43,6 +46,15 @@ pub struct RateStatus {
     pub reset_after: Duration,
 }
 
+/// A prompt whose plan needed more of the limit `kind` than remained.
+struct RefusedPrompt {
+    last_prefix_hash: [u8; 32],
+    prompt_tokens: u32,
+    kind: RateKind,
+    required_tokens: u64,
+    refused_at: Timestamp,
+}
+
 #[derive(Default)]
 struct TenantState {
     limits: [Option<NonZeroU64>; RateKind::ALL.len()],
@@ -52,14 +64,31 @@ struct TenantState {
     answer_lengths: AnswerLengths,
     /// That of the answer that was measured last.
     tokens_per_second: Option<f64>,
-    /// The limit and the tokens of the last prompt that did not fit, and the time of its refusal.
-    refused_prompt: Option<(RateKind, u64, Timestamp)>,
+    /// The last `MAX_REFUSED_PROMPTS`, the newest first.
+    refused_prompts: VecDeque<RefusedPrompt>,
 }
 
 impl TenantState {
     fn iter_limits(&self) -> impl Iterator<Item = (RateKind, u64)> + use<> {
         (RateKind::ALL.into_iter().zip(self.limits))
             .filter_map(|(kind, limit)| Some((kind, limit?.get())))
+    }
+
+    /// Returns the recent refusal that stands in for the plan of `submission`.
+    fn find_refused_prompt(
+        &self,
+        now: Timestamp,
+        submission: &Submission,
+    ) -> Option<&RefusedPrompt> {
+        let mut recent = (self.refused_prompts.iter())
+            .take_while(|refused| now - refused.refused_at < PROMPT_REFUSAL_LIFETIME);
+        if recent.clone().count() == MAX_REFUSED_PROMPTS {
+            return recent.next();
+        }
+        recent.find(|refused| {
+            refused.last_prefix_hash == submission.prompt.last_prefix_hash
+                && refused.prompt_tokens == submission.count_prompt_tokens()
+        })
     }
 
     /// Returns what must remain of the output limit for an answer of `predicted_length`.
@@ -335,11 +364,9 @@ impl<C> RequestManager<C> {
                 state.predict_length(request, RATE_WINDOW).into(),
             ),
         ];
-        if let Some((kind, token_count, refused_at)) = state.refused_prompt
-            && now - refused_at < PROMPT_REFUSAL_LIFETIME
-            && is_first_choice
-        {
-            amounts[kind as usize] = token_count.min(submission.count_prompt_tokens().into());
+        if is_first_choice && let Some(refused) = state.find_refused_prompt(now, submission) {
+            amounts[refused.kind as usize] =
+                (refused.required_tokens).min(submission.count_prompt_tokens().into());
         }
         let exceeded = self.rate_limiter.find_exceeded_limit(now, tenant, amounts);
         if let Some((kind, wait)) = exceeded {
@@ -395,7 +422,14 @@ impl<C> RequestManager<C> {
                 && let Some(state) = limiter.tenants.get_mut(&tenant)
                 && state.limits[kind as usize] >= NonZeroU64::new(required[kind as usize])
             {
-                state.refused_prompt = Some((kind, required[kind as usize], now));
+                state.refused_prompts.truncate(MAX_REFUSED_PROMPTS - 1);
+                state.refused_prompts.push_front(RefusedPrompt {
+                    last_prefix_hash: submission.prompt.last_prefix_hash,
+                    prompt_tokens: submission.count_prompt_tokens(),
+                    kind,
+                    required_tokens: required[kind as usize],
+                    refused_at: now,
+                });
             }
             self.refuse_with_forecast(now, slot, Refusal::RateLimit(kind), wait);
             return false;
@@ -506,17 +540,26 @@ impl<C> RequestManager<C> {
         }
     }
 
-    /// The gateway that began an attached answer has charged its prompt and a prediction of its length.
-    pub(super) fn resume_rate_charge(&mut self, now: Timestamp, slot: usize) {
+    /// The gateway that began an attached answer has charged its prompt, and at least the `received_tokens`
+    /// that its client has. It has refunded the rest if the client disconnected. A background response
+    /// outlives its connection, so its prediction is still charged.
+    pub(super) fn resume_rate_charge(&mut self, now: Timestamp, slot: usize, received_tokens: u32) {
         let (limiter, request) = (&mut self.rate_limiter, &self.requests[slot]);
         let (submission, tenant) = (&request.submission, request.submission.scope.tenant);
         if let Some(state) = limiter.tenants.get(&tenant) {
+            let length = state.predict_length(request, RATE_WINDOW);
+            let paid_tokens = match submission.is_background() {
+                true => length,
+                false => received_tokens,
+            };
+            let amount = length.saturating_sub(paid_tokens);
             let charge = Charge {
-                paid_tokens: state.predict_length(request, RATE_WINDOW),
+                paid_tokens,
                 counted_tokens: request.output.len() as u32,
-                ..limiter.create_charge(now, tenant, RateAmounts::default())
+                ..limiter.create_charge(now, tenant, [0, 0, 0, amount.into()])
             };
             limiter.charges.insert((tenant, submission.id), charge);
+            self.send_urgent_rate_report(now);
         }
         self.record_rate_statuses(now, slot);
     }
@@ -533,7 +576,7 @@ impl<C> RequestManager<C> {
                     limiter.correct_charge(now, tenant, &mut charge, RateAmounts::default())
                 }
                 // The gateway that continues the answer relies on this charge.
-                QueuedEvent::Failed(Failure::Superseded) => {}
+                QueuedEvent::Failed(Failure::Superseded) if submission.is_background() => {}
                 _ => limiter.correct_output(now, tenant, &mut charge, token_count),
             }
             if let Some(TenantState { answer_lengths, .. }) = limiter.tenants.get_mut(&tenant) {

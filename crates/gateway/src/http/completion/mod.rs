@@ -146,6 +146,7 @@ impl CompletionHandler {
             .filter_map(|request| request.read_progress(|progress| progress.first_token_at));
         if let Some(first_token_at) = first_token_times.min()
             && head.reattachment.is_none()
+            && !record.meter.is_flex()
         {
             let latency = self.submitter.clock.to_instant(first_token_at) - record.arrived_at;
             self.metrics

@@ -82,6 +82,8 @@ struct Harness {
     last_retry_after: Duration,
     /// The workers that send heartbeats while time advances.
     live_workers: Vec<NodeId>,
+    /// That of the next plans.
+    cached_blocks: u32,
 }
 
 impl Harness {
@@ -102,6 +104,7 @@ impl Harness {
             last_event_at: Timestamp::ZERO,
             last_retry_after: Duration::ZERO,
             live_workers: list_workers(),
+            cached_blocks: 0,
         };
         for rank in 0..3 {
             harness.connect(get_scheduler(rank), Some(rank.into()));
@@ -214,7 +217,7 @@ impl Harness {
         let plan = Plan {
             prefill: vec![create_assignment(get_prefill(worker_index))],
             decode: create_assignment(get_decode(worker_index)),
-            cached_blocks: 0,
+            cached_blocks: self.cached_blocks,
             history: Default::default(),
             service_tier: Default::default(),
             is_admission_checked: true,

@@ -26,6 +26,20 @@ fn admit_choice(harness: &mut Harness, id: u64, choice_index: u32) -> Observed {
         choice_index,
         ..harness.create_submission(RequestId(id))
     };
+    admit_submission(harness, submission)
+}
+
+/// `document` selects the prompt.
+fn create_upload(harness: &Harness, id: u64, document: u32) -> Submission {
+    let tokens = [document; PROMPT_TOKENS as usize];
+    Submission {
+        scope: CacheScope::new("acme", None),
+        prompt: build_prompt(Namespace::default(), &tokens, 512).into(),
+        ..harness.create_submission(RequestId(id))
+    }
+}
+
+fn admit_submission(harness: &mut Harness, submission: Submission) -> Observed {
     harness.events.clear();
     harness.manager.submit(harness.now, submission, ());
     harness.collect_outputs();
@@ -208,5 +222,165 @@ fn a_limit_holds_while_receipts_and_updates_are_late() {
     assert!(
         events.iter().any(|event| *event != Observed::Admitted),
         "both gateways admitted"
+    );
+}
+
+#[test]
+fn a_cached_prompt_that_fits_is_admitted_after_refused_uploads() {
+    let mut harness = create_gateway(1, [0, 1600, 0, 0]);
+    assert_eq!(admit_choice(&mut harness, 1, 0), Observed::Admitted);
+    for id in 2..6 {
+        let upload = create_upload(&harness, id, id as u32);
+        assert_eq!(
+            admit_submission(&mut harness, upload),
+            create_refusal(RateKind::UncachedTokens)
+        );
+    }
+    harness.cached_blocks = 1;
+    assert_eq!(admit_choice(&mut harness, 6, 0), Observed::Admitted);
+}
+
+#[test]
+fn a_flood_of_different_uploads_causes_few_plan_requests() {
+    let mut harness = create_gateway(1, [0, 1600, 0, 0]);
+    assert_eq!(admit_choice(&mut harness, 1, 0), Observed::Admitted);
+    harness.commands.clear();
+    for id in 2..100 {
+        let upload = create_upload(&harness, id, id as u32);
+        assert_eq!(
+            admit_submission(&mut harness, upload),
+            create_refusal(RateKind::UncachedTokens)
+        );
+    }
+    let recipients = harness.find_recipients(|message| matches!(message, Message::PlanRequest(_)));
+    assert_eq!(recipients.len(), 8);
+}
+
+#[test]
+fn a_resumed_stream_pays_for_the_tokens_that_its_client_lacks() {
+    let background = LeaseKind::Background {
+        tenant: "acme".into(),
+        response_id: "resp".into(),
+    };
+    let (running, finished) = (
+        AnswerState::Running { offset: 0 },
+        AnswerState::Finished(FinishReason::Stop),
+    );
+    // The client has 2 of the lease's 15 tokens, and `max_tokens` is 20.
+    for (kind, state, expected_charge) in [
+        (LeaseKind::ResumableChoice, running, 18),
+        (LeaseKind::ResumableChoice, finished, 13),
+        (background, running, 0),
+    ] {
+        let mut harness = create_gateway(1, [0, 0, 0, 100]);
+        let terms = LeaseTerms {
+            stream: StreamKey([1; 16]),
+            kind,
+        };
+        let submission = Submission {
+            lease: Some(terms.clone()),
+            ..create_upload(&harness, REQUEST.0, 0)
+        };
+        let lease = Lease {
+            terms,
+            fencing_token: 1,
+            prompt: None,
+            limits: submission.limits,
+            cached_tokens: 0,
+            granted_lifetime: Default::default(),
+            tokens: vec![1; 15],
+            deltas: Vec::new(),
+        };
+        let condition = AttachCondition::HasPrefix(StreamPosition::from_tokens(&[1; 2]));
+        (harness.manager).attach_stream(harness.now, submission, condition, ());
+        let attachment = Attachment {
+            lease,
+            state,
+            deadline_after: Duration::from_secs(20),
+        };
+        harness.receive(
+            get_decode(0),
+            LeaseMessage::Attached(get_attempt(0), Some(attachment)).into(),
+        );
+        assert_eq!(harness.events[0], Observed::Admitted);
+        let refusal = create_refusal(RateKind::OutputTokens);
+        for (id, max_tokens, expected) in [
+            (1, 100 - expected_charge, Observed::Admitted),
+            (2, 1, refusal),
+        ] {
+            let mut submission = create_upload(&harness, id, 0);
+            submission.limits = OutputLimits {
+                max_tokens,
+                min_tokens: 0,
+                ignore_eos: true,
+            };
+            assert_eq!(
+                admit_submission(&mut harness, submission),
+                expected,
+                "{state:?}, {expected_charge}"
+            );
+        }
+    }
+}
+
+/// Known issue: a flex request is not checked again when it leaves its queue.
+#[test]
+#[should_panic(expected = "1024 cached tokens started")]
+fn queued_flex_requests_keep_the_cached_token_limit() {
+    let mut harness = create_gateway(1, [0, 0, 600, 0]);
+    harness.cached_blocks = 1;
+    let credit = AdmissionCredit {
+        prefill_tokens: 1_000_000,
+        decode_tokens: 1_000_000,
+        valid_for: AdmissionCredit::LIFETIME,
+        ..Default::default()
+    };
+    harness.receive(get_scheduler(0), Message::Credit(credit.into()));
+    for id in [1, 2] {
+        let submission = Submission {
+            service_tier: ServiceTier::Flex,
+            ..create_upload(&harness, id, 0)
+        };
+        harness.manager.submit(harness.now, submission, ());
+        harness.collect_outputs();
+        let attempt = harness.get_last_plan_request().1.attempt;
+        harness.receive_refusal(0, attempt, RefusalReason::NoSpareCapacity);
+    }
+    for _ in 0..100 {
+        harness.advance_milliseconds(1);
+        harness.accept_attempt(harness.get_last_plan_request().1.attempt, 0);
+    }
+    let started =
+        std::collections::BTreeSet::from_iter(harness.commands.iter().filter_map(|command| {
+            match command {
+                NetworkCommand::Send(_, Message::Start(attempt, ..)) => Some(attempt.request),
+                _ => None,
+            }
+        }));
+    assert!(
+        started.len() <= 1,
+        "{} cached tokens started",
+        started.len() * 512
+    );
+}
+
+/// Known issue: the remaining time of an update starts when it is read.
+#[test]
+#[should_panic(expected = "an expired charge counts")]
+fn a_pause_does_not_extend_the_window() {
+    let [mut writer, mut reader] = [1, 2].map(|seed| create_gateway(seed, [1, 0, 0, 0]));
+    assert_eq!(admit_choice(&mut writer, 1, 0), Observed::Admitted);
+    reader.now += Duration::from_secs(20);
+    for command in writer.commands {
+        if let NetworkCommand::Send(scheduler, message @ Message::RateUpdates(_)) = command {
+            reader.receive(scheduler, message);
+        }
+    }
+    reader.advance_milliseconds(43_000);
+    reader.receive_heartbeat(0, true);
+    assert_ne!(
+        admit_choice(&mut reader, 2, 0),
+        create_refusal(RateKind::Requests),
+        "an expired charge counts"
     );
 }
