@@ -42,6 +42,27 @@ The rows without a figure were found by reading the code or by a unit test.
 | Waiting requests could pin 5% of a decode worker's DRAM | With a tenth of the DRAM, 8+12 did 52% of its ceiling | At least one second of prefill: 56% |
 | Each reader of a prefix counted its pinned blocks | The same | They count once: 74%, or 86% without a delay of reports |
 
+## Bugs
+
+**One prompt that did not fit blocked every tenant (fixed).** Each turn went to the tenant with the least virtual time, which a refusal
+does not advance. With decode memory 55% full, a prompt of 200,000 tokens made 10 of 10 short requests of another tenant fail with 504.
+A gateway cannot tell that refusal from one of a full fleet. So rotating the tenants at each refusal would ignore their weights, and an
+immediate bypass would never let memory accumulate for a long prompt. Now each poll asks for the head first. Once that has been refused for 1 s,
+a refusal gives a turn to a prompt of at most half the length. Short prompts can then starve the long one. To prevent that, a scheduler would have to
+say whether flex sequences are what it lacks memory for.
+
+**A tenant with one request at a time was never charged (fixed).** Its virtual time was dropped with its last waiting request, before the plan
+arrived. With weights 9:1, the light tenant got 62 and 73% of the tokens. The queue now keeps an idle tenant's virtual time until its own has
+caught up, or until a request starts while none waits.
+
+**Weights apply only within a gateway (open).** Tenants with weights 9:1 at different gateways gave the light one 53 and 57% of the tokens, against 12% at one gateway.
+
+**A rollout fails the waiting requests (open).** When the old version's last workers stopped, 101 and 103 of 120 admitted requests got 502.
+Admission fixes the version, although no token exists yet. The HTTP handler then selects that version's tokenizer, limits and
+`system_fingerprint`, and submits further choices for it, so changing the version in the queue alone would mislabel the answer. A fix must
+either submit the request again from the handler, or make draining workers wait for the gateways' queues.
+`a_waiting_request_can_start_on_another_version` is the expected failure.
+
 ## Measurements
 
 [The manual](../docs/tenants.md#flex-requests) has the runs on 40+60. They precede the last three rows of the table above, and shared prefixes in decode memory.

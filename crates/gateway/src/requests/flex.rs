@@ -135,13 +135,20 @@ impl<C> RequestManager<C> {
         }
     }
 
-    /// A scheduler has planned the flex request, or has found no capacity for it.
-    pub(super) fn record_flex_decision(&mut self, now: Timestamp, slot: usize, is_planned: bool) {
+    /// A scheduler has planned the flex request, or has refused it for `refusal_reason`.
+    pub(super) fn record_flex_decision(
+        &mut self,
+        now: Timestamp,
+        slot: usize,
+        refusal_reason: Option<RefusalReason>,
+    ) {
         let (request, entry) = (&self.requests[slot], self.create_queue_entry(slot));
         if let Some(queue) = self.flex_queues.get_mut(&request.submission.deployment) {
             queue.decided_at = now;
-            if is_planned {
-                queue.record_plan(now, entry, request.get_queue_key());
+            match refusal_reason {
+                None => queue.record_plan(now, entry, request.get_queue_key()),
+                Some(RefusalReason::NoSpareCapacity) => queue.record_refusal(now, entry.tokens),
+                Some(_) => {}
             }
         }
     }

@@ -8,6 +8,8 @@ use kvfleet_protocol::{RequestId, TenantId, Timestamp};
 
 /// The time between two plan requests while the fleet has no spare capacity.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The time for which spare capacity accumulates for a refused request, before shorter ones may bypass it.
+const BYPASS_DELAY: Duration = Duration::from_secs(1);
 /// The time over which the rate of started tokens is averaged.
 const RATE_WINDOW_SECONDS: f64 = 30.0;
 /// The prior rate counts like a measurement of this length.
@@ -54,18 +56,38 @@ struct TenantQueue {
 impl TenantQueue {
     /// Flex blocks stay cached for seconds, so the requests that were waiting with the prefix of a started one
     /// go before others of their priority.
-    fn select_request(&self) -> Option<RequestId> {
+    fn select_request(&self) -> Option<&QueueKey> {
         let first = self.requests.first_key_value()?.0;
         let follower = (self
             .started_prefixes
             .iter()
             .filter_map(|entry| self.find_follower(entry)))
         .find(|key| first.is_new && key.priority == first.priority);
-        Some(follower.unwrap_or(first).id)
+        Some(follower.unwrap_or(first))
     }
 
     fn find_follower(&self, (prefix, started_at): &(u64, Timestamp)) -> Option<&QueueKey> {
         (self.keys_by_prefix.get(prefix)?.first()).filter(|key| key.arrived_at <= *started_at)
+    }
+}
+
+/// Consecutive refusals of the head of the queue.
+#[derive(Clone, Copy)]
+struct BlockedHead {
+    /// Half of its prompt. Requests of similar lengths never bypass each other, so a full fleet keeps their order.
+    max_bypass_tokens: u64,
+    first_refused_at: Timestamp,
+    last_refused_at: Timestamp,
+}
+
+impl BlockedHead {
+    /// Returns false once the request has left the head of the queue.
+    fn is_current(&self, now: Timestamp) -> bool {
+        now - self.last_refused_at < BYPASS_DELAY
+    }
+
+    fn allows_bypass(&self, now: Timestamp) -> bool {
+        self.is_current(now) && now - self.first_refused_at >= BYPASS_DELAY
     }
 }
 
@@ -75,6 +97,11 @@ pub(super) struct FlexQueue {
     tenants: BTreeMap<TenantId, TenantQueue>,
     /// That of the last tenant that had a turn.
     virtual_time: f64,
+    /// Those of the tenants without a waiting request, while they exceed `virtual_time`.
+    idle_virtual_times: BTreeMap<TenantId, f64>,
+    blocked_head: Option<BlockedHead>,
+    /// Until the next poll, only prompts of at most this length get a turn.
+    max_turn_tokens: Option<u64>,
     /// The requests that may ask for a plan now.
     turn_count: u32,
     polled_at: Timestamp,
@@ -135,7 +162,10 @@ impl FlexQueue {
             self.decay_sums(now);
             self.turn_count = 0;
         }
-        let queue = self.tenants.entry(entry.tenant).or_default();
+        let queue = (self.tenants.entry(entry.tenant)).or_insert_with(|| TenantQueue {
+            virtual_time: self.idle_virtual_times.remove(&entry.tenant).unwrap_or(0.0),
+            ..TenantQueue::default()
+        });
         (queue.weight, queue.virtual_time) =
             (entry.weight, queue.virtual_time.max(self.virtual_time));
         queue.requests.insert(key, entry);
@@ -172,6 +202,9 @@ impl FlexQueue {
         }
         self.byte_count -= byte_count;
         if queue.requests.is_empty() {
+            if queue.virtual_time > self.virtual_time {
+                self.idle_virtual_times.insert(tenant, queue.virtual_time);
+            }
             self.tenants.remove(&tenant);
         }
     }
@@ -184,12 +217,49 @@ impl FlexQueue {
             self.turn_count += 2;
             self.started_tokens += f64::from(is_new) * entry.tokens as f64;
         }
-        if let Some(queue) = self.tenants.get_mut(&entry.tenant).filter(|_| is_new) {
-            queue.virtual_time += entry.tokens as f64 / entry.weight;
-            if queue.requests.range(..key).all(|(other, _)| !other.is_new) {
-                (queue.started_prefixes).splice(..0, entry.prefix.map(|prefix| (prefix, now)));
-                queue.started_prefixes.truncate(MAX_STARTED_PREFIXES);
-            }
+        if (self.blocked_head).is_some_and(|head| entry.tokens > head.max_bypass_tokens) {
+            (self.blocked_head, self.max_turn_tokens) = (None, None);
+        }
+        if self.is_empty() {
+            // Capacity that no tenant waits for is not charged.
+            return self.idle_virtual_times.clear();
+        }
+        let tenant_time = match self.tenants.get_mut(&entry.tenant) {
+            Some(queue) => &mut queue.virtual_time,
+            None => (self.idle_virtual_times.entry(entry.tenant)).or_insert(self.virtual_time),
+        };
+        if self
+            .blocked_head
+            .is_some_and(|head| head.allows_bypass(now))
+        {
+            // Neither the blocked tenant nor a new one gains credit for the capacity that the head cannot use.
+            self.virtual_time = self.virtual_time.max(*tenant_time);
+        }
+        *tenant_time += f64::from(is_new) * entry.tokens as f64 / entry.weight;
+        if let Some(queue) = self.tenants.get_mut(&entry.tenant).filter(|_| is_new)
+            && queue.requests.range(..key).all(|(other, _)| !other.is_new)
+        {
+            (queue.started_prefixes).splice(..0, entry.prefix.map(|prefix| (prefix, now)));
+            queue.started_prefixes.truncate(MAX_STARTED_PREFIXES);
+        }
+    }
+
+    /// A scheduler has no spare capacity for a prompt of `tokens`. Once the head has been refused for
+    /// `BYPASS_DELAY`, each refusal gives a turn to a prompt of at most half that length. Every poll still
+    /// starts with the head.
+    pub fn record_refusal(&mut self, now: Timestamp, tokens: u64) {
+        let head = match self.blocked_head.filter(|head| head.is_current(now)) {
+            Some(head) if tokens <= head.max_bypass_tokens => head,
+            previous => BlockedHead {
+                max_bypass_tokens: tokens / 2,
+                first_refused_at: previous.map_or(now, |head| head.first_refused_at),
+                last_refused_at: now,
+            },
+        };
+        self.blocked_head = Some(head);
+        if head.allows_bypass(now) {
+            self.max_turn_tokens = Some((tokens / 2).min(self.max_turn_tokens.unwrap_or(u64::MAX)));
+            self.turn_count = self.turn_count.max(1);
         }
     }
 
@@ -198,12 +268,25 @@ impl FlexQueue {
         if self.poll_timeout()? <= now {
             self.backlog_seconds += self.decay_sums(now);
             self.turn_count = self.turn_count.max(1);
+            self.max_turn_tokens = None;
+            (self.idle_virtual_times).retain(|_, time| *time > self.virtual_time);
         }
         self.turn_count = self.turn_count.checked_sub(1)?;
-        let queue = (self.tenants.values())
-            .min_by(|first, second| first.virtual_time.total_cmp(&second.virtual_time))?;
-        self.virtual_time = queue.virtual_time;
-        queue.select_request()
+        let is_eligible = |queue: &&TenantQueue| {
+            self.max_turn_tokens.is_none_or(|max_tokens| {
+                (queue.select_request()).is_some_and(|key| queue.requests[key].tokens <= max_tokens)
+            })
+        };
+        let Some(queue) = (self.tenants.values().filter(is_eligible))
+            .min_by(|first, second| first.virtual_time.total_cmp(&second.virtual_time))
+        else {
+            self.turn_count = 0;
+            return None;
+        };
+        if self.max_turn_tokens.is_none() {
+            self.virtual_time = self.virtual_time.max(queue.virtual_time);
+        }
+        Some(queue.select_request()?.id)
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {

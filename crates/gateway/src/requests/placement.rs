@@ -225,7 +225,7 @@ impl<C> RequestManager<C> {
                 }
                 self.settle_credit(slot);
                 if is_flex {
-                    self.record_flex_decision(now, slot, true);
+                    self.record_flex_decision(now, slot, None);
                 }
                 if self.charge_rate_limits(now, slot, Some(plan.cached_blocks)) {
                     self.reserve_workers(now, slot, plan);
@@ -238,7 +238,7 @@ impl<C> RequestManager<C> {
                 }
             }
             Err(reason) if is_flex => {
-                self.record_flex_decision(now, slot, false);
+                self.record_flex_decision(now, slot, Some(reason));
                 self.handle_refusal(now, slot, Refusal::Scheduler(reason));
             }
             // The scheduler did not know that the request has been admitted on credit since.

@@ -158,3 +158,106 @@ fn preemptions_use_up_no_attempts() {
     }
     assert_eq!(harness.events, [Observed::Admitted]);
 }
+
+#[test]
+fn a_tenant_that_sends_one_request_at_a_time_is_charged_for_each() {
+    let mut harness = create_harness(1_000_000);
+    (0..40).for_each(|id| submit_flex(&mut harness, id, "heavy", 0, id));
+    let mut light_id = 100;
+    submit_flex(&mut harness, light_id, "light", 0, light_id);
+    for _ in 0..40 {
+        if start_requests(&mut harness, 1) == [light_id] {
+            light_id += 1;
+            submit_flex(&mut harness, light_id, "light", 0, light_id);
+        }
+    }
+    assert_eq!(light_id - 100, 10);
+}
+
+fn submit_flex_with_length(harness: &mut Harness, id: u64, tenant: &str, token_count: usize) {
+    let tokens = vec![id as u32; token_count];
+    let submission = Submission {
+        service_tier: ServiceTier::Flex,
+        scope: CacheScope::new(tenant, None),
+        prompt: build_prompt(Namespace::default(), &tokens, 512).into(),
+        ..harness.create_submission(RequestId(id))
+    };
+    harness.manager.submit(harness.now, submission, ());
+    harness.collect_outputs();
+}
+
+/// Plans the requests whose ids are at least `min_id` for `milliseconds`, and defers the others.
+/// Returns the ids of the planned ones.
+fn start_requests_from(harness: &mut Harness, min_id: u64, milliseconds: u32) -> Vec<u64> {
+    let mut ids = Vec::new();
+    for _ in 0..milliseconds {
+        harness.advance_milliseconds(1);
+        while let attempts @ [_, ..] = &list_plan_requests(harness)[..] {
+            harness.commands.clear();
+            for &attempt in attempts {
+                if attempt.request.0 < min_id {
+                    harness.receive_refusal(0, attempt, RefusalReason::NoSpareCapacity);
+                } else if !ids.contains(&attempt.request.0) {
+                    harness.accept_attempt(attempt, 0);
+                    ids.push(attempt.request.0);
+                }
+            }
+        }
+    }
+    ids
+}
+
+#[test]
+fn prompts_that_do_not_fit_delay_shorter_ones_of_another_tenant_for_only_a_second() {
+    for tenants in [["a", "b", "c"], ["b", "c", "a"], ["c", "a", "b"]] {
+        let mut harness = create_harness(1_000_000);
+        for (id, tenant, token_count) in [(0, 0, 8000), (1, 1, 3000), (2, 2, 1000), (3, 2, 1000)] {
+            submit_flex_with_length(&mut harness, id, tenants[tenant], token_count);
+            defer_requests(&mut harness);
+        }
+        let mut ids = start_requests_from(&mut harness, 2, 900);
+        assert!(!ids.contains(&3), "{tenants:?}: {ids:?}");
+        ids.extend(start_requests_from(&mut harness, 2, 150));
+        assert_eq!(ids, [2, 3], "{tenants:?}");
+        // The long prompts still start as soon as they fit.
+        let mut ids = start_requests_from(&mut harness, 0, 10);
+        ids.sort();
+        assert_eq!(ids, [0, 1], "{tenants:?}");
+    }
+}
+
+/// An expected failure: "Bugs" in `journal/flex-tier.md`.
+#[test]
+#[should_panic(expected = "offers only the version that has left")]
+fn a_waiting_request_can_start_on_another_version() {
+    let mut harness = create_harness(1_000_000);
+    let mut submission = harness.create_submission(RequestId(0));
+    submission.service_tier = ServiceTier::Flex;
+    let deployment = kvfleet_protocol::Deployment {
+        version: Some("v2".into()),
+        ..Default::default()
+    };
+    let new_version = deployment.get_id();
+    submission.other_versions.push(PromptVersion {
+        deployment: new_version,
+        block_tokens: submission.block_tokens,
+        prompt: submission.prompt.clone(),
+    });
+    harness.manager.submit(harness.now, submission, ());
+    harness.collect_outputs();
+    defer_requests(&mut harness);
+    let state = kvfleet_protocol::DeploymentState {
+        decode_memories: Vec::new(),
+        deployment,
+        is_ready: true,
+        share: 1.0,
+        max_context_tokens: 0,
+    };
+    harness.receive(get_scheduler(0), Message::Deployments([state].into()));
+    harness.advance_milliseconds(10);
+    let request = harness.get_last_plan_request().1;
+    assert!(
+        (request.iter_versions()).any(|version| version.deployment == new_version),
+        "the plan request offers only the version that has left"
+    );
+}
