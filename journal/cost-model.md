@@ -18,7 +18,7 @@ prefill-placement.md and split-prefill.md describe it.
 
 ## Design
 
-docs/scheduling.md has the rules. These are the reasons.
+docs/internals/scheduling.md has the rules. These are the reasons.
 
 - **A calendar holds one feasible order, not the real one.** Workers serve the earliest due time first,
   which meets every due time if any order does. So a link needs only a list of busy intervals, each

@@ -1,7 +1,7 @@
 # Design review of the store and the worker
 
 A model that did not write the code read every source file of `crates/store` and `crates/worker`, with
-`docs/workers.md` and `docs/pool.md`. It found no wrong answer, no leak and no panic on bad input.
+`docs/internals/workers.md` and `docs/internals/pool.md`. It found no wrong answer, no leak and no panic on bad input.
 
 ## Changes
 
@@ -14,7 +14,7 @@ A model that did not write the code read every source file of `crates/store` and
   reading; it has no test of its own.
 - The binary search for the common prefix of two chains was in both crates, and is now in the store only.
 - `cancel_put` had an unused parameter. Metaphors and one-word function names were replaced.
-- `docs/workers.md` gave 1 MB for the 4 MiB limit of a small fetch, and its commands started workers
+- `docs/internals/workers.md` gave 1 MB for the 4 MiB limit of a small fetch, and its commands started workers
   without an SSD tier.
 - A serve from SSD reserved DRAM for five read jobs, but its window held up to 16 slices. A slice from
   SSD now enters the window only as one of the first two.

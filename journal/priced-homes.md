@@ -13,7 +13,7 @@ full-size caches. Tuning used 16+24 workers, seed 1, and 7 to 10 minutes of warm
 
 ## Design
 
-docs/pool.md has the rules. These are the reasons.
+docs/internals/pool.md has the rules. These are the reasons.
 
 - **Two numbers describe every placement:** the blocks that the prefill worker keeps, and those that the
   decode worker keeps. If they sum to less than the document the rest is striped, and if to more the
@@ -67,7 +67,7 @@ moved stream was lost. Follow-ups compute their lost stripes, which raises the d
 whole 50 s. The mean queue grew steadily, and reached 1.4 s after 36 s. By then 40% of the tokens had to be split, and refusals began. The
 result therefore depends on how far a seed's demand exceeds 100%, and on how long the workers stay down.
 
-The table of docs/pool.md is from 1ab23a5, with `simulate --prefill 40 --seed 8201 --report-delay 300ms --jitter 10%` and the
+The table of docs/internals/pool.md is from 1ab23a5, with `simulate --prefill 40 --seed 8201 --report-delay 300ms --jitter 10%` and the
 link rate. Its two rows of seed 8101 are from the earlier build above. After 45 minutes that crash left 99.69% good: 53 refusals and 2 gaps. To save warm-ups, a run covered two rows:
 
 - `--load 1.05 --load-steps 2880s:1 --warm-up 2900s --duration 180s`. The first load counts from 2,700 to 2,880 s.

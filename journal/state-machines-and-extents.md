@@ -28,7 +28,7 @@ prompt's tail has no block, so its completion reaches the decode worker through 
 
 A gateway must be able to replan any open request. Keeping 34,000 prompts of 240 KB would take 8 GB,
 and the workers would hash them again. The simulated model reads only each block's seed and the
-tail, about 4 KB a request. A real engine needs the tokens too; `docs/model.md` says so.
+tail, about 4 KB a request. A real engine needs the tokens too; `docs/internals/model.md` says so.
 
 ## Schedulers learn progress only from workers
 

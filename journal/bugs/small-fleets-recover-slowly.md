@@ -25,7 +25,7 @@ most two prefill workers.
 
 The first change came from the trace: the restarted scheduler's demand rates are zero for 12 s, so it sheds nothing. Shedding sooner completes fewer
 requests. The third change passes the seed by one request, but does not help similar seeds, and takes away the share that
-[admission](../../docs/scheduling.md#admission) promises to each length. It was dropped.
+[admission](../../docs/internals/scheduling.md#admission) promises to each length. It was dropped.
 
 **Test.** `a_small_fixed_fleet_recovers_from_faults_in_overload` is expected to fail, with exactly these counts.
 
