@@ -83,9 +83,9 @@ pub struct DecodeChoice {
     /// It would slow the batch so much that an admitted sequence is predicted to miss its deadline.
     delays_others: bool,
     /// The same for a sequence's required tokens, and nothing entitles it to that.
-    pub must_yield: bool,
-    /// It yields only to other tenants, although its own is within its share of the worker.
-    pub yields_share: bool,
+    pub is_inadmissible: bool,
+    /// It is inadmissible only because of other tenants, although its own is within its share of the worker.
+    pub is_share_denied: bool,
     cost: f64,
 }
 
@@ -359,9 +359,9 @@ impl DecodePlacer {
                 && !is_over_memory_share(context, worker, &delayed_tenants);
         let near_time = context.now + NEAR_DEADLINE_TARGETS * context.first_token_target;
         let has_room = is_within_share && has_failover_room(context, worker, sharing);
-        let must_yield = !has_room && !request.is_resumed()
+        let is_inadmissible = !has_room && !request.is_resumed()
             || delayed.iter().any(|other| {
-                // An interrupted answer yields only if it has the time to wait.
+                // An interrupted answer is deferred only if its deadline allows the wait.
                 other.deadline_time <= near_time
                     && (!request.is_resumed()
                         || other.deadline_time
@@ -384,7 +384,7 @@ impl DecodePlacer {
             step_seconds =
                 step_seconds.max(decode.predict_mean_step_seconds(&started, work.required_tokens));
         }
-        let is_infeasible = must_yield || misses_deadline(step_seconds);
+        let is_infeasible = is_inadmissible || misses_deadline(step_seconds);
         let decode_seconds = sequence.deadline_time - start_time;
         let overrun_share =
             (step_seconds * work.tail_tokens / decode_seconds.max(step_seconds) - 1.0).max(0.0);
@@ -399,8 +399,8 @@ impl DecodePlacer {
             first_step_seconds,
             dominant_tenant,
             delays_others,
-            must_yield,
-            yields_share: must_yield && is_within_share,
+            is_inadmissible,
+            is_share_denied: is_inadmissible && is_within_share,
             is_too_slow: overrun_share > 0.0,
             cost: prices.price_first_token(safe_start_time + first_step_seconds)
                 + self.price_memory(context, work, worker, sharing)
@@ -474,7 +474,7 @@ pub fn is_underused(context: &PlanContext, worker: WorkerIndex) -> bool {
 }
 
 /// Returns whether the request's tenant would hold over its max-min share of the memory of `worker`.
-/// Otherwise it does not yield to the tight deadlines of `delayed_tenants`. Those could reserve the whole
+/// Otherwise it is not refused for the tight deadlines of `delayed_tenants`. Those could reserve the whole
 /// worker, so together they count as one tenant with unlimited demand.
 fn is_over_memory_share(
     context: &PlanContext,

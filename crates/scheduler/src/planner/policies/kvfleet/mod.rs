@@ -52,7 +52,7 @@ pub struct KvfleetPolicy {
     router: Router,
     decode_placer: DecodePlacer,
     /// The last tenant that other tenants' deadlines kept from its share, and until when that counts.
-    yielding_tenant: Option<(TenantId, f64)>,
+    underserved_tenant: Option<(TenantId, f64)>,
 }
 
 /// What one decision has found before it places the request.
@@ -264,7 +264,7 @@ impl KvfleetPolicy {
             history: PlanHistory::default(),
             router: Router::default(),
             decode_placer: DecodePlacer::default(),
-            yielding_tenant: None,
+            underserved_tenant: None,
         }
     }
 
@@ -530,13 +530,13 @@ impl KvfleetPolicy {
                 None => RefusalReason::DecodeOverload,
             });
         }
-        if decode.must_yield {
+        if decode.is_inadmissible {
             return Err(RefusalReason::DecodeOverload);
         } else if context.is_stalled() {
             return Ok(());
         }
         let first_token_seconds = decode.start_time + decode.first_step_seconds - now;
-        // In overload, a request that is likely to outlast its deadline yields to one that is not.
+        // In overload, a request that is likely to miss its deadline is refused in favor of one that is not.
         let is_too_slow = first_token_seconds
             > options
                 .work
@@ -559,7 +559,7 @@ impl KvfleetPolicy {
         let misses_deadline =
             |step_seconds| work_seconds > options.work.get_first_token_limit(context, step_seconds);
         // Admitted deadlines hold against other tenants, so shares are restored by admitting no more.
-        let withholds_share = (self.yielding_tenant)
+        let withholds_share = (self.underserved_tenant)
             .is_some_and(|(tenant, end_time)| tenant != request.tenant && now < end_time)
             && misses_deadline(load.predict_step_seconds(load.get_capacity_tokens() / 2.0));
         // The answer may be shorter than most, and on an idle worker it displaces nothing.
@@ -641,8 +641,8 @@ impl KvfleetPolicy {
         let first_token_time = decode.start_time + decode.first_step_seconds;
         let predicted_seconds = first_token_time - context.now;
         explanation.predicted_first_token_seconds = predicted_seconds as f32;
-        if decode.yields_share {
-            self.yielding_tenant = Some((
+        if decode.is_share_denied {
+            self.underserved_tenant = Some((
                 context.request.tenant,
                 context.now + context.first_token_target,
             ));
