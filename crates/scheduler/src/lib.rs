@@ -1,6 +1,8 @@
 //! Block index, bookings, forecast and policies.
 
+mod average;
 mod chain;
+mod chain_history;
 pub mod deletion;
 mod driver;
 mod health;

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kvfleet_config::PolicyName;
 use kvfleet_protocol::{Location, LocationName, OutcomeTotals, Role, TrafficSummary};
@@ -10,7 +11,9 @@ use strum::IntoStaticStr;
 
 use crate::deletion::DeletionStatus;
 use crate::index::IndexSize;
-pub use crate::planner::PredictionErrors;
+
+/// The period that a figure of current usage covers.
+pub(crate) const USAGE_WINDOW: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SchedulerStatus {
@@ -271,6 +274,21 @@ pub struct Overview {
     #[serde(default)]
     pub prediction_errors: PredictionErrors,
     pub totals: Totals,
+}
+
+/// A histogram of the first tokens' times less their predictions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PredictionErrors {
+    /// The errors up to each of `UPPER_BOUNDS` and above the one before, then those above all.
+    pub counts: [u64; PredictionErrors::UPPER_BOUNDS.len() + 1],
+    pub sum_seconds: f64,
+}
+
+impl PredictionErrors {
+    /// In seconds. A negative error is an early token.
+    pub const UPPER_BOUNDS: [f64; 12] = [
+        -5.0, -1.0, -0.2, -0.05, -0.01, 0.01, 0.05, 0.1, 0.2, 0.5, 1.0, 5.0,
+    ];
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

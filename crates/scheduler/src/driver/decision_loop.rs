@@ -7,6 +7,7 @@ use kvfleet_transport::{Endpoint, PendingPoolQuery};
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
+use super::inspector::Inspection;
 use super::log_writer::{LogWriter, close_log};
 use super::metrics::DecisionMetrics;
 use super::planner_thread::PlannerThread;
@@ -34,9 +35,6 @@ const MAX_REPORT_WAIT: Duration = Duration::from_millis(100);
 const OVERVIEW_INTERVAL: Duration = Duration::from_millis(100);
 /// A stop waits this long for a majority's answers.
 const FINAL_ROUND_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// An admin request, which runs between decisions.
-pub(super) type Inspection = Box<dyn FnOnce(&mut Scheduler, Timestamp) + Send>;
 
 pub(super) struct DecisionLoop {
     pub clock: Clock,

@@ -4,10 +4,12 @@ use axum::http::StatusCode;
 use kvfleet_protocol::Timestamp;
 use tokio::sync::{mpsc, oneshot};
 
-use super::decision_loop::Inspection;
 use crate::Scheduler;
 
 pub(super) type ErrorResponse = (StatusCode, String);
+
+/// An admin request, which runs between decisions.
+pub(super) type Inspection = Box<dyn FnOnce(&mut Scheduler, Timestamp) + Send>;
 
 #[derive(Clone)]
 pub(super) struct Inspector {

@@ -6,8 +6,7 @@ use std::time::Duration;
 use kvfleet_protocol::Clock;
 use kvfleet_store::LogWrite;
 
-use super::decision_loop::Inspection;
-use super::inspector::Inspector;
+use super::inspector::{Inspection, Inspector};
 use crate::Scheduler;
 use crate::deletion::{LogDirectory, SchedulerMetadata};
 

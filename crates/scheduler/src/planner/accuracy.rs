@@ -1,6 +1,6 @@
 //! Compares predicted first tokens with reported ones, and derives the margin that plans leave.
 
-use serde::{Deserialize, Serialize};
+use crate::status::PredictionErrors;
 
 /// The least margin, and the step by which a missed budget widens it, as a share of the first-token
 /// target.
@@ -16,21 +16,6 @@ pub struct Prediction {
     pub first_token_time: f64,
     /// A later first token misses the request's budget.
     pub latest_time: f64,
-}
-
-/// A histogram of the first tokens' times less their predictions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct PredictionErrors {
-    /// The errors up to each of `UPPER_BOUNDS` and above the one before, then those above all.
-    pub counts: [u64; PredictionErrors::UPPER_BOUNDS.len() + 1],
-    pub sum_seconds: f64,
-}
-
-impl PredictionErrors {
-    /// In seconds. A negative error is an early token.
-    pub const UPPER_BOUNDS: [f64; 12] = [
-        -5.0, -1.0, -0.2, -0.05, -0.01, 0.01, 0.05, 0.1, 0.2, 0.5, 1.0, 5.0,
-    ];
 }
 
 #[derive(Debug)]

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use kvfleet_protocol::{BlockKey, Timestamp};
 
+use crate::average::RecentSamples;
 use crate::index::ChainLookup;
-use crate::planner::RecentSamples;
 use crate::table::ShardedTable;
 
 /// Time constants of the two averages, in seconds. Their difference is the trend.

@@ -7,31 +7,13 @@ use smallvec::SmallVec;
 
 use super::layout::Layout;
 use super::placement::Placement;
+use super::stripe::{Stripe, StripeState};
 use crate::WorkerIndex;
 use crate::index::ChainLookup;
 use crate::table::ShardedTable;
 
 /// After a request's first token, the time for its homes to fetch and report their stripes.
 pub(super) const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum StripeState {
-    /// The index lists the home copy, in this tier.
-    Stored(Tier),
-    /// An earlier request ordered it, and no report shows it yet.
-    Ordered,
-    New,
-    /// A second home for the last blocks of the new stripe before it.
-    Duplicate,
-}
-
-/// Consecutive blocks with one home.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Stripe {
-    pub blocks: BlockRange,
-    pub worker: WorkerIndex,
-    pub state: StripeState,
-}
 
 pub(super) type Stripes = SmallVec<[Stripe; 8]>;
 

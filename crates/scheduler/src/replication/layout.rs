@@ -7,8 +7,9 @@
 use kvfleet_config::{HomePlacement, PoolConfig};
 use kvfleet_protocol::Tier;
 
-use super::homes::{Stripe, StripeState};
-use crate::planner::RecentSamples;
+use super::storage::StorageLoss;
+use super::stripe::{Stripe, StripeState};
+use crate::average::RecentSamples;
 use crate::prices::{PriceForecast, price_latency};
 
 /// Each participant keeps a multiple of this fraction of the new blocks.
@@ -53,15 +54,6 @@ impl Layout {
             HomePlacement::Divided => is_divided,
         }
     }
-}
-
-/// What storing one more block on a worker makes the pool lose.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct StorageLoss {
-    /// The later hits on the blocks that it displaces.
-    pub displaced_hits: f64,
-    /// The probability that a block leaves DRAM before the SSD has had time to write it.
-    pub overflow_probability: f64,
 }
 
 /// The expected later reads of a new block.

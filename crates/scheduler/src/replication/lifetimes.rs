@@ -11,7 +11,8 @@ use kvfleet_protocol::{
     Timestamp, WorkerLoad, WorkerProfile,
 };
 
-use super::homes::{REPORT_TIMEOUT, Stripe, StripeState};
+use super::homes::REPORT_TIMEOUT;
+use super::stripe::{Stripe, StripeState};
 use crate::WorkerIndex;
 use crate::table::{ShardedTable, hash_identifier};
 use crate::workers::WorkerMap;

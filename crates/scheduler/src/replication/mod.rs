@@ -6,13 +6,13 @@
 
 mod copies;
 mod demand;
-mod history;
 mod homes;
 mod layout;
 mod lifetimes;
 mod placement;
 mod repair;
 mod storage;
+mod stripe;
 #[cfg(test)]
 mod tests;
 
@@ -34,12 +34,14 @@ use crate::topology::{AreaIndex, LocationIndex};
 use crate::workers::{WorkerState, WorkerTable};
 use copies::Replicator;
 use demand::DemandTracker;
-pub(crate) use history::HistoryTable;
-use homes::{HomeDirectory, Stripe, StripeState, Stripes};
+use homes::{HomeDirectory, Stripes};
 use layout::LayoutSelector;
 use lifetimes::LifetimeQuotas;
 use placement::Placement;
 use repair::RepairScan;
+
+use crate::chain_history::HistoryTable;
+use stripe::{Stripe, StripeState};
 
 /// Participants keep their copies until the homes have theirs and the index lists them.
 const SURPLUS_KEEP_FOR: Duration = Duration::from_secs(2);

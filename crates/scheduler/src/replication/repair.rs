@@ -10,7 +10,8 @@ use kvfleet_protocol::{BlockOwner, Chain, FetchStep, Retention, Timestamp};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
-use super::homes::{ChainRange, Stripe, StripeState};
+use super::homes::ChainRange;
+use super::stripe::{Stripe, StripeState};
 use super::{CopyContext, Pool};
 use crate::WorkerIndex;
 use crate::index::BlockIndex;

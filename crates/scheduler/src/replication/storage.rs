@@ -2,9 +2,8 @@
 
 use kvfleet_protocol::{MARGINAL_AGE_SHARE, WorkerProfile, WorkerReport};
 
-use super::layout::StorageLoss;
 use crate::WorkerIndex;
-use crate::planner::{DecayingRate, RecentSamples};
+use crate::average::{DecayingRate, RecentSamples};
 use crate::workers::WorkerMap;
 
 /// One worker's rates are averages over this time, in which its DRAM absorbs a burst of writes.
@@ -29,6 +28,15 @@ struct WorkerStorage {
     unwritten_bytes: DecayingRate,
     /// The last report's `marginal_hit_bytes` and `unwritten_evicted_bytes`.
     counters: Option<[u64; 2]>,
+}
+
+/// What storing one more block on a worker makes the pool lose.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct StorageLoss {
+    /// The later hits on the blocks that it displaces.
+    pub displaced_hits: f64,
+    /// The probability that a block leaves DRAM before the SSD has had time to write it.
+    pub overflow_probability: f64,
 }
 
 pub(super) struct StorageLoad {

@@ -7,7 +7,8 @@ use kvfleet_protocol::{
 };
 
 use super::report_stream::ReportStream;
-use crate::telemetry::{USAGE_WINDOW, UsageMeter, can_be_successor};
+use crate::status::USAGE_WINDOW;
+use crate::telemetry::{UsageMeter, can_be_successor};
 
 /// An SSD below this percentage of its nominal read rate is shown as degraded.
 const MAX_SLOW_SSD_PERCENT: f64 = 50.0;

@@ -19,5 +19,5 @@ pub(crate) use gateways::GatewayMonitor;
 pub(crate) use lookups::{LookupReply, LookupTarget, Lookups};
 pub(crate) use prefixes::PrefixSampler;
 pub(crate) use traffic::TrafficHistory;
-pub(crate) use usage::{USAGE_WINDOW, UsageMeter};
+pub(crate) use usage::UsageMeter;
 pub(crate) use verdict::compute_verdict;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kvfleet_protocol::{OutcomeTotals, RATE_LIMIT_CODE, RefusalReason, Timestamp, TrafficSummary};
 
-use crate::status::TrafficSample;
+use crate::status::{TrafficSample, USAGE_WINDOW};
 
 const SAMPLE_COUNT: usize = 300;
 /// A sample covers this many intervals. Gateways send summaries on their own clocks, so one
@@ -84,7 +84,7 @@ impl TrafficHistory {
 
     pub fn handle_tick(&mut self, now: Timestamp) {
         self.current.duration = now - self.current_started_at;
-        if self.current.duration < super::USAGE_WINDOW {
+        if self.current.duration < USAGE_WINDOW {
             return;
         }
         self.current_started_at = now;
@@ -127,7 +127,7 @@ impl TrafficHistory {
 
 impl TrafficInterval {
     fn get_rate(&self, count: u64) -> f32 {
-        count as f32 / self.duration.max(super::USAGE_WINDOW).as_secs_f32()
+        count as f32 / self.duration.max(USAGE_WINDOW).as_secs_f32()
     }
 
     fn to_sample(&self) -> TrafficSample {

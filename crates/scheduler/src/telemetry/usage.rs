@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use kvfleet_protocol::{Role, WorkerCounters, WorkerProfile, WorkerReport};
 
-use crate::status::WorkerUsage;
-
-pub(crate) const USAGE_WINDOW: Duration = Duration::from_secs(1);
+use crate::status::{USAGE_WINDOW, WorkerUsage};
 
 pub(crate) struct UsageMeter {
     pub role: Role,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kvfleet_protocol::{BlockKey, PlanRequest, Timestamp};
 use parking_lot::Mutex;
 
-use crate::replication::HistoryTable;
+use crate::chain_history::HistoryTable;
 
 /// An estimate's keys depend on the text up to about this many tokens after their blocks.
 const UNSTABLE_TAIL_TOKENS: usize = 2048;

@@ -7,11 +7,12 @@ use std::ops::{Index, IndexMut};
 
 use kvfleet_protocol::{Distance, PathDelivery};
 
-use super::load::{Calendar, DecayingRate};
-use crate::status::LinkUsage;
-use crate::telemetry::USAGE_WINDOW;
+use super::load::Calendar;
+use crate::status::{LinkUsage, USAGE_WINDOW};
 use crate::topology::{AreaIndex, LocationIndex};
 use rate::{RateEstimator, Traffic};
+
+use crate::average::DecayingRate;
 
 /// Until it is measured, an uplink is taken to be oversubscribed by this factor, and a zone's link by its square.
 const PRIOR_OVERSUBSCRIPTION: f64 = 8.0;

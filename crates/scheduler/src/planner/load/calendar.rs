@@ -6,7 +6,7 @@
 use kvfleet_protocol::AttemptId;
 use smallvec::SmallVec;
 
-use super::average::DecayingRate;
+use crate::average::DecayingRate;
 use crate::prefetch::prefetch_vector;
 
 /// A calendar with more intervals merges its two closest ones.

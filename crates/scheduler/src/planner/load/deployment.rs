@@ -6,10 +6,11 @@ use kvfleet_protocol::{Deployment, Role};
 
 use super::ranking::Ranking;
 use super::{
-    DecayingRate, Fleet, FleetTotals, OutputLengths, PREFILL_KEY_SECONDS, Targets, WorkerView,
+    Fleet, FleetTotals, OutputLengths, PREFILL_KEY_SECONDS, Targets, WorkerView,
     convert_to_decode_key, convert_to_prefill_key,
 };
 use crate::WorkerIndex;
+use crate::average::DecayingRate;
 use crate::topology::AreaIndex;
 
 pub struct DeploymentLoad {

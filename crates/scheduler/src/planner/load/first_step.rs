@@ -2,8 +2,8 @@
 
 use kvfleet_protocol::WorkerProfile;
 
-use super::average::RecentMedian;
 use super::speed::PrefillSpeed;
+use crate::average::RecentMedian;
 
 /// Two sequences delay each other's first tokens if they start within this many steps.
 const OVERLAP_STEPS: f64 = 4.0;

@@ -2,7 +2,6 @@
 //!
 //! Times are seconds on the scheduler's clock.
 
-mod average;
 mod calendar;
 mod decode;
 mod deployment;
@@ -22,7 +21,6 @@ use kvfleet_protocol::{AttemptId, NodeId, PlanRequest, Role, Tier, WorkerProfile
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-pub use average::{DecayingRate, RecentSamples};
 pub use calendar::{Calendar, Transfer};
 pub use decode::{AnswerLength, BookedSequence, DecodeLoad, SAFE_DEVIATIONS, Sharing};
 pub use deployment::{DeploymentLoad, FleetView};

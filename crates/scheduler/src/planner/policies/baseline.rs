@@ -12,8 +12,8 @@ use rand::Rng;
 use smallvec::{SmallVec, smallvec};
 
 use crate::WorkerIndex;
+use crate::average::DecayingRate;
 use crate::planner::context::{PlanContext, Source};
-use crate::planner::load::DecayingRate;
 use crate::planner::{Explanation, PlannerRng, Policy, convert_to_duration};
 
 /// The first entries of the ranking that are compared, because their speeds may differ.

@@ -15,8 +15,9 @@ use super::counted_costs::CountedCosts;
 use super::demand::{Class, DemandTable, PerResource, Resource};
 use super::retry_forecast::RetryForecast;
 use super::stalled::StalledBudget;
+use crate::average::{DecayingRate, RecentSamples};
 use crate::planner::context::PlanContext;
-use crate::planner::load::{DecayingRate, FleetView, RecentSamples};
+use crate::planner::load::FleetView;
 use crate::planner::{DemandTotals, Explanation, PlannerRng, ShedCause};
 pub use shared_links::{Bottleneck, LinkAdmission};
 

@@ -6,10 +6,11 @@ use kvfleet_protocol::{BlockRange, Role};
 
 use super::paths::price_path;
 use crate::WorkerIndex;
+use crate::average::RecentSamples;
 use crate::health::SLOW_FACTOR;
 use crate::planner::context::PlanContext;
 use crate::planner::links::LinkIndex;
-use crate::planner::load::{Calendar, RecentSamples, WorkerView};
+use crate::planner::load::{Calendar, WorkerView};
 use crate::prices::{BlockPrice, DevicePrices, PriceForecast, price_latency};
 
 /// The price of a second of an idle link, SSD or decode worker.

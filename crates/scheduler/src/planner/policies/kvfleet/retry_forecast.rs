@@ -6,8 +6,8 @@ use kvfleet_protocol::MAX_RETRY_AFTER;
 use rand::{Rng, SeedableRng};
 
 use super::demand::PerResource;
+use crate::average::DecayingRate;
 use crate::planner::PlannerRng;
-use crate::planner::load::DecayingRate;
 
 /// One for each second. The gateway's jitter takes the last second of the longest delay.
 const SLOT_COUNT: usize = MAX_RETRY_AFTER.as_secs() as usize - 1;

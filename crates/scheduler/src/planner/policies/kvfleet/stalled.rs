@@ -5,8 +5,8 @@ use kvfleet_protocol::{RequestId, Role};
 use rustc_hash::FxHashMap;
 
 use crate::WorkerIndex;
+use crate::average::DecayingRate;
 use crate::planner::context::PlanContext;
-use crate::planner::load::DecayingRate;
 
 /// While new requests wait for prefill, stalled ones get at most this share of it.
 const BURST_SHARE: f64 = 0.55;
