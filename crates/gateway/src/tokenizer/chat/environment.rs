@@ -2,11 +2,11 @@
 
 use minijinja::syntax::SyntaxConfig;
 use minijinja::value::ValueKind;
-use minijinja::{Environment, Error, ErrorKind, Value, tests};
+use minijinja::{Environment, Error, Value, tests};
 use regex::Regex;
 
 use super::python_json::format_json;
-use super::values::is_large_integer;
+use super::values::{create_error, is_large_integer};
 
 pub(super) fn build_environment() -> Result<Environment<'static>, Error> {
     let mut environment = Environment::new();
@@ -36,10 +36,6 @@ pub(super) fn build_environment() -> Result<Environment<'static>, Error> {
         jiff::fmt::strtime::format(format, &jiff::Zoned::now()).map_err(create_error)
     });
     Ok(environment)
-}
-
-pub(super) fn create_error(message: impl ToString) -> Error {
-    Error::new(ErrorKind::InvalidOperation, message.to_string())
 }
 
 /// Jinja reads CRLF as LF. A `generation` block marks text for training; in rendering it is only a

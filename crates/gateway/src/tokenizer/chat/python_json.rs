@@ -5,9 +5,8 @@ use std::fmt::Write;
 use minijinja::value::{Kwargs, ValueKind};
 use minijinja::{Error, Value};
 
-use super::environment::create_error;
 use super::python_repr::format_value;
-use super::values::is_large_integer;
+use super::values::{create_error, is_large_integer};
 use crate::tokenizer::control_tokens::is_marker;
 
 struct JsonWriter {

@@ -10,6 +10,7 @@ use minijinja::{AutoEscape, Environment, Error, State, Value};
 
 use super::python_repr::format_value;
 use super::token_boundaries::TokenBoundaries;
+use super::values::is_dictionary;
 
 /// As an attribute of a dictionary, each of these hides the key of the same name.
 const DICTIONARY_METHODS: [&str; 6] = ["copy", "fromkeys", "get", "items", "keys", "values"];
@@ -143,12 +144,6 @@ pub(super) fn add_filters(environment: &mut Environment, boundaries: &Arc<TokenB
 
 fn list_methods() -> impl Iterator<Item = &'static str> {
     DICTIONARY_METHODS.into_iter().chain(MUTATING_METHODS)
-}
-
-/// A namespace and a loop are maps too, but have no such methods.
-pub(super) fn is_dictionary(value: &Value) -> bool {
-    let get_type_name = |value: &Value| Some(value.as_object()?.type_name());
-    get_type_name(value) == get_type_name(&Value::from_pairs([("", ()); 0]))
 }
 
 /// A string that is joined to a `safe` one is escaped, even without automatic escaping.

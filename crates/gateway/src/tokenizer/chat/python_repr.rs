@@ -7,7 +7,7 @@ use minijinja::Value;
 use minijinja::value::ValueKind;
 use regex::{Captures, Regex};
 
-use super::python_operators::is_dictionary;
+use super::values::is_dictionary;
 use crate::tokenizer::control_tokens::is_marker;
 
 /// Returns `str(value)`.

@@ -1,10 +1,10 @@
-//! Converts JSON into the template values that Python's `json` gives.
+//! The template values that Python's `json` gives, and the errors of operations on them.
 
 use std::fmt;
 use std::sync::Arc;
 
-use minijinja::Value;
 use minijinja::value::{Object, ObjectRepr};
+use minijinja::{Error, ErrorKind, Value};
 use serde_json::Value as Json;
 
 use crate::json::get_number_literal;
@@ -25,6 +25,16 @@ impl Object for LargeInteger {
 
 pub(super) fn is_large_integer(value: &Value) -> bool {
     value.downcast_object_ref::<LargeInteger>().is_some()
+}
+
+pub(super) fn create_error(message: impl ToString) -> Error {
+    Error::new(ErrorKind::InvalidOperation, message.to_string())
+}
+
+/// A namespace and a loop are maps too, but have no such methods.
+pub(super) fn is_dictionary(value: &Value) -> bool {
+    let get_type_name = |value: &Value| Some(value.as_object()?.type_name());
+    get_type_name(value) == get_type_name(&Value::from_pairs([("", ()); 0]))
 }
 
 pub(super) fn convert_json(json: Json) -> Value {
