@@ -62,7 +62,8 @@ impl AnswerLengths {
         let (mut length, mut survival) = (f64::from(start), 1.0);
         for (bucket, token_count) in split_lengths(start, end) {
             let hazard = self.end_counts[bucket] / self.token_counts[bucket];
-            if hazard > 0.0 {
+            // The hazard is infinite if an attached answer has ended in a bucket without counted tokens.
+            if hazard > 0.0 && token_count > 0.0 {
                 let ended_share = -(-hazard * token_count).exp_m1();
                 length += survival * ended_share / hazard;
                 survival *= 1.0 - ended_share;
@@ -92,5 +93,13 @@ mod tests {
             (150..260).contains(&new) && (570..630).contains(&long),
             "{new} {long}"
         );
+    }
+
+    #[test]
+    fn an_end_without_counted_tokens_predicts_no_less_than_the_present_length() {
+        let mut lengths = AnswerLengths::default();
+        lengths.record_answer(Some(70));
+        assert_eq!(lengths.predict_length(10, 64), 64);
+        assert_eq!(lengths.predict_length(70, 70), 70);
     }
 }
