@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kvfleet_protocol::{CacheScope, ClusterId, DeletionLog, LogSegment};
 
-use crate::disk::{LogIdentity, SavedLog};
+use crate::log::{LogIdentity, SavedLog};
 use crate::table::ExtentId;
 
 /// `None` is for the blocks of SSD format 1, whose owner is unknown.

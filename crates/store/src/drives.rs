@@ -3,8 +3,8 @@
 use kvfleet_protocol::{DirectoryStart, LogBounds, Timestamp};
 
 use crate::StoreOptions;
-use crate::disk::RecoveredDisk;
-use crate::wear::WearBudget;
+use crate::log::{LogIdentity, SavedLog};
+use crate::wear::{WearBudget, WearHistory};
 
 /// The position of a drive among a worker's data directories. It is never saved.
 pub type DriveIndex = usize;
@@ -42,20 +42,24 @@ pub(crate) struct Drives {
 }
 
 impl Drives {
-    pub fn new(options: &StoreOptions, disks: &[RecoveredDisk]) -> Self {
-        let create_drive = |disk: &RecoveredDisk| Drive {
+    /// `disks` has what each drive has saved.
+    pub fn new<'a>(
+        options: &StoreOptions,
+        disks: impl Iterator<Item = (&'a SavedLog<LogIdentity>, &'a WearHistory)>,
+    ) -> Self {
+        let create_drive = |(saved, wear_history): (&SavedLog<LogIdentity>, &WearHistory)| Drive {
             is_lost: false,
-            starts: disk.saved.metadata.starts.clone(),
-            first_sequence_number: disk.saved.metadata.first_sequence_number,
-            saved_bounds: disk.saved.log.get_bounds().clone(),
+            starts: saved.metadata.starts.clone(),
+            first_sequence_number: saved.metadata.first_sequence_number,
+            saved_bounds: saved.log.get_bounds().clone(),
             write_count: 0,
             write_retry_at: Timestamp::ZERO,
             eviction_retry_at: Timestamp::ZERO,
             quarantine_ends_at: None,
-            wear: WearBudget::new(options, disk.wear_history.clone()),
+            wear: WearBudget::new(options, wear_history.clone()),
         };
         Self {
-            all: disks.iter().map(create_drive).collect(),
+            all: disks.map(create_drive).collect(),
             last_written: 0,
             max_outstanding_writes: options.max_outstanding_writes,
         }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kvfleet_config::BlockOrder;
 use kvfleet_protocol::{
     BlockClass, BlockKey, BlockOwner, BlockRange, CacheScope, Retention, Tier, Timestamp,
 };
@@ -38,6 +39,9 @@ pub(crate) enum SsdState {
     Damaged,
 }
 
+/// Orders the blocks with a lifetime after all others.
+const LIFETIME_EVICTION_OFFSET: Duration = Duration::from_nanos(1 << 62);
+
 /// The state that consecutive blocks share. A span starts where the previous one ends.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Span {
@@ -65,6 +69,15 @@ pub(crate) struct Span {
 }
 
 impl Span {
+    /// Returns the time by which the last tier orders its evictions.
+    pub(crate) fn get_eviction_time(&self, order: BlockOrder) -> Timestamp {
+        match order {
+            _ if self.has_lifetime() => self.lifetime_end + LIFETIME_EVICTION_OFFSET,
+            BlockOrder::Lru => self.last_use,
+            BlockOrder::Learned => self.last_use + self.reuse.get_retention_time(),
+        }
+    }
+
     /// Returns the fastest tier that holds the blocks. Unverified ones count as absent.
     pub fn get_tier(&self) -> Option<Tier> {
         if self.is_unverified {

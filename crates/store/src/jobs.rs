@@ -5,11 +5,10 @@
 
 use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, DirectoryStart, Timestamp};
 
-use crate::disk::{LogIdentity, LogWrite};
 use crate::drives::DriveIndex;
-use crate::pin::Pin;
+use crate::log::{LogIdentity, LogWrite};
+use crate::pin::{Pin, ReservedBytes};
 use crate::ssd_space::SizedSlots;
-use crate::store::ReservedBytes;
 use crate::table::ExtentRange;
 use crate::wear::WearHistory;
 

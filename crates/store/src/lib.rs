@@ -13,10 +13,12 @@ mod drives;
 mod events;
 mod extent;
 mod jobs;
+mod log;
 mod options;
 mod pin;
 mod purge;
 mod queues;
+mod regular_file;
 mod reuse;
 mod slots;
 mod ssd_space;
@@ -27,13 +29,14 @@ mod wear;
 
 pub use accounting::StoreCounters;
 pub use disk::{
-    DiskError, FileDisk, LogFile, LogIdentity, LogMetadata, LogWrite, MemoryDisk, RecoveredDisk,
-    SavedLog, TornWrite, is_drive_failure, lock_directory, open_regular_file,
+    DiskError, FileDisk, MemoryDisk, RecoveredDisk, TornWrite, is_drive_failure, lock_directory,
 };
 pub use drives::{DriveIndex, DriveStatus};
 pub use events::SnapshotCursor;
 pub use jobs::{MAX_JOB_BYTES, SsdErasure, SsdRead, SsdWrite};
+pub use log::{LogFile, LogIdentity, LogMetadata, LogWrite, SavedLog};
 pub use options::StoreOptions;
-pub use pin::Pin;
-pub use store::{Insertion, Location, Locations, PendingRun, ReservedBytes, Store, StoreFull};
+pub use pin::{Pin, ReservedBytes};
+pub use regular_file::open_regular_file;
+pub use store::{Insertion, Location, Locations, PendingRun, Store, StoreFull};
 pub use table::count_common_keys;

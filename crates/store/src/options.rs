@@ -3,13 +3,10 @@
 use std::time::Duration;
 
 use kvfleet_config::{BlockOrder, Config};
-use kvfleet_protocol::{BlockOwner, CacheScope, NO_POOL_SALT, Timestamp, WorkerProfile};
+use kvfleet_protocol::{BlockOwner, CacheScope, NO_POOL_SALT, WorkerProfile};
 
-use crate::disk::RECORD_BYTES;
-use crate::extent::Span;
-
-/// Orders the blocks with a lifetime after all others.
-const LIFETIME_EVICTION_OFFSET: Duration = Duration::from_nanos(1 << 62);
+/// The size of a slot's record in the current SSD format.
+pub(crate) const RECORD_BYTES: usize = 96;
 
 /// Capacities count payload bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,15 +55,6 @@ impl StoreOptions {
 
     pub(crate) fn get_drive_bytes(&self) -> u64 {
         self.ssd_bytes / self.drive_count as u64
-    }
-
-    /// Returns the time by which the last tier orders its evictions.
-    pub(crate) fn get_eviction_time(&self, span: &Span) -> Timestamp {
-        match self.eviction {
-            _ if span.has_lifetime() => span.lifetime_end + LIFETIME_EVICTION_OFFSET,
-            BlockOrder::Lru => span.last_use,
-            BlockOrder::Learned => span.last_use + span.reuse.get_retention_time(),
-        }
     }
 
     pub(crate) fn is_pool_value(&self, owner: Option<BlockOwner>, byte_count: u64) -> bool {

@@ -13,3 +13,14 @@ impl Pin {
         self.0.is_empty()
     }
 }
+
+/// DRAM that is set aside for blocks in flight, until they are inserted or it is passed to
+/// [`crate::Store::release`].
+#[derive(Debug, Default)]
+pub struct ReservedBytes(pub(crate) u64);
+
+impl ReservedBytes {
+    pub fn get_byte_count(&self) -> u64 {
+        self.0
+    }
+}

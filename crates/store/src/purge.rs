@@ -14,9 +14,9 @@ use std::time::Duration;
 use kvfleet_protocol::{BlockOwner, CacheScope, DirectoryStart, LogBounds, LogVersion, Timestamp};
 
 use crate::coverage::Coverage;
-use crate::disk::{LogIdentity, LogWrite};
 use crate::drives::{Drive, DriveIndex, Drives};
 use crate::jobs::SsdErasure;
+use crate::log::{LogIdentity, LogWrite};
 use crate::ssd_space::{SizedSlots, SsdSpace};
 use crate::start_revision::StartRevision;
 use crate::table::ExtentId;

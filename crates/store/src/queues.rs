@@ -99,11 +99,11 @@ impl Queue {
             Self::Admission => {
                 Timestamp(u64::from(span.reuse.admission_rank) << 56 | !span.last_use.0 >> 8)
             }
-            Self::Ssd => options.get_eviction_time(span),
+            Self::Ssd => span.get_eviction_time(options.eviction),
             Self::DirtyHome | Self::MemoryOnlyHome
                 if options.ssd_bytes == 0 || span.has_lifetime() =>
             {
-                options.get_eviction_time(span)
+                span.get_eviction_time(options.eviction)
             }
             _ => span.last_use,
         }

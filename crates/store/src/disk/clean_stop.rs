@@ -12,8 +12,8 @@ use std::{fs, hash::Hash, hash::Hasher};
 use twox_hash::XxHash3_64;
 
 use super::format::parse_file_name;
-use super::log_file::read_regular_file;
-use super::open::{list_files, open_regular_file};
+use super::scan::list_files;
+use crate::regular_file::{open_regular_file, read_regular_file};
 
 const FILE_NAME: &str = "kvfleet-v2.clean";
 

@@ -19,15 +19,14 @@ use rustix::io::ReadWriteFlags;
 
 use super::clean_stop;
 use super::format::parse_file_name;
-use super::log_file::LogFile;
 use super::migration::{migrate_version_1, remove_version_1_files};
-use super::open::get_error_kind;
 use super::recovery::RecoveredDisk;
 use super::reserve::{VolumeSpace, is_out_of_space, retry_with_freed_space};
 use super::slot_files::{LARGE_BLOCK_BYTES, SlotFiles};
 use super::starts::StartFile;
 use super::wear_file;
-use super::worker_log::{LogIdentity, open_worker_log};
+use crate::log::{LogFile, LogIdentity, open_worker_log};
+use crate::regular_file::get_error_kind;
 use crate::ssd_space::{PAGE_BYTES, SizedSlots};
 use crate::{SsdErasure, SsdRead, SsdWrite, StoreOptions};
 

@@ -27,12 +27,25 @@ use bytes::{Buf, BufMut};
 use kvfleet_protocol::{BlockKey, BlockOwner, CacheScope, TenantId, Timestamp};
 use twox_hash::XxHash3_64;
 
-use super::recovery::SlotRecord;
+use crate::options::RECORD_BYTES;
 
-pub(crate) const RECORD_BYTES: usize = 96;
 pub(super) const VERSION_1_RECORD_BYTES: usize = 56;
 const FORMAT_VERSION: u64 = 2;
 const FILE_NAME_PREFIX: &str = "kvfleet-v2-";
+
+/// The chain position of the block in one slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct SlotRecord {
+    pub key: BlockKey,
+    /// The head fingerprint of the previous key, or 0 for the first block of an extent.
+    pub parent: u64,
+    /// Grows with each write to the disk.
+    pub sequence_number: u64,
+    pub root: u32,
+    pub block_index: u32,
+    pub owner: Option<BlockOwner>,
+    pub last_use: Timestamp,
+}
 
 /// A record with what it says of its slot's bytes.
 #[derive(Clone, Copy)]

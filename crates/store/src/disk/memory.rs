@@ -11,8 +11,9 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashSet;
 
-use super::recovery::{RecoveredDisk, SlotRecord, WrittenSlot, link_records};
-use super::{LogIdentity, SavedLog};
+use super::format::SlotRecord;
+use super::recovery::{RecoveredDisk, WrittenSlot, link_records};
+use crate::log::{LogIdentity, SavedLog};
 use crate::ssd_space::SizedSlots;
 use crate::wear::WearHistory;
 use crate::{SsdErasure, SsdRead, SsdWrite};

@@ -11,10 +11,11 @@ use std::time::Duration;
 use kvfleet_protocol::Timestamp;
 
 use super::format::{
-    RECORD_BYTES, decode_version_1_record, encode_record, format_data_file_name,
-    format_record_file_name,
+    decode_version_1_record, encode_record, format_data_file_name, format_record_file_name,
 };
-use super::open::{open_regular_file, read_records};
+use super::scan::read_records;
+use crate::options::RECORD_BYTES;
+use crate::regular_file::open_regular_file;
 
 const RECORD_FILE_NAME: &str = "kvfleet-v1.records";
 pub(super) const DATA_FILE_NAME: &str = "kvfleet-v1.blocks";

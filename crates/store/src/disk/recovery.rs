@@ -5,27 +5,14 @@ use std::cmp::Reverse;
 use kvfleet_protocol::{BlockKey, BlockOwner, DataDirectory, DeletionLog, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{LogIdentity, SavedLog};
+use super::format::SlotRecord;
 use crate::SsdWrite;
 use crate::drives::DriveIndex;
 use crate::extent::MAX_EXTENDABLE_SPANS;
+use crate::log::{LogIdentity, SavedLog};
 use crate::slots::SlotRange;
 use crate::ssd_space::SizedSlots;
 use crate::wear::WearHistory;
-
-/// The chain position of the block in one slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct SlotRecord {
-    pub key: BlockKey,
-    /// The head fingerprint of the previous key, or 0 for the first block of an extent.
-    pub parent: u64,
-    /// Grows with each write to the disk.
-    pub sequence_number: u64,
-    pub root: u32,
-    pub block_index: u32,
-    pub owner: Option<BlockOwner>,
-    pub last_use: Timestamp,
-}
 
 #[derive(Clone, Debug)]
 pub(super) struct WrittenSlot {

@@ -8,7 +8,8 @@ use rustix::fs::{StatVfs, statvfs};
 
 use super::format::{format_data_file_name, parse_file_name};
 use super::migration;
-use super::open::{list_files, open_regular_file};
+use super::scan::list_files;
+use crate::regular_file::open_regular_file;
 
 /// The reserve is one part in this many of the volume, within the following bounds.
 const RESERVE_DIVISOR: u64 = 64;

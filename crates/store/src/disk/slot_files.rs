@@ -17,12 +17,13 @@ use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 use rustix::io::{ReadWriteFlags, preadv2};
 
 use super::format::{
-    PayloadRecord, RECORD_BYTES, decode_record, encode_record, format_data_file_name,
-    format_record_file_name,
+    PayloadRecord, decode_record, encode_record, format_data_file_name, format_record_file_name,
 };
-use super::open::{build_open_options, open_regular_file, read_records};
 use super::recovery::{WrittenSlot, link_records};
 use super::reserve::VolumeSpace;
+use super::scan::read_records;
+use crate::options::RECORD_BYTES;
+use crate::regular_file::{build_open_options, open_regular_file};
 use crate::slots::SlotRange;
 use crate::ssd_space::{FILE_END_SLOT, PAGE_BYTES, count_slots};
 use crate::{SsdRead, SsdWrite, StoreOptions};

@@ -10,8 +10,8 @@ use kvfleet_protocol::{DirectoryStart, WorkerId};
 use nix::errno::Errno;
 use nix::fcntl::renameat;
 
-use super::LogIdentity;
-use super::open::open_regular_file;
+use crate::log::LogIdentity;
+use crate::regular_file::open_regular_file;
 
 const FILE_PREFIX: &str = "kvfleet-v3.id-";
 /// Schedulers that are restored to a time within this many verified starts still drop their entries.

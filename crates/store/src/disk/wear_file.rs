@@ -5,8 +5,7 @@ use std::path::Path;
 
 use twox_hash::XxHash3_64;
 
-use super::log_file::read_regular_file;
-use super::open::open_regular_file;
+use crate::regular_file::{open_regular_file, read_regular_file};
 use crate::wear::WearHistory;
 
 const FILE_NAME: &str = "kvfleet-v1.wear";

@@ -6,8 +6,8 @@ use kvfleet_protocol::{
 };
 
 use super::Store;
-use crate::disk::LogIdentity;
 use crate::extent::{Span, count_blocks};
+use crate::log::LogIdentity;
 use crate::table::ExtentId;
 
 impl<P: Payload> Store<P> {

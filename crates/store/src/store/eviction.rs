@@ -153,7 +153,7 @@ impl<P: Payload> Store<P> {
         let mut victims =
             BinaryHeap::from_iter(self.iter_drive_spans(drive).map(|(range, span)| {
                 (
-                    Reverse(self.options.get_eviction_time(span)),
+                    Reverse(span.get_eviction_time(self.options.eviction)),
                     range.id,
                     range.blocks.start,
                     range.blocks.end,
@@ -220,7 +220,7 @@ impl<P: Payload> Store<P> {
         };
         ranks_lower(
             victim.time,
-            self.options.get_eviction_time(&replacement.span),
+            replacement.span.get_eviction_time(self.options.eviction),
         ) || (!victim.span.is_in_dram()
             && ranks_lower(victim.span.last_use, replacement.span.last_use))
     }

@@ -33,7 +33,7 @@ use crate::drives::Drives;
 use crate::events::{ChangeLog, SnapshotCursor};
 use crate::extent::{DramState, Span, SsdState, count_blocks, intersect_ranges};
 use crate::options::StoreOptions;
-use crate::pin::Pin;
+use crate::pin::{Pin, ReservedBytes};
 use crate::purge::PurgeState;
 use crate::queues::{Queue, Queues};
 use crate::reuse::ReuseModel;
@@ -53,17 +53,6 @@ pub struct Location {
 
 /// Sorted and disjoint. Adjacent locations have different tiers.
 pub type Locations = SmallVec<[Location; 4]>;
-
-/// DRAM that is set aside for blocks in flight, until they are inserted or it is passed to
-/// [`Store::release`].
-#[derive(Debug, Default)]
-pub struct ReservedBytes(u64);
-
-impl ReservedBytes {
-    pub fn get_byte_count(&self) -> u64 {
-        self.0
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
@@ -146,7 +135,10 @@ impl<P: Payload> Store<P> {
             unindexed_slots: Vec::new(),
             emptying_round: None,
             has_unusable_directory: false,
-            drives: Drives::new(&options, &disks),
+            drives: Drives::new(
+                &options,
+                disks.iter().map(|disk| (&disk.saved, &disk.wear_history)),
+            ),
             overflow: WriteOverflow::default(),
             reuse: is_learning.then(|| ReuseModel::new(ranked_bytes)),
             unranked_ids: 0..0,

@@ -7,8 +7,9 @@ use std::{fs, io};
 use kvfleet_protocol::{ClusterId, DirectoryStart, LogBounds, LogVersion};
 use serde::{Deserialize, Serialize};
 
-use super::log_file::{LogFile, LogMetadata, LogWrite, SavedLog, read_regular_file};
-use super::released_log::{RELEASED_LOG_FILE_NAME, ReleasedLog};
+use super::file::{LogFile, LogMetadata, LogWrite, SavedLog};
+use super::released::{RELEASED_LOG_FILE_NAME, ReleasedLog};
+use crate::regular_file::read_regular_file;
 
 const FILE_NAME: &str = "kvfleet-v3.deletions";
 
@@ -27,7 +28,7 @@ pub struct LogIdentity {
     /// such a release saved this log last.
     #[serde(default)]
     pub first_sequence_number: Option<u64>,
-    /// The oldest first, and the running process last. See [`super::starts`].
+    /// The oldest first, and the running process last. See `disk::starts`.
     #[serde(default)]
     pub starts: Vec<DirectoryStart>,
     /// The directory was erased in order to leave the roster, and has not been verified since.
@@ -43,7 +44,7 @@ impl LogMetadata for LogIdentity {
 }
 
 /// Opens the log, and converts that of release 0.2.0.
-pub(super) fn open_worker_log(
+pub(crate) fn open_worker_log(
     directory: &Path,
 ) -> io::Result<(LogFile<LogIdentity>, SavedLog<LogIdentity>)> {
     let (mut file, mut saved) = LogFile::<LogIdentity>::open(directory.join(FILE_NAME))?;

@@ -9,7 +9,7 @@
 //! Reading stops at the first invalid entry, so a damaged file is an old one.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::marker::PhantomData;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use super::open::open_regular_file;
+use crate::regular_file::{open_regular_file, read_regular_file};
 
 /// The size of an encoded record with a salt.
 const RECORD_BYTES: u64 = 19;
@@ -147,12 +147,6 @@ impl<M: LogMetadata> LogFile<M> {
 
 fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(path.with_file_name("."))?.sync_all()
-}
-
-pub(super) fn read_regular_file(path: &Path) -> io::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    open_regular_file(path)?.read_to_end(&mut bytes)?;
-    Ok(bytes)
 }
 
 /// Returns the content of the valid entries, and their length.

@@ -8,7 +8,7 @@
 //! | 16 | a deletion's tenant and salt |
 //! | 4 + n | or a change's generation and worker name |
 //!
-//! The entries are framed as in [`super::log_file`]. No issuer has records of both kinds.
+//! The entries are framed as in [`super::file`]. No issuer has records of both kinds.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use std::sync::Arc;
 use bytes::Buf;
 use kvfleet_protocol::{CacheScope, DeletionLog, TenantId};
 
-use super::log_file::take_entry;
+use super::file::take_entry;
 
 pub(super) const RELEASED_LOG_FILE_NAME: &str = "kvfleet-v2.deletions";
 

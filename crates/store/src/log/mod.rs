@@ -1,0 +1,9 @@
+//! The deletion log on disk, for workers and schedulers.
+
+mod file;
+mod released;
+mod worker;
+
+pub use file::{LogFile, LogMetadata, LogWrite, SavedLog};
+pub use worker::LogIdentity;
+pub(crate) use worker::open_worker_log;
