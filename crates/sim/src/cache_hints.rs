@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashMap;
 
-use crate::seeds::pick;
+use crate::random::pick;
 
 const LIFETIME_SHARE: f64 = 0.3;
 const LIFETIME_SECONDS: [u64; 3] = [3, 30, 300];

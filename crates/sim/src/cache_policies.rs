@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashSet;
 
-use crate::seeds::pick;
+use crate::random::pick;
 
 const MEMORY_ONLY_SHARE: f64 = 0.3;
 const EXPLICIT_SHARE: f64 = 0.15;

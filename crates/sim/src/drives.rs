@@ -1,9 +1,49 @@
 //! The drives of a simulated worker, which outlive its processes.
 
-use kvfleet_protocol::{BlockKey, BlockOwner, Payload, WorkerId};
+use kvfleet_protocol::{BlockKey, BlockOwner, Payload, Timestamp, WorkerId};
 use kvfleet_store::{DriveIndex, MemoryDisk, RecoveredDisk};
 
-use crate::deletion::DriveHistory;
+#[derive(Clone, Default)]
+pub(crate) struct DriveHistory {
+    /// Its first start, which all of its copies share.
+    pub origin: Option<WorkerId>,
+    last_start: Option<WorkerId>,
+    /// The starts that were verified on it, or on the drive that it is a copy of.
+    /// One appears again for each recorded write that separates the drive from its earlier copies.
+    starts: Vec<WorkerId>,
+    /// `MAX` from when a copy is put in until a scheduler has verified it.
+    pub current_since: Timestamp,
+}
+
+impl DriveHistory {
+    pub fn record_start(&mut self, id: WorkerId) {
+        self.origin.get_or_insert(id);
+        self.last_start = Some(id);
+    }
+
+    /// Makes this the history of a copy that is made now.
+    pub fn record_copy(&mut self, is_worker_running: bool) {
+        if is_worker_running {
+            self.record_verification(Timestamp::MAX);
+        }
+        self.current_since = Timestamp::MAX;
+    }
+
+    pub fn record_verification(&mut self, now: Timestamp) {
+        self.current_since = self.current_since.min(now);
+        if self.starts.last() != self.last_start.as_ref() {
+            self.starts.extend(self.last_start);
+        }
+    }
+
+    pub fn record_divergence(&mut self) {
+        self.starts.extend(self.starts.last().copied());
+    }
+
+    pub fn is_backup_of(&self, other: &Self) -> bool {
+        other.starts.starts_with(&self.starts)
+    }
+}
 
 #[derive(Clone)]
 pub(crate) struct Drive<P> {

@@ -23,6 +23,7 @@ mod parallel;
 mod payload_mode;
 mod pipeline;
 mod queue;
+mod random;
 mod rate_limits;
 mod recovery;
 mod scenario;

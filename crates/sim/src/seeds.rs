@@ -13,10 +13,11 @@ use kvfleet_bench::{WorkloadName, WorkloadOptions};
 use kvfleet_config::{BlockOrder, Config, PolicyName, RoleControllerName};
 use kvfleet_model::mix;
 use kvfleet_protocol::Role;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use crate::random::pick;
 use crate::topology::ROLES;
 use crate::{FaultKind, FaultLevel, FaultTarget, FaultTrigger, Scenario, ScriptedFault, Topology};
 
@@ -305,12 +306,6 @@ pub fn add_random_faults(scenario: &mut Scenario) -> anyhow::Result<()> {
     scenario.faults.extend(faults);
     add_area_faults(random, scenario, fault_time);
     Ok(())
-}
-
-pub(crate) fn pick<T: Copy>(random: &mut impl Rng, choices: &[T]) -> T {
-    *choices
-        .choose(random)
-        .expect("there is at least one choice")
 }
 
 fn generate_config(random: &mut impl Rng) -> Config {

@@ -10,7 +10,7 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{DigitallySignedStruct, Error, SignatureScheme};
 
-use crate::tls::{create_provider, load_root_file};
+use crate::trust::{create_provider, load_root_file};
 
 /// Verifies each server against the authorities that a PEM file has at the time of the handshake.
 /// While the file is missing or invalid, as during its replacement, its last valid content applies.

@@ -45,6 +45,7 @@ mod stream;
 mod timestamp;
 mod tls;
 mod trimmed_slots;
+mod trust;
 
 pub use authority_file::AuthorityFileVerifier;
 pub use block_memory::BlockMemory;
@@ -66,4 +67,5 @@ pub use quota::{QuotaCharge, QuotaError, TenantQuota};
 pub use run::count_leading;
 pub use socket::bind_listener;
 pub use timestamp::{ReceiveClock, enable_receive_timestamps};
-pub use tls::{create_provider, load_https_config};
+pub use tls::load_https_config;
+pub use trust::create_provider;

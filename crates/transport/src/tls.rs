@@ -7,16 +7,14 @@ use anyhow::{Context, Result};
 use kvfleet_config::Encryption;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{WebPkiServerVerifier, verify_server_name};
-use rustls::crypto::CryptoProvider;
-use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{
-    CipherSuite, ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier,
-};
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
 
 use crate::authority_file::AuthorityFileVerifier;
 use crate::stream::list_protocols;
+use crate::trust::{create_provider, load_certificate_file, load_root_file, read_pem_file};
 
 /// The name in the certificate that all nodes present. Membership is the identity, so nodes can
 /// change addresses.
@@ -37,38 +35,8 @@ pub(crate) fn has_node_name(certificate: &CertificateDer<'_>) -> bool {
         .is_ok()
 }
 
-/// Prefers AES-128-GCM, the fastest suite on processors with AES instructions.
-pub fn create_provider() -> Arc<CryptoProvider> {
-    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
-    (provider.cipher_suites)
-        .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
-    Arc::new(provider)
-}
-
-/// The parser skips a section whose marker does not start its line, as after a byte-order mark, or
-/// when it was appended to a file without a final newline.
-fn read_pem_file(path: &Path) -> Result<Vec<u8>, pem::Error> {
-    let bytes = std::fs::read(path).map_err(pem::Error::Io)?;
-    let text = String::from_utf8_lossy(&bytes).replace('\u{feff}', "");
-    Ok(text
-        .replace("----------BEGIN ", "-----\n-----BEGIN ")
-        .into())
-}
-
 fn load_certificates(directory: &Path, stem: &str) -> Result<Vec<CertificateDer<'static>>> {
     load_certificate_file(&directory.join(format!("{stem}.pem")))
-}
-
-fn load_certificate_file(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let certificates: Vec<_> = read_pem_file(path)
-        .and_then(|text| CertificateDer::pem_slice_iter(&text).collect())
-        .with_context(|| format!("cannot read the certificate {}", path.display()))?;
-    anyhow::ensure!(
-        !certificates.is_empty(),
-        "{} contains no PEM certificate",
-        path.display()
-    );
-    Ok(certificates)
 }
 
 fn load_private_key(directory: &Path, stem: &str) -> Result<PrivateKeyDer<'static>> {
@@ -84,15 +52,6 @@ fn get_authority_path(directory: &Path) -> PathBuf {
 
 fn load_roots(directory: &Path) -> Result<RootCertStore> {
     load_root_file(&get_authority_path(directory))
-}
-
-pub(crate) fn load_root_file(path: &Path) -> Result<RootCertStore> {
-    let mut roots = RootCertStore::empty();
-    for certificate in load_certificate_file(path)? {
-        (roots.add(certificate))
-            .with_context(|| format!("invalid certificate in {}", path.display()))?;
-    }
-    Ok(roots)
 }
 
 fn describe_invalid_pair(directory: &Path, stem: &str) -> String {

@@ -3,23 +3,10 @@
 use std::process::Stdio;
 
 use anyhow::{Context, Result};
-use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
-use super::workload::{Workload, WorkloadClient};
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Phase {
-    /// Opens the connections and fills the worker's DRAM, so that every timed put evicts.
-    WarmUp,
-    Put,
-    /// Stores the working set.
-    Fill,
-    Get,
-    /// Reads the working set and compares every byte.
-    Compare,
-}
+use super::workload::{Phase, Workload, WorkloadClient};
 
 pub struct ClientProcess {
     pub process_id: u32,

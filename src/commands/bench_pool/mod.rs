@@ -18,8 +18,8 @@ use serde::Serialize;
 
 use crate::cluster::{ClusterArgs, LocalCluster};
 use crate::process::watch_shutdown_signals;
-use client_process::{ClientProcess, Phase};
-use workload::Workload;
+use client_process::ClientProcess;
+use workload::{Phase, Workload};
 
 const DEFAULT_BATCH_BYTES: usize = 256 << 20;
 const MAX_DEFAULT_BATCH_SIZE: usize = 512;

@@ -8,8 +8,6 @@ use kvfleet_client::{PoolClient, PoolClientOptions};
 use kvfleet_transport::{Buffer, BufferPool};
 use serde::{Deserialize, Serialize};
 
-use super::client_process::Phase;
-
 const TAG_BYTES: usize = 8;
 pub const MIN_VALUE_BYTES: usize = 2 * TAG_BYTES;
 /// The warm-up writes this many working sets, which exceeds the workers' DRAM.
@@ -18,6 +16,18 @@ const WARM_UP_ROUNDS: usize = 6;
 /// Unique for each value of a run. It is also the value's key.
 type Tag = [u8; TAG_BYTES];
 const SHARED_KEY: Tag = [0xff; TAG_BYTES];
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Phase {
+    /// Opens the connections and fills the worker's DRAM, so that every timed put evicts.
+    WarmUp,
+    Put,
+    /// Stores the working set.
+    Fill,
+    Get,
+    /// Reads the working set and compares every byte.
+    Compare,
+}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Workload {

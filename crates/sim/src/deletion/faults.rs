@@ -19,7 +19,7 @@ use crate::drives::Drives;
 use crate::event::Input;
 use crate::network::{Partition, PeerLink};
 use crate::node::{Node, Process};
-use crate::seeds::pick;
+use crate::random::pick;
 use crate::{NodeIndex, PlantedBug, Topology};
 
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(6);

@@ -32,13 +32,13 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use crate::deployments::Deployments;
 use crate::event::Input;
 use crate::node::Process;
-use crate::seeds::pick;
 use crate::shard::{Setup, Shard};
 use crate::{PlantedBug, Scenario, Topology};
 use checker::Checker;
 pub use checker::DeletionCounts;
-pub(crate) use drive_history::DriveHistory;
 use faults::{Faults, WEIGHTED_ACTIONS, WeightedActions};
+
+use crate::random::pick;
 pub(crate) use requests::Response;
 
 const FAULT_PHASE: Duration = Duration::from_secs(20);

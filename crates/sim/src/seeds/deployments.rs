@@ -5,7 +5,8 @@ use std::time::Duration;
 use kvfleet_bench::{ModelShare, RolloutPeriod};
 use rand::Rng;
 
-use super::{FAULT_PHASE, pick};
+use super::FAULT_PHASE;
+use crate::random::pick;
 use crate::{FaultKind, FaultLevel, FaultTarget, FaultTrigger, Scenario, ScriptedFault};
 
 /// Adds a rollout, a second deployment or both.

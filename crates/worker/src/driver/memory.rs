@@ -11,22 +11,15 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use kvfleet_config::Config;
-use kvfleet_protocol::MAX_POOL_VALUE_BYTES;
-use kvfleet_transport::{BlockMemory, BufferPool, MIN_SLOT_BYTES};
+use kvfleet_transport::{BlockMemory, BufferPool};
 
 use super::engine::ProcessEngine;
-use super::memory_limit::{MemoryBudgets, read_memory_budgets};
+use super::memory_limit::{
+    MemoryBudgets, TRANSIT_DIVISOR, compute_pool_bytes, is_prefaulted, read_memory_budgets,
+};
 use super::node::Node;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
-/// Slabs round sizes up, so blocks need up to one part in this many beyond their capacity.
-const ROUNDING_DIVISOR: u64 = 16;
-/// The plaintext blocks on their way between encrypted DRAM and the engine or the SSD.
-const TRANSIT_BLOCK_COUNT: u64 = 12;
-/// Smaller blocks move in batches of about this size.
-const MIN_TRANSIT_BLOCK_BYTES: u64 = 16 << 20;
-/// Memory in transit is at most one part in this many of the capacity.
-const TRANSIT_DIVISOR: u64 = 8;
 /// A thread checks the available memory at least after each such amount.
 const MAX_STEP_BYTES: u64 = 64 << 20;
 /// A pool rounds each step up to huge pages.
@@ -38,33 +31,6 @@ const UNCHECKED_MEMORY_DIVISOR: u64 = 128;
 const MIN_RESIDENT_BYTES: u64 = 1 << 30;
 /// Prefaulting leaves a reserve of one part in this many of the machine's and the cgroup's memory.
 const AVAILABLE_MEMORY_DIVISOR: u64 = 10;
-
-/// A model at a reduced scale keeps its small blocks on the heap, and fills it slowly.
-pub(super) fn is_prefaulted(config: &Config) -> bool {
-    config.model.bytes_per_token >= config.hardware.full_bytes_per_token
-        || config.model.get_block_bytes() >= MIN_SLOT_BYTES as u64
-}
-
-/// Returns the sizes of the pools of stored blocks and of blocks in transit.
-fn compute_pool_bytes(config: &Config, dram_bytes: u64) -> (u64, u64) {
-    let block_bytes = config.model.get_block_bytes();
-    let transit_bytes = TRANSIT_BLOCK_COUNT * block_bytes.max(MIN_TRANSIT_BLOCK_BYTES);
-    let stored_bytes = dram_bytes + dram_bytes / ROUNDING_DIVISOR + 2 * MIN_TRANSIT_BLOCK_BYTES;
-    (
-        stored_bytes,
-        transit_bytes.min(dram_bytes / TRANSIT_DIVISOR),
-    )
-}
-
-/// Returns the most block memory that a capacity of `dram_bytes` takes.
-pub(super) fn compute_peak_bytes(config: &Config, dram_bytes: u64) -> u64 {
-    let (stored_bytes, transit_bytes) = compute_pool_bytes(config, dram_bytes);
-    match config.encrypts_blocks() {
-        // The largest value passes to and from the SSD as a whole.
-        true => stored_bytes + transit_bytes.max(dram_bytes.min(MAX_POOL_VALUE_BYTES as u64)),
-        false => stored_bytes,
-    }
-}
 
 /// Blocks until the memory for large blocks is resident. If the machine or the cgroup runs short of
 /// memory first, lowers `hardware.dram_capacity` to the resident part.

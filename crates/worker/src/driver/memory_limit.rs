@@ -3,9 +3,9 @@
 use anyhow::Result;
 use bytesize::ByteSize;
 use kvfleet_config::Config;
+use kvfleet_protocol::MAX_POOL_VALUE_BYTES;
+use kvfleet_transport::MIN_SLOT_BYTES;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
-
-use super::memory::{compute_peak_bytes, is_prefaulted};
 
 /// The remainder is for the index, socket buffers, freed buffers and the page cache.
 const MAX_DRAM_SHARE: f64 = 0.8;
@@ -22,6 +22,42 @@ pub(super) struct MemoryBudget {
     pub total_bytes: u64,
     /// The page cache counts as available.
     pub available_bytes: u64,
+}
+
+/// Slabs round sizes up, so blocks need up to one part in this many beyond their capacity.
+const ROUNDING_DIVISOR: u64 = 16;
+/// The plaintext blocks on their way between encrypted DRAM and the engine or the SSD.
+const TRANSIT_BLOCK_COUNT: u64 = 12;
+/// Smaller blocks move in batches of about this size.
+const MIN_TRANSIT_BLOCK_BYTES: u64 = 16 << 20;
+/// Memory in transit is at most one part in this many of the capacity.
+pub(super) const TRANSIT_DIVISOR: u64 = 8;
+
+/// A model at a reduced scale keeps its small blocks on the heap, and fills it slowly.
+pub(super) fn is_prefaulted(config: &Config) -> bool {
+    config.model.bytes_per_token >= config.hardware.full_bytes_per_token
+        || config.model.get_block_bytes() >= MIN_SLOT_BYTES as u64
+}
+
+/// Returns the sizes of the pools of stored blocks and of blocks in transit.
+pub(super) fn compute_pool_bytes(config: &Config, dram_bytes: u64) -> (u64, u64) {
+    let block_bytes = config.model.get_block_bytes();
+    let transit_bytes = TRANSIT_BLOCK_COUNT * block_bytes.max(MIN_TRANSIT_BLOCK_BYTES);
+    let stored_bytes = dram_bytes + dram_bytes / ROUNDING_DIVISOR + 2 * MIN_TRANSIT_BLOCK_BYTES;
+    (
+        stored_bytes,
+        transit_bytes.min(dram_bytes / TRANSIT_DIVISOR),
+    )
+}
+
+/// Returns the most block memory that a capacity of `dram_bytes` takes.
+pub(super) fn compute_peak_bytes(config: &Config, dram_bytes: u64) -> u64 {
+    let (stored_bytes, transit_bytes) = compute_pool_bytes(config, dram_bytes);
+    match config.encrypts_blocks() {
+        // The largest value passes to and from the SSD as a whole.
+        true => stored_bytes + transit_bytes.max(dram_bytes.min(MAX_POOL_VALUE_BYTES as u64)),
+        false => stored_bytes,
+    }
 }
 
 /// Other workers and other programs may share either budget.

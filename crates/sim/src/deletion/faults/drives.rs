@@ -6,7 +6,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use super::{Checker, Cluster, DetachedDrives, FaultEnd, Faults};
 use crate::NodeIndex;
 use crate::drives::{Drive, Drives};
-use crate::seeds::pick;
+use crate::random::pick;
 
 #[derive(Clone, Copy, Debug)]
 enum DriveAction {
