@@ -1,5 +1,5 @@
 //! The simulated model: prefix hashes, block derivation, generation and the cost model.
-//! `docs/model.md` is the definition.
+//! `docs/internals/model.md` is the definition.
 
 mod block;
 mod config;

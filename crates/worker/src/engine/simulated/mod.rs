@@ -1,4 +1,5 @@
-//! The engine of `docs/model.md`: compute is a delay, and blocks derive from their prefix hashes.
+//! The engine of `docs/internals/model.md`: compute is a delay, and blocks derive from their
+//! prefix hashes.
 //!
 //! A wake-up costs a process far more than the bookkeeping of a step or a chunk. So one whose end
 //! sends nothing sets no timer, and the next input replays it at its own time.

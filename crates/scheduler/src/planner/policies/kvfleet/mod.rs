@@ -1,5 +1,5 @@
-//! The `kvfleet` policy: the cheapest plan that meets the request's budget. `docs/scheduling.md`
-//! describes it.
+//! The `kvfleet` policy: the cheapest plan that meets the request's budget.
+//! `docs/internals/scheduling.md` describes it.
 
 mod admission;
 mod assignments;
