@@ -1,7 +1,8 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their figures, and what failed. Entries describe
-the code of their time, and [the docs](../docs/architecture.md) describe the present. Single bugs are in [bugs/](bugs).
+the code of their time, and [the manual](../docs/README.md) describes the present. Many end with the detailed rules and
+constants of their mechanism at one commit. Single bugs are in [bugs/](bugs).
 
 ## Planning and admission
 
@@ -135,11 +136,11 @@ the code of their time, and [the docs](../docs/architecture.md) describe the pre
 
 ## Reviews, all by models
 
-- [design-review-scheduler](design-review-scheduler.md): The scheduler
-- [design-review-gateway](design-review-gateway.md): HTTP, parsing and the tokenizer
-- [design-review-store-worker](design-review-store-worker.md): The store and the worker
-- [design-review-transport](design-review-transport.md): Transport, clients, the admin port and fault injection
-- [design-review-engine-boundary](design-review-engine-boundary.md): The engine boundary and retention
-- [design-review-sim-bench](design-review-sim-bench.md): The simulator and the benchmark
-- [tests-without-their-fixes](tests-without-their-fixes.md): Whether tests that were written after their fixes fail without them
-- [adapter-tests-without-their-fixes](adapter-tests-without-their-fixes.md): The same for the LMCache and SGLang adapters
+- [design-review-scheduler](design-review-scheduler.md): What looked like a handicap of the Mooncake baseline was its stronger variant, and public modules hid dead code.
+- [design-review-gateway](design-review-gateway.md): A body that is slow to parse got a retryable 429 from an idle cluster, so it needs a size limit of its own.
+- [design-review-store-worker](design-review-store-worker.md): Reading found no wrong answer or leak, but an untested livelock and duplicated code.
+- [design-review-transport](design-review-transport.md): Any certificate of the authority counted as a node, and unauthenticated peers could take every file descriptor.
+- [design-review-engine-boundary](design-review-engine-boundary.md): The worker's parts kept their import boundaries while the source grew by half.
+- [design-review-sim-bench](design-review-sim-bench.md): The recovery check had been weakened twice, and invalid faults gave clean reports.
+- [tests-without-their-fixes](tests-without-their-fixes.md): Every test that was written after its fix fails without it.
+- [adapter-tests-without-their-fixes](adapter-tests-without-their-fixes.md): Which tests of the LMCache and SGLang adapters fail without each fix.

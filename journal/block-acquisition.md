@@ -70,3 +70,28 @@ recomputation would take, plus 200 ms for each hop so that the waiter nearest to
   waited for each other's blocks then raised and lowered their priorities in turn, forever, in about
   one of 1,000 fault seeds; the 420 seeds that I had run missed it. A task is now deferred only when it
   gains compute, so priorities otherwise only rise.
+
+## Detailed rules at 6cdf2c10
+
+| A source is dropped when | For |
+| --- | --- |
+| It answers `Missing` | Those blocks only |
+| Its stream closes or a block fails its checksum | The rest of the stream |
+| It is silent for 200 ms (400 ms for a decode worker's last source) | The rest of the stream |
+| It is silent for 800 ms, in a copy between workers | The rest of the stream |
+| The fetch is overdue, and would take over three times as long as computing the blocks, queueing included | The rest of the stream |
+| It is the local SSD, and at its measured rate the read would end after its due time and take longer than computing the blocks | The blocks whose read has not begun |
+
+These silences allow for 80 ms of network delay. They grow where three times the mean delay of recent fetches, plus the
+link time of seven blocks (or 64 KiB parts of blocks), exceeds that. A holder adds the same link time to its 2 s below.
+
+- A cancelled prefill continues for as long as another worker waits for its blocks.
+- Workers can wait for each other in a line. If the first fails, the second computes the blocks for the rest.
+- A decode worker takes blocks from a prefill worker in another domain only if no other request's fetch has delivered within 200 ms. For blocks that
+  its plan leaves to another request, it first waits 40 ms for that one's reservation.
+- `Pending` carries a hop count, which breaks a cycle of waiting workers when it reaches one
+  worker's limit (32 to 63 on decode workers, 64 to 95 on prefill workers). A prefill worker then drops its
+  source, and a decode worker answers `Missing`.
+- A fetch can reach its source before the gateway's reservation does, so the source waits 15 ms for that.
+- A holder pins blocks until the stream has been flushed or closed, and disconnects a reader that
+  neither takes nor grants anything for 2 s. Blocks served from SSD do not enter the holder's DRAM tier.

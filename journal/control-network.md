@@ -32,3 +32,29 @@ the handshake demands it for every purpose but the pool.
 
 rustls has deprecated its `ring` provider, which lacks post-quantum key exchange. `aws-lc-rs` replaced
 it at the cost of a 35 s C build. Their speeds were not compared.
+
+## Detailed rules at 6cdf2c10
+
+If its own name resolves to loopback, a node advertises the address from which it reaches the schedulers.
+If they are all on its host, it advertises the host's only address or that of the default route's interface (IPv4 before
+IPv6, then the lowest metric). With several addresses and no default route, it refuses to start.
+
+| Limit | Value |
+| --- | --- |
+| Handshake, before authentication | 4 KiB and 5 s |
+| Pending or failed handshakes from one address; one more waits up to 4 ms, and others are closed | 1,024 at once, then 250 a second |
+| Pending handshakes; a further one closes the oldest | A quarter of the file descriptor limit, at most 8,192 |
+| Pool connections, which tenants share like those of a gateway; a further one is refused | Half of the file descriptor limit, at most 65,536 |
+| Admin connections; a further one closes the oldest | 128 |
+| Frame between nodes | 32 MiB |
+| Frame from a pool client | 1.5 MB |
+| Unsent control messages for one peer, after which it is disconnected | 16 MiB |
+| Idle pool connection | 60 s |
+
+Without the node certificate or an API key, a peer can only attempt a handshake. A pool client's handshake stops counting
+toward the rate limit when it succeeds, but failures from the same address can exclude that client. An address from which a node has
+authenticated has no rate limit, so that a client cannot exclude the nodes of its own host. Many addresses together can still
+take a node's CPU, so keep the node port off the public internet.
+
+The handshake also compares the protocol version and the `[model]` section. Both sides log a mismatch
+with its values, and the listening side counts it in `kvfleet_handshake_failures_total`.

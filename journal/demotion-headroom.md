@@ -72,3 +72,10 @@ The bound changes nothing for an SSD of 4,000 blocks or more that is also a fift
 Not tried: a reservation evicts at admission, although most of its blocks are computed up to 2 s
 later. In that seed the queue's reservations took an estimated third of DRAM. Evicting on insertion
 would keep those blocks, but a later pin could then take the space that admission promised.
+
+## Detailed rules at 6cdf2c10
+
+Demotion is the writing of a home copy to SSD. While the SSD has free space, a copy is written after 0.5 s without use. Once the SSD is full,
+copies are written only to keep a headroom of DRAM evictable without loss, so that the two tiers hold
+different blocks. The headroom is 5% of DRAM, and 15% on a worker that has ever had to evict an
+unwritten home copy. It is at least 1,000 blocks, and at most a quarter of the SSD. A draining worker writes every home copy that it has time for.

@@ -129,3 +129,19 @@ slices of 1 MiB and Reno. Figures are GB/s, as the median and range.
 
 With 1 MiB and 4 clients, `tls` gets 10.4 (10.4-13.4) GB/s at 1.42 CPU-s/GB, against 0.63 for `per-block` and
 0.58 unencrypted. It puts 9.7 (8.8-11.8). [Full-size blocks](full-size-blocks.md) has the serving path.
+
+## Detailed rules at 6cdf2c10
+
+With `per-block`:
+
+- A block is encrypted in chunks of 64 KiB. Each chunk has its own nonce, and its tag also covers the
+  block's storage key, its length and the chunk's index.
+- A worker authenticates a whole block before it stores or forwards it. It treats a changed block like
+  one that fails its checksum: the block is fetched elsewhere or recomputed.
+- A pool client copies a chunk to the caller's buffer only after it has authenticated it. A changed
+  value is a miss.
+- A key is kept only in memory. The copy beside its block is overwritten when the block is dropped.
+  Transfer buffers are zeroed after use. The encryption protects the network, and not a
+  process's memory or a worker's SSD.
+- Memory from which a worker sends ciphertext never holds plaintext. A reader that delays its reads
+  until that memory is reused gets ciphertext for which it has no key.

@@ -144,3 +144,44 @@ A salt does not suffice: `write_back` stores an old page at its eviction, and a 
 attachment has an earlier salt. A back end that is attached late therefore stores only the pages of requests that arrived
 after it and have a joined salt. `test_the_radix_cache_misses_after_an_update_and_after_an_attachment` and
 `test_a_late_attachment_stores_only_the_pages_of_later_requests` test the two parts.
+
+## Detailed rules at 6cdf2c10
+
+- When the log drops a record, the hashes of every request with a salt change, so those miss the engine's cache and LMCache's
+  L1 tier once. Those that are running store nothing more. A scheduler whose log is new, or lacks a record that the engine has seen, has the same effect on all
+  requests, and so has a change of the tenant. The pool's keys do not change.
+- Each request waits up to 4 s to learn of its salt's deletions. If it cannot reach the pool, or its LMCache server, it also misses the
+  engine's own cache, because a deletion may cover any block there. A scheduler that lacks a deletion of a connected worker or gateway
+  counts as unreachable, so the engine asks the next one.
+- A running SGLang server that attaches or detaches the back end misses the earlier pages of its radix cache. Its salts stay changed until it restarts.
+
+The connector neither loads nor saves a block whose key may omit an input:
+
+- Blocks from the first multimodal item that vLLM does not identify by a hash. That is every item with both
+  `--no-enable-prefix-caching` and `--mm-processor-cache-gb 0`, an item with a client's `uuid`, and one under
+  a LoRA adapter of the encoder. A `uuid` that looks like a hash, or that vLLM hashes together with
+  processor options, must identify its item in all engines.
+- All blocks of a request with streaming input, token type ids, a mix of tokens and embeddings, or an
+  input that vLLM 0.33 does not have.
+
+**LoRA adapters.** Engines share an adapter's blocks if its name, path and files are equal. The files must be
+local and older than the engine. The blocks of any other adapter are cached for the engine that computed them only.
+Each rank checks that a request runs on weights that were loaded from the very files that its path held at its arrival,
+so ranks on several machines need a shared file system. After a mismatch, or a change of those files, the engine
+bypasses the pool for that path until it restarts. Load new weights from a new path. If two engines in one process give different adapters
+the same id, both adapters bypass the pool.
+
+**Changing the weights.** Restart the engine, which gives it a new fingerprint. After `reload_weights`, `/pause` or
+`/reset_prefix_cache?reset_external=true`, the engine uses keys of its own until it restarts: it
+reads none of the old blocks, and no other engine reads its new ones. Sleep mode resets the caches too.
+A request that is running or loading during `reload_weights`, or during a reset that fails, keeps its blocks, as in plain vLLM, and saves no more.
+If your own code changes the weights, as in a worker extension, reset the caches before the next request.
+An engine behind `kvfleet worker` refuses resets and reloads. A reset erases nothing; Retention describes deletion.
+
+LMCache reuses an object's memory once its lock expires. The adapter therefore copies each object, and drops a transfer
+that has waited half of the shortest time to live. It reads those from the server's command line:
+`--l1-read-ttl-seconds`, `--l1-write-ttl-seconds`, and their overrides in each `--l1-manager`.
+
+Keys cover each rank's exact parameters, so that only servers with equal parallelism share pages, if a local model's files change before
+the attachment, or if the plugin does not see its tensors. It does not with load formats such as `sharded_state`, `gguf` and `bitsandbytes`,
+or if the server starts without the back end and attaches it later. Such an attachment is refused if the server has LoRA adapters.

@@ -86,3 +86,16 @@ which I attribute to connections of the start that had not reached their idle ti
 
 Dialing workers on demand was not built. Any gateway can get any session, so at rated load each of 8 gateways would use each of 1,000 workers about every 1.3 s, by calculation. No connection
 would be idle, and a handshake would count against the admission cutoff.
+
+## Detailed rules at 6cdf2c10
+
+| Peer | Opened | Idle connections that a worker keeps |
+| --- | --- | --- |
+| In the same domain, or any peer without `--zone` and `--domain` | With TLS, a joining worker dials up to 1,024, 50 a second. Otherwise at first use. | 2,048, or an eighth of its file descriptor limit if that is less |
+| In another domain | At first use | The 32 most recently used, for up to 60 s |
+
+The connections of large blocks are in two more pools with these limits, which close them at their next fetch.
+`kvfleet_fetch_connections_opened_total` counts a worker's dials. Readers report each fetch, as evidence of health.
+
+Each thread keeps up to 32 idle connections, and at most one of them among the descriptors that are left to the application:
+the last 32 of the process's limit and one more for each idle connection, up to a quarter of the limit. Beyond that, calls connect again, which is slower.

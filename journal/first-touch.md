@@ -116,3 +116,16 @@ What remains:
 - Memory in sibling cgroups under a parent's limit is not counted, nor is shared memory.
 - Workers with scaled-down blocks take their memory gradually, and make the same check each second while they grow. A tier that grows
   by over a tenth of the limit in that second can pass it.
+
+## Detailed rules at 6cdf2c10
+
+Before it joins, such a worker makes its whole DRAM capacity resident, plus about 7% for rounding and
+blocks in transit, so that no transfer waits for a page fault. A worker with unscaled capacities does
+the same for pool values. In a virtual machine whose host backs memory on demand, this takes about 4
+core-seconds for each GB. If less than a tenth of the machine's or the cgroup's memory remains available, the worker
+stops there, lowers its capacity to match and logs a warning. A tier of small blocks stops growing at that point. A worker that starts later then gets little, so
+set `hardware.dram_capacity` to divide a shared limit evenly. `kvfleet up` lowers the capacities in
+advance if its workers do not fit on the machine together.
+
+A worker also lowers its capacity until all block memory fits in 90% of its memory limit. That memory is the capacity,
+a sixteenth of it and 32 MiB. With certificates it includes up to 256 MiB of plaintext on its way to or from the SSD.

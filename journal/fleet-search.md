@@ -33,3 +33,19 @@ warm-up.
 **Two runs of 14 threads fit.** A large fleet now runs on one seed, which scores 180,000 requests at this rate. That is a weaker
 confirmation than two seeds, but only two candidates compete for a lucky pass. On 1ab23a5, the search answered 355+527 after
 754 s in one run, at 1.9 times real time. That fleet is 99.99% good at 97% of its ceiling, so a slightly smaller one may pass too.
+
+## Detailed rules at 6cdf2c10
+
+- Each run warms up for 20 minutes, and then scores about 30,000 requests over 1 to 30 minutes. A trace is repeated,
+  and whole passes are scored. The times of steps, bursts and faults count from the end of the warm-up.
+  `--warm-up` and `--short-run` turn all of this off, and `returning`, `daily` and `random` have their own times.
+- The search starts at the ceiling, and runs `--jobs` candidates at a time. Results near the limit are
+  noisy, so another `--jobs` can give a neighboring answer.
+- The answer must also pass with the next seed, except for `random` and for the large fleets below.
+- `--find fleet` first prints the number of workers that the load would keep fully busy. If that is over
+  240, it tries fleets with 3% and 7% more. If both fail, it finds the headroom that 80 workers need under a proportionally
+  smaller load, and tries that at full size. Either answer can be a few percent above the smallest fleet.
+
+Searches are slow. `--rate 30 --workload decode-bound --find fleet` takes about 16 CPU minutes, and
+`--rate 3000 --find fleet` estimates 347+513 workers at once. It confirms 355+527, which are 99.99% good on one seed,
+after 13 minutes on 32 cores and with 31 GB of memory.

@@ -40,3 +40,15 @@ With a 40 ms round trip and 1% loss each way, an idle gateway refused 13 and 19 
 retransmission. `tcpi_last_data_recv` has the right time, but on a busy HTTP/2 connection it is always
 near zero and would hide a real backlog. So it applies only to bytes that arrived before
 `tcpi_rcv_ooopack` was last seen to rise. Both runs then had no refusal.
+
+## Detailed rules at 6cdf2c10
+
+| `/health` is 503 with | When |
+| --- | --- |
+| `draining` | After SIGTERM |
+| `unavailable` | The gateway reaches no ready scheduler, or at most half of that scheduler's workers |
+| `gateway_overload` | In three of the last eight 0.5 s intervals, it refused 1% or more of its requests with `gateway_overload` or `unavailable`. It passes again 10 s after that ends. |
+
+In the last case the gateway is **withdrawn**. So that the others can take its traffic, the schedulers permit this only while at
+most a third of the gateways, rounded up, are overloaded or unavailable, and never for all. A withdrawn gateway still
+serves the requests that reach it, and closes each HTTP/1.1 connection after its response.

@@ -61,3 +61,15 @@ replicates, while all of them send drops, which are idempotent and must happen e
 The maps of recent demand and orders have two generations. Clearing the older one freed up to 12,000
 chains inside one decision, several milliseconds. The expired generation is now drained four entries at
 a time, and the next one is allocated at its expected size.
+
+## Detailed rules at 6cdf2c10
+
+- **Stripes.** A stripe's first key selects a worker of the decode worker's domain by consistent hashing, weighted by DRAM plus
+  usable SSD. A draining worker gets no new homes, and one whose SSD cannot keep up gets half its share.
+- **Follow-ups.** New blocks join the home of the block before them, up to the next multiple of
+  `pool.stripe_blocks`. They do not if several recent requests continued from that block, because one
+  worker would then collect every continuation of a popular prefix.
+- **Late reports.** The scheduler remembers the homes that it has chosen until reports show them, so a
+  second request for the same blocks does not create further homes.
+- **Lost homes.** When a worker fails, surplus copies of its blocks become homes, for the last 8,192
+  requests. Any other chain gets a new home from its next request, which computes only the missing blocks.

@@ -57,3 +57,12 @@ with one windowed group it reports failed blocks and not the request, and it the
 
 A recurrent layer has one state and not one for each token, so a block would need a snapshot at its end. Chunked attention and windows of latent attention keep the full allocation
 that they had. The latter cannot run on a CPU.
+
+## Detailed rules at 6cdf2c10
+
+With models such as Gemma 3, Gemma 4 and Mistral, the engine frees what its windows have passed, once that is saved. A block of the pool holds every layer, so a hit can end after any
+block, and transfers are as large as with full attention. If the layers have several block sizes, the pool's is their least common multiple.
+
+- A load that fails is recomputed from its start.
+- A prefix that the pool has evicted is not saved again while the engine's own cache has it, except beside a worker.
+- A worker books memory for the windows of `--max-num-seqs` requests, but never more than for full attention. A lower limit admits more long contexts.

@@ -89,3 +89,14 @@ a density margin of 1.2 left -1.0, but cost the loop 5 points, and filling 1.3 t
 
 Seed 14, whose documents take a fifth of an SSD, lost 5 points to learned eviction before these changes. Pool values get no turn counts,
 and the table's cost with 1,000 workers was not measured. Size and tenant are not features yet.
+
+## Detailed rules at 6cdf2c10
+
+Schedulers count the turns of each session, also across
+evictions, and forget a session after two idle hours. Each worker learns how soon the blocks of each count are used again. It starts anew after a
+restart. The baseline policies always use `lru`.
+
+| Setting | With `learned` |
+| --- | --- |
+| `pool.ssd_admission` | While over a tenth of the home copies leave DRAM unwritten, and the SSD keeps blocks four times as long as DRAM, it gets those with the most expected hits. |
+| `pool.eviction` | The SSD, or DRAM if there is none, keeps blocks for as long as their expected hits are worth the space. A scan does not displace a document of many turns, and a loop that exceeds the pool keeps hitting a part of it. Cache shares take precedence. |

@@ -94,3 +94,22 @@ overlapped: 282-365 ms against Mooncake's 309-319 ms.
 The test files took 2,020 s in all, in four slots. Nearly all of that is the start of servers: each imports vLLM three times, because its CPU platform forces `spawn`, and no package
 has over a quarter of an import. Sharing servers would couple tests that crash or reconfigure them. What remained was the order. Files started by size, and one of 487 s started
 ninth and ended last. It is now three files, and those that start the most servers come first.
+
+## Detailed rules at 6cdf2c10
+
+- The connector copies blocks through shared memory, and loads only those that vLLM's own cache lacks.
+  That cache is salted with the request's first key and the deletion log's state, so tenants, salts and deletions apply to it too.
+  An `explicit` request has a salt of its own there, so its blocks stay unreachable until vLLM reuses their memory.
+  When the log drops a record, requests with a `cache_salt` load their blocks from the pool once more.
+  A deletion makes blocks there unreachable for good, but does not erase the engine's memory.
+- The scheduler admits a request only if a decode engine will have memory and a free slot of `--max-num-seqs`
+  for it. Readers of one prefix share its memory, for which they wait until the first of them has loaded it. Unlike with the simulated engine, it never ends one tenant's answer to make room for another's.
+- When an engine exits, starts to shut down, fails `/health`, or shows no progress for `worker.engine_timeout`, its requests move to other
+  workers. The worker keeps serving its blocks, and takes requests again when the engine returns. A request ends with `engine_failed`
+  if it is the only new one in a step that raises an input error, such as `ValueError` or `IndexError`, or if two engines fail at its start.
+- Only the engine's own responses count as progress. While an engine validates or compiles a grammar, its worker probes it with
+  one-token requests, so a slow schema is no hang. Validations run in up to five other processes, and end with their requests.
+- Each request to an engine names a hash of the weights and settings that the worker checked at its start. A server with
+  others refuses it, and the worker takes no requests until the engine matches again.
+- The scheduler learns how long each decode engine takes to load a prompt's blocks and produce its first token.
+  The predicted time to the first token includes that, and the wait for a running prefill step.

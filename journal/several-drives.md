@@ -74,3 +74,11 @@ The scrub now always uses the drives' threads. The table is from before that cha
 against several absent disks had exempted connected workers, which could once have only one. It now applies to all.
 
 **The command waited forever for a worker that could not write.** It now fails as soon as a scheduler reports that worker's disk error.
+
+## Detailed rules at 6cdf2c10
+
+| A directory | Result |
+| --- | --- |
+| Is added, reordered or moved to another worker | Its blocks hit. A new one takes most writes until it is full. One from another cluster than most others is erased. |
+| Cannot be opened, is removed, fails a write for a reason other than space, or completes no write for 30 s | It is **lost** until the worker restarts. The worker closes it and serves from the others, and `status` and `kvfleet_drive_up` show that. The last directory is retried instead. |
+| Is lost or no longer listed | Deletions get a 202 until a worker starts with it, or you erase it and run `kvfleet decommission NAME --absent`. |

@@ -56,3 +56,36 @@ Five runs each in rotating order, on 8 cores. GB/s, median and range; `fio`'s re
 The read path did not change, so its earlier miss was the disk's variance. The gain in first writes is
 within that variance too: the means are equal. A series in fixed order had shown 2.4 against 4.5 GB/s,
 which this one does not support.
+
+## Detailed rules at 6cdf2c10
+
+Model blocks have slots of exactly their size. A pool client's value of another size takes
+a slot that is at most an eighth larger, and at least 256 bytes. All sizes share the SSD capacity, and so do the values' records. The
+files are sparse, so their lengths can exceed the space that they take.
+
+`crates/store/src/disk/` defines the layout. Slots of 64 KiB and more bypass the page cache when the
+value's size is a multiple of 4 KiB. Blocks are not synced, and none is trusted until its checksum, which is
+bound to the key, has passed.
+
+| Disk | Result |
+| --- | --- |
+| Intact | Every block that had reached the SSD and has not expired hits again, once the schedulers have verified the worker. |
+| Old | Its blocks are still right, because keys are content addresses. Those deleted or expired since are erased. |
+| Empty, or of format 1 with another block size | Nothing is recovered. |
+| Larger than a lowered capacity | The least recently used blocks are evicted, but only once the schedulers have accepted the worker. Their space is freed at once, and the files get shorter as the blocks beyond the capacity leave. A start that is refused for a wrong `[model]` loses nothing. |
+| Truncated or damaged | The affected blocks are dropped at startup or at their first read, and recomputed. |
+| Full up to the reserve, or writes fail | The tier shrinks to the slots that hold data, reports that size, and tries the others again after 30 s. |
+| Too full to open or convert | The last blocks of the largest file are dropped until it opens. |
+| The files cannot be opened | The worker runs without an SSD tier, and confirms no deletion. |
+| Locked by another worker | The worker refuses to start. |
+
+The tier leaves 1/64 of its volume free, at least 64 KiB and at most 1 GiB, so that the deletion logs and other files
+on the volume can grow. Each second, a worker evicts and erases as many blocks as those files have taken from the reserve.
+It evicts in the usual order. A volume frees only whole pages, so a value under 16 KiB is evicted together with those that
+share its pages, whatever their tenant and last use.
+
+```sh
+cargo run --release -p kvfleet-store --example store_operations
+cargo run --release -p kvfleet-store --example ssd_throughput -- DIRECTORY
+kvfleet simulate --prefill 40 --workload hot-prefix --report-delay 300ms
+```

@@ -206,3 +206,8 @@ connections serve them, but would narrow the scheduler's choice to gain only on 
 That is 8% less CPU time. The workers' part fell by 6%, half of what the side-by-side runs predicted; with more
 idle cores, I suppose, fewer events share a wake-up. Six of eight five-minute runs met 99.9%. Both misses were
 `hot-prefix` with over 200 s of host wait, and mostly refusals; I did not trace them.
+
+## Detailed rules at 6cdf2c10
+
+When `up`, `bench` or `chaos` starts 60 or more workers, it runs them at niceness 10 under
+`SCHED_BATCH`, and gateways default to 4 HTTP threads.

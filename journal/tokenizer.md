@@ -79,3 +79,11 @@ under GPT-2 are again 1.6 to 2.2 times slower, by the table above.
 Prefixes that were sent after other traffic had filled the cache were tokenized almost as slowly as
 unshared text (5.2 against 5.7 ms). `quick_cache` gives new entries 3% of its capacity, about 30 documents, so
 a document was gone before its first follow-up. They now get half.
+
+## Detailed rules at 6cdf2c10
+
+If parsing and tokenizing take over 20 ms, the request is admitted or refused on an estimate of its length, as if
+nothing were cached. The estimate comes from samples over the whole text, and it does not count a prefix that another estimated
+request of the tenant has booked or is computing. A text that is not sampled within those 20 ms counts as 4 bytes a token, and shares nothing.
+
+A gateway does not start with a `CTC` decoder, or a `Strip` decoder whose `stop` is not 0.

@@ -51,3 +51,36 @@ as before.
 A first estimate of the answer length divided all generated tokens by the finished answers, so that
 unfinished ones counted. One tenant's endless answers would then make the worker reject everybody, so
 it now learns from finished answers only, each capped at four times the mean.
+
+## Detailed rules at 6cdf2c10
+
+The first four rows apply only if the policy asks for **admission checks**, and the first three never apply to a request
+that is already admitted. A prefill counts as late if it would end after the latest of three times: the first-token
+target, the plan's due time, and 1.25 times the plan's prediction. The worker learns its speed from the engine's
+last 2 s of compute, and the mean answer length from its last 64 answers.
+
+| Reason | Cause |
+| --- | --- |
+| `WouldBeLate` | Prefill: the job would be late because of the queue, or would make an accepted job late |
+| `WouldBeLate` | Decode: a step would take longer than `requests.token_interval_target` |
+| `OutOfMemory` | Decode: running and reserved sequences exceed the memory by more than is expected to be freed in time, and the plan does not preempt another tenant |
+| `OutOfMemory` | Too much DRAM is pinned or reserved |
+| `OutOfMemory` | The prompt alone exceeds DRAM or decode memory |
+| `UnsupportedSampling` | Decode: vLLM has no `min_p` or `logit_bias` with speculative decoding. The client gets a 400. |
+| `Draining` | The worker is shutting down, is changing its role or has none yet, or its engine is unavailable |
+| `InvalidPlan` | The plan has no consistent assignment for this worker |
+
+A resumed request or a failed fetch brings compute that admission did not plan for. With admission checks,
+that compute queues behind any accepted work that it would make late. It stays there even if a more urgent
+request later waits for its blocks.
+
+## Decode
+
+Sequences join the batch between steps, the earliest due first. One joins only if that leaves each sequence
+256 tokens to grow into, or leaves 1/256 of the memory free. When memory is short, a sequence is aborted,
+and its gateway asks for a new plan:
+
+| Shortage | Aborted |
+| --- | --- |
+| The outputs have filled the memory | The smallest sequence of the tenant that holds the most |
+| A sequence whose plan preempts a tenant cannot join | That tenant's sequences, the largest first |
