@@ -68,8 +68,8 @@ const MIN_RECOVERY_FETCHES: u64 = 30;
 const MIN_ESCALATION_BAD_FETCHES: u64 = 8;
 /// The most probes of a joining worker that no peer has fetched from. They suffice for a verdict.
 const MAX_JOIN_PROBES: u32 = 20;
-/// The random draws for a probe's healthy partner. If all miss, every worker is examined.
-const MAX_PARTNER_DRAWS: usize = 16;
+/// The random draws for a probe's healthy peer. If all miss, every worker is examined.
+const MAX_PEER_DRAWS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum HealthAction {
@@ -249,7 +249,7 @@ impl HealthMonitor {
         std::mem::take(&mut self.actions)
     }
 
-    /// A link's partner is in its domain, so that no shared link limits the probe or carries it.
+    /// A link's peer is in its domain, so that no shared link limits the probe or carries it.
     fn select_speed_probe(
         &mut self,
         now: Timestamp,
@@ -261,10 +261,10 @@ impl HealthMonitor {
             return Some(HealthAction::ProbeEngine(worker));
         };
         let location = workers[worker].location;
-        let partner = draw_worker(workers, &mut self.random, |other| {
+        let peer = draw_worker(workers, &mut self.random, |other| {
             other != worker && workers.is_healthy(other) && workers[other].location == location
         })?;
-        let (source, reader) = order_ends(worker, end, partner);
+        let (source, reader) = order_ends(worker, end, peer);
         Some(HealthAction::ProbeLink { reader, source })
     }
 
@@ -416,31 +416,30 @@ impl HealthMonitor {
             };
             let needs_neighbor = location != LocationIndex::UNNAMED
                 && (self.slot.is_multiple_of(2) || !has_failures());
-            let is_partner = |other| {
+            let is_peer = |other| {
                 other != worker && workers.is_healthy(other) && !self.suspects.contains(&other)
             };
             for end in [FetchEnd::Source, FetchEnd::Reader] {
                 if recent.fetch_counts[end as usize] < PROBED_FETCHES_PER_SECOND {
                     let neighbor = (workers.iter_area(location.domain))
                         .take_while(|_| needs_neighbor)
-                        .filter(|&other| is_partner(other))
+                        .filter(|&other| is_peer(other))
                         .choose(&mut self.random);
-                    let partner =
-                        neighbor.or_else(|| draw_worker(workers, &mut self.random, is_partner));
+                    let peer = neighbor.or_else(|| draw_worker(workers, &mut self.random, is_peer));
                     self.actions
-                        .extend(partner.map(|partner| create_probe(worker, end, partner)));
+                        .extend(peer.map(|peer| create_probe(worker, end, peer)));
                 }
             }
         }
         // This finds a wrong advertised address before the worker holds a block that a request needs.
         let mut joining_workers = std::mem::take(&mut self.joining_workers);
         joining_workers.retain(|&worker, remaining_count| {
-            let is_partner = |other| workers.is_healthy(other) && other != worker;
+            let is_peer = |other| workers.is_healthy(other) && other != worker;
             if workers[worker].is_active()
-                && let Some(partner) = draw_worker(workers, &mut self.random, is_partner)
+                && let Some(peer) = draw_worker(workers, &mut self.random, is_peer)
             {
                 self.actions
-                    .push(create_probe(worker, FetchEnd::Source, partner));
+                    .push(create_probe(worker, FetchEnd::Source, peer));
                 *remaining_count -= 1;
             }
             *remaining_count > 0
@@ -456,7 +455,7 @@ fn draw_worker(
     is_candidate: impl Fn(WorkerIndex) -> bool,
 ) -> Option<WorkerIndex> {
     let limit = workers.index_limit.max(1);
-    let mut draws = (0..MAX_PARTNER_DRAWS).map(|_| random.random_range(0..limit));
+    let mut draws = (0..MAX_PEER_DRAWS).map(|_| random.random_range(0..limit));
     // Most indices are vacant in a fleet that has shrunk.
     (draws.find(|&worker| is_candidate(worker))).or_else(|| {
         (0..limit)
@@ -466,20 +465,16 @@ fn draw_worker(
 }
 
 /// Returns the order for a fetch with `worker` at `end`.
-fn create_probe(worker: WorkerIndex, end: FetchEnd, partner: WorkerIndex) -> HealthAction {
-    let (source, reader) = order_ends(worker, end, partner);
+fn create_probe(worker: WorkerIndex, end: FetchEnd, peer: WorkerIndex) -> HealthAction {
+    let (source, reader) = order_ends(worker, end, peer);
     HealthAction::Probe { reader, source }
 }
 
 /// Returns the source and the reader of a fetch with `worker` at `end`.
-fn order_ends(
-    worker: WorkerIndex,
-    end: FetchEnd,
-    partner: WorkerIndex,
-) -> (WorkerIndex, WorkerIndex) {
+fn order_ends(worker: WorkerIndex, end: FetchEnd, peer: WorkerIndex) -> (WorkerIndex, WorkerIndex) {
     match end {
-        FetchEnd::Source => (worker, partner),
-        FetchEnd::Reader => (partner, worker),
+        FetchEnd::Source => (worker, peer),
+        FetchEnd::Reader => (peer, worker),
     }
 }
 

@@ -97,11 +97,11 @@ fn select_area_probe(
         .iter_area(area)
         .filter(|&worker| workers[worker].is_active()))
     .choose(random)?;
-    let partner = draw_worker(workers, random, |worker| {
+    let peer = draw_worker(workers, random, |worker| {
         workers.is_healthy(worker) && !workers[worker].location.get_areas().contains(&area)
     })?;
     let end = [FetchEnd::Source, FetchEnd::Reader][random.random_range(0..2)];
-    Some(create_probe(member, end, partner))
+    Some(create_probe(member, end, peer))
 }
 
 impl Reachability {
