@@ -666,7 +666,7 @@ impl Scheduler {
         });
         self.outputs
             .extend(expired.map(|entry| NetworkCommand::Reset(entry.0)));
-        let quiet_count = self.fleet.handle_tick(now, tick_gap, &mut self.outputs);
+        let overdue_count = self.fleet.handle_tick(now, tick_gap, &mut self.outputs);
         while let Some(worker) = self.fleet.poll_lost_worker() {
             let status = inspection::get_worker_status(now, &self.fleet, worker);
             tracing::info!(worker = ?status.name, "removing a worker");
@@ -682,7 +682,7 @@ impl Scheduler {
         (self.handovers).decline_lost_offers(self.fleet.get_workers(), &mut self.outputs);
         let has_readiness_changed =
             self.readiness
-                .update_heartbeat(now, self.fleet.get_workers(), quiet_count);
+                .update_heartbeat(now, self.fleet.get_workers(), overdue_count);
         self.planner.lock().handle_tick(now);
         self.update_controls(now);
         self.update_shares(now);
@@ -701,7 +701,7 @@ impl Scheduler {
         // A saturated scheduler could not place the requests that its credit admits.
         let can_grant_credit = readiness.heartbeat.is_ready
             && !fleet.are_pools_partitioned()
-            && quiet_count == 0
+            && overdue_count == 0
             && !self.plan_queue.is_shedding(now);
         let planner = self.planner.lock();
         let headrooms = fleet.get_deployments().iter().map(|(index, entry)| {

@@ -7,7 +7,7 @@ use kvfleet_protocol::{SchedulerHeartbeat, Timestamp};
 use crate::workers::WorkerTable;
 
 /// A starting scheduler takes the fleet as known once no worker has joined for this time...
-const JOIN_QUIET_PERIOD: Duration = Duration::from_millis(150);
+const JOIN_DEBOUNCE_PERIOD: Duration = Duration::from_millis(150);
 /// ...or this long after the first one joined, in case workers keep restarting.
 const MAX_JOIN_PERIOD: Duration = Duration::from_secs(2);
 
@@ -63,16 +63,17 @@ impl Readiness {
         }
     }
 
-    /// Returns whether the heartbeat changed. `quiet_count` workers are spared suspension because
+    /// Returns whether the heartbeat changed. `overdue_count` workers are spared suspension because
     /// most are silent. They are left out, so that gateways prefer a scheduler that hears them.
     pub fn update_heartbeat(
         &mut self,
         now: Timestamp,
         workers: &WorkerTable,
-        quiet_count: u32,
+        overdue_count: u32,
     ) -> bool {
         self.is_fleet_known |= self.first_join_at.is_some_and(|first_join_at| {
-            now - self.last_join_at >= JOIN_QUIET_PERIOD || now - first_join_at >= MAX_JOIN_PERIOD
+            now - self.last_join_at >= JOIN_DEBOUNCE_PERIOD
+                || now - first_join_at >= MAX_JOIN_PERIOD
         });
         let active_worker_count = workers.sum_pool_counts(|counts| counts.active);
         // Some worker of a large fleet is always resyncing. The two thresholds keep gateways from
@@ -95,7 +96,7 @@ impl Readiness {
                 && is_fleet_covered
                 && workers.sum_pool_counts(|counts| counts.indexed) * 100
                     >= active_worker_count * required_percent,
-            active_worker_count: active_worker_count.saturating_sub(quiet_count),
+            active_worker_count: active_worker_count.saturating_sub(overdue_count),
         };
         std::mem::replace(&mut self.heartbeat, heartbeat) != heartbeat
     }

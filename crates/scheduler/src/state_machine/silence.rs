@@ -15,14 +15,14 @@ const MAX_TICK_GAP: Duration = Duration::from_millis(50);
 /// While this process or its network is the likelier cause of a silence, that silence counts this
 /// many times slower.
 const SELF_SUSPICION_DIVISOR: u32 = 8;
-/// A worker is quiet after this share of `scheduler.worker_timeout`. A scheduler asks for a report
+/// A worker is overdue after this share of `scheduler.worker_timeout`. A scheduler asks for a report
 /// at least each half of it.
-const QUIET_TIMEOUT_SHARE: f64 = 0.6;
+const OVERDUE_TIMEOUT_SHARE: f64 = 0.6;
 
 /// The lengths of silence that a worker passes in turn.
 #[derive(Clone, Copy)]
 pub(super) enum SilenceLimit {
-    Quiet,
+    Overdue,
     Suspension,
     Removal,
 }
@@ -36,14 +36,14 @@ pub(super) struct SilenceMonitor {
     queues: [(Duration, VecDeque<(Timestamp, WorkerIndex)>); 3],
     pub is_input_backlogged: bool,
     /// Suspending most workers at once would only refuse requests and start repairs.
-    pub is_majority_quiet: bool,
+    pub is_majority_overdue: bool,
 }
 
 impl SilenceMonitor {
     pub fn new(config: &SchedulerConfig) -> Self {
-        let quiet_timeout = config.worker_timeout.mul_f64(QUIET_TIMEOUT_SHARE);
+        let overdue_timeout = config.worker_timeout.mul_f64(OVERDUE_TIMEOUT_SHARE);
         let timeouts = [
-            quiet_timeout,
+            overdue_timeout,
             config.worker_timeout,
             config.worker_removal_timeout,
         ];
@@ -52,7 +52,7 @@ impl SilenceMonitor {
             last_seen_at: WorkerMap::default(),
             queues: timeouts.map(|timeout| (timeout, VecDeque::new())),
             is_input_backlogged: false,
-            is_majority_quiet: false,
+            is_majority_overdue: false,
         }
     }
 
@@ -67,12 +67,12 @@ impl SilenceMonitor {
     }
 
     pub fn advance_time(&mut self, tick_gap: Duration) {
-        let divisor = match self.is_input_backlogged || self.is_majority_quiet {
+        let divisor = match self.is_input_backlogged || self.is_majority_overdue {
             true => SELF_SUSPICION_DIVISOR,
             false => 1,
         };
         self.time += tick_gap.min(MAX_TICK_GAP) / divisor;
-        while self.poll_exceeded(SilenceLimit::Quiet).is_some() {}
+        while self.poll_exceeded(SilenceLimit::Overdue).is_some() {}
     }
 
     /// Returns each worker once when its silence exceeds `limit`. Poll the shorter limits first.
@@ -87,8 +87,8 @@ impl SilenceMonitor {
         Some(worker)
     }
 
-    /// Returns the workers that are quiet, but not due for suspension yet.
-    pub fn iter_quiet(&self) -> impl Iterator<Item = WorkerIndex> {
+    /// Returns the workers that are overdue, but not due for suspension yet.
+    pub fn iter_overdue(&self) -> impl Iterator<Item = WorkerIndex> {
         (self.queues[SilenceLimit::Suspension as usize].1.iter())
             .filter(|(seen_at, worker)| self.last_seen_at.get(*worker) == Some(seen_at))
             .map(|entry| entry.1)

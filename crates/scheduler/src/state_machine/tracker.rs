@@ -402,7 +402,7 @@ impl FleetTracker {
         self.health.add_worker(worker);
     }
 
-    /// Suspends silent workers, and degrades or restores others. Returns the number of quiet
+    /// Suspends silent workers, and degrades or restores others. Returns the number of overdue
     /// workers if they are the majority, and otherwise 0.
     pub fn handle_tick(
         &mut self,
@@ -455,15 +455,15 @@ impl FleetTracker {
             }
         }
         self.apply_changes();
-        let quiet = self
+        let overdue = self
             .silence
-            .iter_quiet()
+            .iter_overdue()
             .map(|worker| &self.workers[worker]);
-        let quiet = quiet.filter(|state| state.is_active() && state.role != Role::Auto);
-        let quiet_count = quiet.count() as u32;
-        self.silence.is_majority_quiet =
-            2 * quiet_count > self.workers.sum_pool_counts(|counts| counts.active);
-        quiet_count * u32::from(self.silence.is_majority_quiet)
+        let overdue = overdue.filter(|state| state.is_active() && state.role != Role::Auto);
+        let overdue_count = overdue.count() as u32;
+        self.silence.is_majority_overdue =
+            2 * overdue_count > self.workers.sum_pool_counts(|counts| counts.active);
+        overdue_count * u32::from(self.silence.is_majority_overdue)
     }
 
     /// Does a bounded amount of work.
