@@ -17,7 +17,7 @@ const MIN_COMMON_SILENCE_WORKERS: usize = 3;
 /// The workers that were heard recently, and those that should have been.
 #[derive(Clone, Copy, Default)]
 pub(super) struct SilenceCounts {
-    pub heard_count: usize,
+    pub responsive_count: usize,
     pub silent_count: usize,
     pub fleet_size: usize,
 }
@@ -38,7 +38,7 @@ impl GracePeriod {
     }
 
     pub fn record_silence(&mut self, now: Timestamp, counts: SilenceCounts, can_replan: bool) {
-        let is_common = counts.silent_count > counts.heard_count
+        let is_common = counts.silent_count > counts.responsive_count
             && (counts.silent_count >= MIN_COMMON_SILENCE_WORKERS
                 || 2 * counts.silent_count > counts.fleet_size);
         let max_silence = match can_replan {

@@ -281,10 +281,10 @@ impl WorkerLinks {
         let since = now - timeout * 2 / 3;
         let mut counts = SilenceCounts::default();
         for link in self.links.values() {
-            let is_heard = link.last_received_at >= since;
+            let is_responsive = link.last_received_at >= since;
             let is_expected = !link.slots.is_empty() && link.watched_since < since;
-            counts.heard_count += usize::from(is_heard);
-            counts.silent_count += usize::from(is_expected && !is_heard);
+            counts.responsive_count += usize::from(is_responsive);
+            counts.silent_count += usize::from(is_expected && !is_responsive);
         }
         counts.fleet_size = self.connected_count;
         counts
