@@ -109,9 +109,9 @@ impl RateChecker {
             }
         }
         if let Some(limit) = self.limits[0] {
-            let (blind_times, lost_before) = find_exemptions(scenario);
+            let (unsynchronized_times, lost_before) = find_exemptions(scenario);
             self.completions.retain(|(at, _)| {
-                *at >= lost_before && !blind_times.iter().any(|time| time.contains(at))
+                *at >= lost_before && !unsynchronized_times.iter().any(|time| time.contains(at))
             });
             let peak = find_peak(&self.completions, RateKind::Requests);
             // Each other gateway may admit one request before it learns of the last.
@@ -157,7 +157,7 @@ fn find_exemptions(scenario: &Scenario) -> (Vec<Range<Duration>>, Duration) {
         _ => None,
     };
     let faults = Vec::from_iter(scenario.faults.iter().filter_map(describe_fault));
-    let (mut blind_times, mut lost_before) = (Vec::new(), Duration::ZERO);
+    let (mut unsynchronized_times, mut lost_before) = (Vec::new(), Duration::ZERO);
     for (kind, time) in &faults {
         let overlap_count = (faults.iter())
             .filter(|(_, other)| other.start < time.end && time.start < other.end)
@@ -167,8 +167,8 @@ fn find_exemptions(scenario: &Scenario) -> (Vec<Range<Duration>>, Duration) {
             FaultKind::Kill | FaultKind::Drain | FaultKind::PowerLoss => {
                 lost_before = lost_before.max(time.end)
             }
-            _ => blind_times.push(time.clone()),
+            _ => unsynchronized_times.push(time.clone()),
         }
     }
-    (blind_times, lost_before)
+    (unsynchronized_times, lost_before)
 }

@@ -293,11 +293,11 @@ fn add_role_switches(random: &mut impl Rng, scenario: &mut Scenario) {
 /// workload. The faults, and its restarts, end early enough for the run to show a healed phase.
 pub fn add_random_faults(scenario: &mut Scenario) -> anyhow::Result<()> {
     let scored_time = scenario.create_workload()?.1.get_plan().scored_time.clone();
-    let quiet_time = MAX_FAULT_DURATION + HEALED_PHASE;
-    let fault_time = scored_time.start..scored_time.end.saturating_sub(quiet_time);
+    let fault_free_time = MAX_FAULT_DURATION + HEALED_PHASE;
+    let fault_time = scored_time.start..scored_time.end.saturating_sub(fault_free_time);
     ensure!(
         !fault_time.is_empty(),
-        "--faults needs a --duration over {quiet_time:?}"
+        "--faults needs a --duration over {fault_free_time:?}"
     );
     scenario.restarts_end = fault_time.end;
     let random = &mut Xoshiro256PlusPlus::seed_from_u64(scenario.workload.seed);

@@ -34,7 +34,7 @@ const STARTUP_TIME: Duration = Duration::from_secs(2);
 pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long an idle cluster may take to become clean. Demotion holds pins until it has written
 /// what DRAM holds, which takes three minutes at full size.
-const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(300);
 /// The virtual time that is left for the last answers and faults to end.
 const MIN_TIME_AFTER_ARRIVALS: Duration = Duration::from_secs(6 * 3600);
 
@@ -220,7 +220,7 @@ impl<E: PayloadMode> Simulation<E> {
                         last_busy_at = (self.setup.scenario.topology.get_workers())
                             .map(|node| self.get_node(node).devices.get_ssd_idle_time())
                             .fold(self.now, Timestamp::max);
-                    } else if self.now - last_busy_at > SETTLE_TIMEOUT || self.is_settled() {
+                    } else if self.now - last_busy_at > CLEANUP_TIMEOUT || self.is_settled() {
                         if let Some(&(count, _)) = self.frame_triggers.first() {
                             let frame_count = self.get_gateway_shard().frame_count;
                             bail!(

@@ -23,7 +23,7 @@ const RUN_TIMEOUT: Duration = Duration::from_secs(20);
 /// by more than one series of attempts, so that later runs are tried first.
 const RECEIVER_TIMEOUT: Duration = Duration::from_secs(25);
 /// A run goes to this many receivers in turn that take it only if they have room.
-const ROOM_ATTEMPTS: u32 = 8;
+const MAX_CAPACITY_REFUSALS: u32 = 8;
 /// The offers of a run in one series.
 const MAX_ATTEMPTS: u32 = 12;
 /// Longer than a receiver's own timeout for a copy. It ends only offers whose messages were lost,
@@ -120,7 +120,7 @@ impl Decommission {
             }
             HandoverResult::Declined => {
                 offer.relay = None;
-                offer.next_attempt_at = match offer.attempt_count > ROOM_ATTEMPTS {
+                offer.next_attempt_at = match offer.attempt_count > MAX_CAPACITY_REFUSALS {
                     true => now + RETRY_DELAY,
                     false => now,
                 };
@@ -234,7 +234,7 @@ impl Decommission {
                 source: self.id,
                 offer_id,
                 attempt_index: offer.attempt_count,
-                requires_room: offer.attempt_count < ROOM_ATTEMPTS,
+                requires_room: offer.attempt_count < MAX_CAPACITY_REFUSALS,
                 run: offer.run.clone(),
                 idle_for: now - offer.last_use,
             });

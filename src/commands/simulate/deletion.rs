@@ -6,12 +6,12 @@ use anyhow::ensure;
 use kvfleet_sim::{DeletionCounts, run_deletion_seed};
 use rayon::prelude::*;
 
-use super::run_quietly;
+use super::run_without_node_logs;
 
 pub(super) fn check_deletion_seeds(seeds: Range<u64>) -> anyhow::Result<()> {
     let seed_count = seeds.end - seeds.start;
     let check_seed = |seed| {
-        let result = run_quietly(|| run_deletion_seed(seed, None));
+        let result = run_without_node_logs(|| run_deletion_seed(seed, None));
         result
             .inspect_err(|error| println!("seed {seed}: {error:#}"))
             .ok()

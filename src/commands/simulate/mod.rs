@@ -252,7 +252,7 @@ fn run_scenarios(args: &Args) -> anyhow::Result<()> {
     )?);
     let has_several_runs = scenarios.len() > 1 || args.runs.find.is_some();
     let run = |scenario: &Scenario| {
-        let report = run_quietly(|| run_simulation(scenario, &|| progress.inc(1)))?;
+        let report = run_without_node_logs(|| run_simulation(scenario, &|| progress.inc(1)))?;
         if has_several_runs {
             let mut line = summarize_run(&report);
             let misses = args.objective.list_misses(&report);
@@ -296,14 +296,14 @@ fn run_scenarios(args: &Args) -> anyhow::Result<()> {
             );
         }
         if args.faults.has_random_faults {
-            run_quietly(|| check_fault_run(scenario, report))?;
+            run_without_node_logs(|| check_fault_run(scenario, report))?;
         }
     }
     reports.iter().try_for_each(Report::require_no_violations)
 }
 
 /// The nodes' own log lines carry no virtual time, so they appear only if RUST_LOG asks for them.
-fn run_quietly<T>(run: impl FnOnce() -> T) -> T {
+fn run_without_node_logs<T>(run: impl FnOnce() -> T) -> T {
     match std::env::var_os("RUST_LOG") {
         Some(_) => run(),
         None => tracing::subscriber::with_default(NoSubscriber::default(), run),
@@ -446,9 +446,9 @@ fn create_base_scenario(args: &Args, seed: u64) -> anyhow::Result<Scenario> {
 fn replay_seed(seed: u64, report_options: &ReportOptions) -> anyhow::Result<()> {
     let scenario = generate_scenario(seed);
     println!("{scenario}");
-    let report = run_quietly(|| run_simulation(&scenario, &|| {}))?;
+    let report = run_without_node_logs(|| run_simulation(&scenario, &|| {}))?;
     report_options.write_report(&report)?;
-    run_quietly(|| check_fault_run(&scenario, &report))
+    run_without_node_logs(|| check_fault_run(&scenario, &report))
 }
 
 fn check_seeds(seeds: Range<u64>) -> anyhow::Result<()> {
@@ -467,7 +467,7 @@ fn check_seeds(seeds: Range<u64>) -> anyhow::Result<()> {
         let (sender, receiver) = mpsc::channel();
         thread::Builder::new()
             .name(format!("seed {seed}"))
-            .spawn(move || sender.send(run_quietly(run)))?;
+            .spawn(move || sender.send(run_without_node_logs(run)))?;
         let verified_count = match receiver.recv_timeout(SEED_TIMEOUT) {
             Ok(result) => result?,
             Err(RecvTimeoutError::Timeout) => bail!("no result within {SEED_TIMEOUT:?}"),

@@ -16,7 +16,7 @@ use kvfleet_sim::{Scenario, run_simulation};
 use rayon::prelude::*;
 use serde_json::{Value, json};
 
-use super::{Args, create_scenarios, parse_seeds, run_quietly};
+use super::{Args, create_scenarios, parse_seeds, run_without_node_logs};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Comparing policies")]
@@ -164,7 +164,7 @@ pub(super) fn run_sweep(args: &Args, seeds: Range<u64>) -> anyhow::Result<()> {
             Some(summary) => summary.clone(),
             None => {
                 let started_at = Instant::now();
-                let mut report = run_quietly(|| run_simulation(&scenario, &|| {}))?;
+                let mut report = run_without_node_logs(|| run_simulation(&scenario, &|| {}))?;
                 let seconds = started_at.elapsed().as_secs_f64();
                 report.figures.insert("wall_seconds".to_owned(), seconds);
                 RunSummary::new(&report, load, conditions)

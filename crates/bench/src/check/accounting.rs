@@ -45,7 +45,7 @@ impl CheckReport {
         }
         let (mut seen, mut lost_count) = (Totals::default(), 0);
         // The answers that a client has seen complete, each with that client's prompt, and those that it has left.
-        let (mut completed_answers, mut left_answers) =
+        let (mut completed_answers, mut abandoned_answers) =
             (FxHashMap::default(), FxHashSet::default());
         let mut unanswered_count = 0;
         for request in requests {
@@ -59,7 +59,7 @@ impl CheckReport {
                 let Some(record) = records_by_id.get(&id.to_string()) else {
                     let ended_at = next.map_or(request.ended_at, |next| next.started_at);
                     if !(faults.iter())
-                        .any(|fault| fault.excuses_attempt(attempt, ended_at + MAX_WRITE_SECONDS))
+                        .any(|fault| fault.exempts_attempt(attempt, ended_at + MAX_WRITE_SECONDS))
                     {
                         report_violation(format!(
                             "request {id} to gateway {} at {:.3} s has no record",
@@ -81,7 +81,7 @@ impl CheckReport {
                     );
                     completed_answers.insert(&record.answer_id, request.prompt_tokens);
                 } else if attempt.is_interrupted || next.is_none() {
-                    left_answers.insert(&record.answer_id);
+                    abandoned_answers.insert(&record.answer_id);
                 }
             }
         }
@@ -95,7 +95,7 @@ impl CheckReport {
                 ),
                 None => {
                     unseen_count += 1;
-                    unanswered_count -= i64::from(!left_answers.contains(&record.answer_id));
+                    unanswered_count -= i64::from(!abandoned_answers.contains(&record.answer_id));
                 }
             }
         }

@@ -50,7 +50,7 @@ pub struct Downtime {
 
 impl Fault {
     /// Returns whether the fault can have kept the gateway from serving `attempt`.
-    pub(super) fn excuses_attempt(&self, attempt: &AttemptRecord, ended_at: f64) -> bool {
+    pub(super) fn exempts_attempt(&self, attempt: &AttemptRecord, ended_at: f64) -> bool {
         let has_overlap = |start, end| start <= ended_at && attempt.started_at <= end;
         self.gateway_index == Some(attempt.gateway_index)
             && has_overlap(self.start, self.end)

@@ -170,17 +170,17 @@ impl Checker {
                 "refused after its first token".to_owned()
             });
         }
-        let mut is_client_judged = false;
+        let mut is_fault_exempt = false;
         for call in record.list_calls() {
             self.check_outcome(call);
-            is_client_judged |= self.check_attempts(call);
+            is_fault_exempt |= self.check_attempts(call);
         }
-        self.report.client_judged_count += u64::from(is_client_judged);
+        self.report.client_judged_count += u64::from(is_fault_exempt);
     }
 
     /// Returns whether a fault of its gateway exempted an attempt.
     fn check_attempts(&mut self, call: Call<'_>) -> bool {
-        let mut is_client_judged = false;
+        let mut is_fault_exempt = false;
         for (index, attempt) in call.attempts.iter().enumerate() {
             let next_attempt = call.attempts.get(index + 1);
             let ended_at = next_attempt.map_or(call.ended_at, |next| next.started_at);
@@ -191,13 +191,13 @@ impl Checker {
             ) {
                 refused.push(id);
             }
-            if (self.gateway_faults.iter()).any(|fault| fault.excuses_attempt(attempt, ended_at)) {
-                is_client_judged = true;
+            if (self.gateway_faults.iter()).any(|fault| fault.exempts_attempt(attempt, ended_at)) {
+                is_fault_exempt = true;
             } else {
-                self.check_attempt(call, attempt, next_attempt.is_none(), is_client_judged);
+                self.check_attempt(call, attempt, next_attempt.is_none(), is_fault_exempt);
             }
         }
-        is_client_judged
+        is_fault_exempt
     }
 
     fn check_answer(&mut self, record: &RequestRecord) {
@@ -241,17 +241,17 @@ impl Checker {
     }
 
     /// The checks of a gateway that had no fault during `attempt`. After a fault of an earlier
-    /// attempt's gateway (`is_client_judged`), the client's own timeout is a valid outcome only if
+    /// attempt's gateway (`is_fault_exempt`), the client's own timeout is a valid outcome only if
     /// it left this gateway no time to answer.
     fn check_attempt(
         &mut self,
         call: Call<'_>,
         attempt: &AttemptRecord,
         is_last: bool,
-        is_client_judged: bool,
+        is_fault_exempt: bool,
     ) {
         let outcome = call.outcome.filter(|_| is_last);
-        let is_timeout_valid = is_client_judged
+        let is_timeout_valid = is_fault_exempt
             && (attempt.sent_at)
                 .is_none_or(|sent_at| call.ended_at - sent_at <= MAX_REFUSAL_SECONDS);
         if attempt.is_interrupted || (outcome == Some(Outcome::Abandoned) && !is_timeout_valid) {

@@ -13,7 +13,7 @@ use prometheus_client::metrics::MetricType;
 /// A tenant's size is its tokens and requests, which count half after this time.
 const SIZE_HALF_LIFE: Duration = Duration::from_hours(1);
 /// A tenant takes a label from another if it is this many times as large, so that similar ones do not alternate.
-const INCUMBENT_FACTOR: f64 = 1.25;
+const HYSTERESIS_FACTOR: f64 = 1.25;
 
 const COUNTERS: [(&str, &str); 6] = [
     ("tenant_requests", "Requests with any outcome."),
@@ -86,7 +86,7 @@ impl TenantMetrics {
         let named = (state.tenants.iter_mut()).filter(|(name, _)| *name != OTHER_TENANTS_LABEL);
         let mut ranking = Vec::from_iter(named.map(|(name, tenant)| {
             tenant.size *= decay;
-            let factor = tenant.counts.map_or(1.0, |_| INCUMBENT_FACTOR);
+            let factor = tenant.counts.map_or(1.0, |_| HYSTERESIS_FACTOR);
             (tenant.size * factor, name, tenant)
         }));
         ranking.sort_unstable_by(|first, second| second.0.total_cmp(&first.0));

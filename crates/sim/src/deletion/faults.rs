@@ -585,7 +585,7 @@ impl Faults {
         let copies = std::mem::take(&mut self.copies);
         let copy = (copies.choose(&mut self.random)).filter(|_| action == Action::OldDisk);
         let member_count = self
-            .count_settled_members(cluster)
+            .count_stable_members(cluster)
             .unwrap_or(self.min_listed_count);
         match self.topology.get_role(node) {
             Role::Scheduler if 2 * (self.recovering_schedulers.len() + 1) < member_count => {
@@ -602,7 +602,7 @@ impl Faults {
     }
 
     /// Returns the length of the list if all listed schedulers run and are the only members.
-    fn count_settled_members(&self, cluster: &mut Cluster) -> Option<usize> {
+    fn count_stable_members(&self, cluster: &mut Cluster) -> Option<usize> {
         let schedulers = self.topology.get_nodes(Role::Scheduler);
         let listed =
             Vec::from_iter(schedulers.filter(|node| !cluster.unlisted_schedulers.contains(node)));

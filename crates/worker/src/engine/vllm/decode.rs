@@ -64,7 +64,7 @@ impl DecodeBatch {
             chain: prompt.chain.clone(),
             context_tokens,
             started_at: self
-                .has_room_for(&prompt.chain, context_tokens)
+                .has_memory_for(&prompt.chain, context_tokens)
                 .then_some(now),
             step: None,
             untaken_tokens: Vec::new(),
@@ -101,7 +101,7 @@ impl DecodeBatch {
         }
     }
 
-    fn has_room_for(&self, chain: &Chain, context_tokens: u64) -> bool {
+    fn has_memory_for(&self, chain: &Chain, context_tokens: u64) -> bool {
         let shared_tokens = self.submitted_prefixes.get_shared_tokens()
             + u64::from(self.submitted_prefixes.count_shared_tokens(chain));
         let block_count: u64 = (self.sequences.values())

@@ -129,15 +129,15 @@ impl DecodeRequests {
             return Vec::new();
         }
         let other_count = self.requests.len() - self.flex_ids.len();
-        let mut room_tokens = self.compute_max_flex_tokens(now, estimator, load.decode_steps);
+        let mut available_tokens = self.compute_max_flex_tokens(now, estimator, load.decode_steps);
         let mut victims = self.list_activated_flex();
         let kept = (victims
             .iter()
             .enumerate()
             .take(self.max_sequences.saturating_sub(other_count)))
         .take_while(|&(index, &id)| {
-            room_tokens -= self.requests[id].count_context_tokens(load.decode_steps) as f64;
-            room_tokens >= 0.0 || index + other_count == 0
+            available_tokens -= self.requests[id].count_context_tokens(load.decode_steps) as f64;
+            available_tokens >= 0.0 || index + other_count == 0
         });
         let kept_count = kept.count();
         victims.split_off(kept_count)
