@@ -91,7 +91,7 @@ impl<P: Payload> Store<P> {
     }
 
     /// Returns whether `byte_count` more bytes of home copies would cause the loss of none.
-    pub fn has_room(&self, byte_count: u64) -> bool {
+    pub fn has_free_capacity(&self, byte_count: u64) -> bool {
         self.get_committed_bytes() + byte_count
             <= self.options.dram_bytes + self.ssd_space.get_free_bytes()
     }

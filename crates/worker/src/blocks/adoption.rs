@@ -51,7 +51,7 @@ impl Adoption {
         if !store.is_verified() {
             return Some(HandoverResult::Declined);
         }
-        if store.has_room(run.byte_count) {
+        if store.has_free_capacity(run.byte_count) {
             return None;
         }
         if requires_room {
