@@ -210,7 +210,7 @@ impl Requests {
 
     fn preempt_excess_sequences<E: Engine>(&mut self, context: &mut Context<E>) {
         let load = context.engine.get_load();
-        for id in (self.decode).select_yielding_sequences(context.now, &self.estimator, &load) {
+        for id in (self.decode).select_preempted_sequences(context.now, &self.estimator, &load) {
             self.cancel_request(
                 context,
                 RequestKey::Decode(id),

@@ -119,7 +119,7 @@ impl DecodeRequests {
     }
 
     /// Returns the flex sequences that must leave the batch now. One that is alone on the worker stays.
-    pub fn select_yielding_sequences(
+    pub fn select_preempted_sequences(
         &self,
         now: Timestamp,
         estimator: &Estimator,
