@@ -56,7 +56,7 @@ pub async fn run_gateway(
     let admin_server = AdminServer::bind(options.admin_listen, security, &options.reloader).await?;
     let endpoint = Endpoint::bind(&config, &options, Role::Gateway).await?;
     tracing::info!(
-        name = endpoint.info().name,
+        name = endpoint.get_info().name,
         http = %listener.local_addr()?,
         admin = %admin_server.get_address()?,
         "gateway started"
@@ -68,7 +68,7 @@ pub async fn run_gateway(
     let metrics = Arc::new(Metrics::new(&mut registry, status.clone()));
     let log = Arc::new(RequestLog::new(config.scheduler.decision_history));
     let (name, dropped_records) = (
-        endpoint.info().name.clone(),
+        endpoint.get_info().name.clone(),
         metrics.dropped_usage_records.clone(),
     );
     let usage_log = (config.gateway.usage_log.as_ref())

@@ -94,7 +94,10 @@ async fn a_burst_that_fills_the_planners_queue_gets_one_plan_for_each_request() 
             receive_event(&mut gateway).await
         {
             assert!(open_ids.remove(&reply.attempt.request.0));
-            assert_eq!(reply.result.unwrap().decode.worker, workers[1].info().id);
+            assert_eq!(
+                reply.result.unwrap().decode.worker,
+                workers[1].get_info().id
+            );
         }
     }
     shutdown.cancel();

@@ -192,7 +192,7 @@ impl Endpoint {
         Ok(endpoint)
     }
 
-    pub fn info(&self) -> &NodeInfo {
+    pub fn get_info(&self) -> &NodeInfo {
         &self.info
     }
 

@@ -40,7 +40,7 @@ async fn bind_node(role: Role, scheduler_names: &[&str]) -> (Endpoint, NodeOptio
 
 /// Waits until the worker's connections, in rank order, are to `expected`.
 async fn wait_for_peers(worker: &mut Endpoint, expected: &[&Endpoint]) {
-    let expected_ids = || expected.iter().map(|scheduler| scheduler.info().id);
+    let expected_ids = || expected.iter().map(|scheduler| scheduler.get_info().id);
     let receive_events = async {
         while (worker.list_schedulers().into_iter())
             .filter_map(|(_, peer)| peer)
@@ -116,7 +116,7 @@ async fn a_swap_of_two_addresses_changes_the_ranks_and_closes_no_connection() {
             event => panic!("expected a new rank: {event:?}"),
         };
     }
-    let ids = [first.info().id, second.info().id];
+    let ids = [first.get_info().id, second.get_info().id];
     assert_eq!(Vec::from_iter(ranks.into_values()), ids);
     let expected = [0, 1].map(|rank| (names[rank].to_owned(), Some(ids[rank])));
     assert_eq!(worker.list_schedulers(), expected);
@@ -141,7 +141,7 @@ async fn a_rotation_of_three_addresses_closes_no_connection() {
     let (mut worker, _) = bind_node(Role::Decode, &names).await;
     wait_for_peers(&mut worker, &[&second, &third, &first]).await;
     set_records([&first, &second, &third]);
-    let expected = [&first, &second, &third].map(|scheduler| Some(scheduler.info().id));
+    let expected = [&first, &second, &third].map(|scheduler| Some(scheduler.get_info().id));
     while (worker.list_schedulers().into_iter())
         .map(|(_, peer)| peer)
         .ne(expected)

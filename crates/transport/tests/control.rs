@@ -20,11 +20,11 @@ async fn connect_pair(config: &Config) -> (Endpoint, Endpoint) {
     let mut worker = bind_endpoint(config, Role::Prefill, &[scheduler.get_listen_address()]).await;
     assert_eq!(
         expect_connected(&mut worker).await,
-        (scheduler.info().clone(), Some(0))
+        (scheduler.get_info().clone(), Some(0))
     );
     assert_eq!(
         expect_connected(&mut scheduler).await,
-        (worker.info().clone(), None)
+        (worker.get_info().clone(), None)
     );
     (scheduler, worker)
 }
@@ -41,7 +41,7 @@ async fn messages_arrive_in_order_and_close_delivers_the_rest() {
     let (tls_config, _directory) = create_tls_config();
     for config in [Config::default(), tls_config] {
         let (mut scheduler, mut worker) = connect_pair(&config).await;
-        let (scheduler_id, worker_id) = (scheduler.info().id, worker.info().id);
+        let (scheduler_id, worker_id) = (scheduler.get_info().id, worker.get_info().id);
         for value in 0..20_000 {
             scheduler.execute(NetworkCommand::Send(worker_id, Message::Ping(value)));
             worker.execute(NetworkCommand::Send(scheduler_id, Message::Ping(value)));
@@ -58,7 +58,7 @@ async fn messages_arrive_in_order_and_close_delivers_the_rest() {
 async fn a_restarted_scheduler_is_dialed_again_by_host_name() {
     let config = Config::default();
     let scheduler = bind_endpoint(&config, Role::Scheduler, &[]).await;
-    let (address, first_info) = (scheduler.get_listen_address(), scheduler.info().clone());
+    let (address, first_info) = (scheduler.get_listen_address(), scheduler.get_info().clone());
     let mut options = build_options("127.0.0.1:0", &[]);
     options.schedulers = vec![format!("localhost:{}", address.port())];
     let mut worker = Endpoint::bind(&config, &options, Role::Decode)
@@ -81,7 +81,7 @@ async fn reset_reconnects_and_forget_does_not() {
     let config = Config::default();
     let mut gateway = bind_endpoint(&config, Role::Gateway, &[]).await;
     let mut worker = bind_endpoint(&config, Role::Decode, &[]).await;
-    let (gateway_id, worker_id) = (gateway.info().id, worker.info().id);
+    let (gateway_id, worker_id) = (gateway.get_info().id, worker.get_info().id);
     gateway.execute(NetworkCommand::Send(worker_id, Message::Ping(1)));
     gateway.execute(NetworkCommand::Dial(worker_id));
     for is_last_round in [false, true] {
@@ -138,7 +138,7 @@ async fn a_silent_handshake_is_retried_through_a_proxy_from_the_listen_ip() {
 async fn only_a_confirmed_connection_replaces_the_current_one() {
     let config = Config::default();
     let (mut scheduler, mut worker) = connect_pair(&config).await;
-    let mut node = worker.info().clone();
+    let mut node = worker.get_info().clone();
     node.incarnation ^= 1;
     let handshake = HandshakeRequest::Control {
         node: node.clone(),
@@ -150,7 +150,10 @@ async fn only_a_confirmed_connection_replaces_the_current_one() {
         .await
         .unwrap();
     connection.read_handshake_response().await.unwrap();
-    worker.execute(NetworkCommand::Send(scheduler.info().id, Message::Ping(1)));
+    worker.execute(NetworkCommand::Send(
+        scheduler.get_info().id,
+        Message::Ping(1),
+    ));
     expect_ping(&mut scheduler, 1).await;
 
     connection.queue_frame(&()).unwrap();
@@ -168,9 +171,9 @@ async fn connect_idle_peer() -> (Endpoint, NodeId, Connection) {
     let config = Config::default();
     let mut scheduler = bind_endpoint(&config, Role::Scheduler, &[]).await;
     let gateway = bind_endpoint(&config, Role::Gateway, &[]).await;
-    let peer = gateway.info().id;
+    let peer = gateway.get_info().id;
     let handshake = HandshakeRequest::Control {
-        node: gateway.info().clone(),
+        node: gateway.get_info().clone(),
         model: (&config.model).into(),
     };
     let mut connection = gateway
@@ -300,16 +303,16 @@ async fn a_reload_keeps_the_connection_of_a_scheduler_that_changes_rank() {
         .reloader
         .reload_config(&initial, Ok(config))
         .unwrap();
-    expect_disconnected(&mut gateway, schedulers[0].info().id).await;
+    expect_disconnected(&mut gateway, schedulers[0].get_info().id).await;
     let event = receive_event(&mut gateway).await;
-    let kept_id = schedulers[1].info().id;
+    let kept_id = schedulers[1].get_info().id;
     assert!(
         matches!(event, NetworkEvent::SchedulerRankChanged { peer, rank: 0 } if peer == kept_id),
         "{event:?}"
     );
     assert_eq!(
         expect_connected(&mut gateway).await,
-        (schedulers[2].info().clone(), Some(1))
+        (schedulers[2].get_info().clone(), Some(1))
     );
     assert!(gateway.is_connected(kept_id));
 }

@@ -70,7 +70,7 @@ impl Fixture {
     async fn fetch_blocks(&self) -> io::Result<Vec<Option<Block>>> {
         let mut stream = FetchStream::open(
             &self.client,
-            self.holder.info().id,
+            self.holder.get_info().id,
             &(),
             0..KEYS.len() as u32,
         )
@@ -227,7 +227,7 @@ async fn a_worker_keeps_few_dedicated_connections_to_another_domain() {
         let reader = Endpoint::bind(&config, &options, Role::Decode)
             .await
             .unwrap();
-        let (client, holder) = (reader.create_fetch_client(), fixture.holder.info().id);
+        let (client, holder) = (reader.create_fetch_client(), fixture.holder.get_info().id);
         for idle_time in [Duration::from_secs(1), Duration::ZERO] {
             let mut connections = Vec::new();
             for _ in 0..STREAM_COUNT {

@@ -50,7 +50,7 @@ async fn different_geometries_of_one_deployment_are_refused_with_both_values() {
     let dialer = bind_endpoint(&other, Role::Decode, &[]).await;
     let listener = bind_endpoint(&Config::default(), Role::Scheduler, &[]).await;
     let handshake = HandshakeRequest::Control {
-        node: dialer.info().clone(),
+        node: dialer.get_info().clone(),
         model: (&other.model).into(),
     };
     let result = perform_handshake(dialer.get_connector(), &listener, handshake).await;
@@ -77,7 +77,7 @@ async fn any_model_may_join_but_not_a_worker_without_its_config_file() {
         let dialer = bind_endpoint(&configs[0], role, &[]).await;
         let listener = bind_endpoint(&configs[1], Role::Scheduler, &[]).await;
         let handshake = HandshakeRequest::Control {
-            node: dialer.info().clone(),
+            node: dialer.get_info().clone(),
             model: (&configs[0].model).into(),
         };
         let result = perform_handshake(dialer.get_connector(), &listener, handshake).await;
@@ -92,11 +92,11 @@ async fn a_different_context_limit_is_accepted() {
     config.model.context_limit = 4096;
     let dialer = bind_endpoint(&config, Role::Gateway, &[]).await;
     let handshake = HandshakeRequest::Control {
-        node: dialer.info().clone(),
+        node: dialer.get_info().clone(),
         model: (&config.model).into(),
     };
     let result = perform_handshake(dialer.get_connector(), &listener, handshake).await;
-    assert_eq!(result.unwrap().node, *listener.info());
+    assert_eq!(result.unwrap().node, *listener.get_info());
 }
 
 #[tokio::test]
@@ -122,7 +122,7 @@ async fn weights_must_be_equal_within_a_deployment() {
                 let dialer = bind_endpoint(&config, role, &[]).await;
                 let model = ModelIdentity::from(&config.model);
                 let handshake = HandshakeRequest::Control {
-                    node: dialer.info().clone(),
+                    node: dialer.get_info().clone(),
                     model: model.clone(),
                 };
                 let error = perform_handshake(dialer.get_connector(), &listener, handshake)
@@ -172,7 +172,10 @@ async fn a_node_needs_the_node_certificate_of_the_same_authority() {
     let (config, directory) = create_tls_config();
     let listener = bind_endpoint(&config, Role::Decode, &[]).await;
     let anonymous = Connector::for_pool_client(Some(directory.path())).unwrap();
-    let (node, model) = (listener.info().clone(), ModelIdentity::from(&config.model));
+    let (node, model) = (
+        listener.get_info().clone(),
+        ModelIdentity::from(&config.model),
+    );
     for handshake in [
         HandshakeRequest::Fetch,
         HandshakeRequest::Control { node, model },
@@ -360,7 +363,7 @@ async fn handshakes_beyond_the_burst_of_an_address_are_paced() {
     other.model.block_tokens = 16;
     for _ in 0..1024 + 500 {
         let handshake = HandshakeRequest::Control {
-            node: listener.info().clone(),
+            node: listener.get_info().clone(),
             model: (&other.model).into(),
         };
         let result = perform_handshake(listener.get_connector(), &listener, handshake).await;

@@ -43,7 +43,7 @@ impl Peer {
     }
 
     fn get_id(&self) -> NodeId {
-        self.endpoint.info().id
+        self.endpoint.get_info().id
     }
 
     fn get_metric(&self, name: &str) -> u64 {

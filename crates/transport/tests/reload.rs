@@ -67,7 +67,10 @@ async fn a_scheduler_at_two_listed_addresses_gets_one_connection_and_counts_once
     tokio::time::timeout(TEST_TIMEOUT, wait_for_duplicate)
         .await
         .unwrap();
-    worker.execute(NetworkCommand::Send(scheduler.info().id, Message::Ping(1)));
+    worker.execute(NetworkCommand::Send(
+        scheduler.get_info().id,
+        Message::Ping(1),
+    ));
     let event = receive_event(&mut scheduler).await;
     assert!(matches!(event, NetworkEvent::Received(..)), "{event:?}");
 }

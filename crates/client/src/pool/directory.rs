@@ -465,7 +465,7 @@ mod tests {
                 }
             }
         });
-        let address = scheduler.info().id.to_address().to_string();
+        let address = scheduler.get_info().id.to_address().to_string();
         let directory = Directory::new(vec![address], Location::default(), Duration::from_secs(60));
         (scheduler, directory, scope_query_count)
     }

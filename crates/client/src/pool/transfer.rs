@@ -350,7 +350,7 @@ mod tests {
             salt: 0,
         };
         let mut batch = Batch {
-            worker: holder.info().id,
+            worker: holder.get_info().id,
             blocks: 0..1,
             items: &mut [Destination {
                 segments: &mut [&mut [0; 8]],

@@ -61,7 +61,7 @@ pub async fn run_scheduler(
     let mut socket_threads = SocketThreads::default();
     let relay_runtime = socket_threads.start_threads(&endpoint)?;
     tracing::info!(
-        name = ?endpoint.info().name,
+        name = ?endpoint.get_info().name,
         address = %endpoint.get_listen_address(),
         admin_url = %format_args!("http://{}", admin.get_address()?),
         "the scheduler is listening"
@@ -70,7 +70,7 @@ pub async fn run_scheduler(
     let (overview_sender, overview) = watch::channel(Overview::default());
     let (inspection_sender, inspections) = mpsc::channel(INSPECTION_QUEUE_CAPACITY);
     let inspector = Inspector {
-        scheduler_name: endpoint.info().name.clone(),
+        scheduler_name: endpoint.get_info().name.clone(),
         inspections: inspection_sender,
     };
     let mut registry = Registry::default();
@@ -79,8 +79,8 @@ pub async fn run_scheduler(
     let gateways = endpoint.split_off_gateways();
     let clock = Clock::start();
     let log = saved_log.map(|saved| DurableLog {
-        name: endpoint.info().name.clone(),
-        incarnation: endpoint.info().incarnation,
+        name: endpoint.get_info().name.clone(),
+        incarnation: endpoint.get_info().incarnation,
         saved,
     });
     let log_writer =

@@ -124,7 +124,7 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
     )
     .await?;
     let endpoint = Endpoint::bind(&config, &node_options, options.role).await?;
-    let info = endpoint.info();
+    let info = endpoint.get_info();
     tracing::info!(name = info.name, address = %info.id, admin = %admin.get_address()?, "worker started");
 
     let mut registry = Registry::default();

@@ -111,11 +111,11 @@ impl<E: ProcessEngine> Node<E> {
         audit_log: Option<File>,
         create_engine: impl FnOnce(EngineResources<E::JobResult>) -> (E, JobRunner<E>),
     ) -> std::io::Result<Arc<Self>> {
-        let seed = endpoint.info().incarnation;
+        let seed = endpoint.get_info().incarnation;
         let mut timer = Timer::new(clock)?;
         timer.set_deadline(Timestamp::ZERO);
         let worker_options = WorkerOptions {
-            id: endpoint.info().id,
+            id: endpoint.get_info().id,
             role: options.select_first_role(),
             is_elastic: options.role == Role::Auto,
             seed,
