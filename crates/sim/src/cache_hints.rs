@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashMap;
 
-use crate::random::pick;
+use crate::random::choose_value;
 
 const LIFETIME_SHARE: f64 = 0.3;
 const LIFETIME_SECONDS: [u64; 3] = [3, 30, 300];
@@ -35,7 +35,7 @@ impl HintChecker {
     /// May give a request's `versions` a lifetime. Returns those of any prewarm to send along with it.
     pub fn draw_hints(&mut self, versions: &mut [PromptVersion]) -> Option<Vec<PromptVersion>> {
         if self.random.random_bool(LIFETIME_SHARE) {
-            let duration = Duration::from_secs(pick(&mut self.random, &LIFETIME_SECONDS));
+            let duration = Duration::from_secs(choose_value(&mut self.random, &LIFETIME_SECONDS));
             for PromptVersion { prompt, .. } in &mut *versions {
                 let block_count = prompt.get_block_count();
                 Arc::make_mut(prompt).cache_hints.lifetime = Some(CacheLifetime {

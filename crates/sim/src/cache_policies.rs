@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashSet;
 
-use crate::random::pick;
+use crate::random::choose_value;
 
 const MEMORY_ONLY_SHARE: f64 = 0.3;
 const EXPLICIT_SHARE: f64 = 0.15;
@@ -35,7 +35,7 @@ impl CachePolicies {
         Arc::make_mut(prompt).cache_policy = CachePolicy {
             is_memory_only: random.random_bool(MEMORY_ONLY_SHARE),
             max_cached_tokens: (random.random_bool(EXPLICIT_SHARE))
-                .then(|| pick(random, &[0, breakpoint, breakpoint])),
+                .then(|| choose_value(random, &[0, breakpoint, breakpoint])),
         };
     }
 

@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-pub(crate) fn pick<T: Copy>(random: &mut impl Rng, choices: &[T]) -> T {
+pub(crate) fn choose_value<T: Copy>(random: &mut impl Rng, choices: &[T]) -> T {
     *choices
         .choose(random)
         .expect("there is at least one choice")

@@ -17,7 +17,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use crate::random::pick;
+use crate::random::choose_value;
 use crate::topology::ROLES;
 use crate::{FaultKind, FaultLevel, FaultTarget, FaultTrigger, Scenario, ScriptedFault, Topology};
 
@@ -49,10 +49,10 @@ const HEALED_PHASE: Duration = Duration::from_secs(16);
 /// Returns the scenario of `seed`.
 pub fn generate_scenario(seed: u64) -> Scenario {
     let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
-    let prefill_workers = pick(random, &[1, 2, 2, 3, 3, 4, 8]);
+    let prefill_workers = choose_value(random, &[1, 2, 2, 3, 3, 4, 8]);
     let mut topology = Topology {
-        schedulers: pick(random, &[1, 2, 3, 3]),
-        gateways: pick(random, &[1, 2, 2, 3]),
+        schedulers: choose_value(random, &[1, 2, 3, 3]),
+        gateways: choose_value(random, &[1, 2, 2, 3]),
         prefill_workers,
         decode_workers: prefill_workers + random.random_range(0..=2),
         elastic_workers: 0,
@@ -61,21 +61,21 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     // A generator of its own leaves the other choices of each seed as they are.
     let role_random = &mut Xoshiro256PlusPlus::seed_from_u64(!seed);
     let worker_count = topology.get_workers().len() as u32;
-    topology.elastic_workers = pick(
+    topology.elastic_workers = choose_value(
         role_random,
         &[0, 0, 0, worker_count / 2, worker_count, worker_count],
     );
     let workload = generate_workload(random, seed);
     let mut scenario = Scenario::new(generate_config(random), workload, topology);
-    scenario.network.latency = Duration::from_micros(pick(random, &[50, 200, 1000]));
-    scenario.network.latency_jitter = Duration::from_micros(pick(random, &[0, 500, 4000]));
-    scenario.network.report_delay = Duration::from_millis(pick(random, &[0, 0, 50, 300]));
-    scenario.straggler_share = pick(random, &[0.0, 0.0, 0.25]);
+    scenario.network.latency = Duration::from_micros(choose_value(random, &[50, 200, 1000]));
+    scenario.network.latency_jitter = Duration::from_micros(choose_value(random, &[0, 500, 4000]));
+    scenario.network.report_delay = Duration::from_millis(choose_value(random, &[0, 0, 50, 300]));
+    scenario.straggler_share = choose_value(random, &[0.0, 0.0, 0.25]);
     scenario.straggler_speed = 0.7;
     scenario.has_real_payloads = true;
-    scenario.max_job_delay = Duration::from_millis(pick(random, &[0, 1, 20]));
-    scenario.estimate_share = pick(random, &[0.0, 0.1]);
-    scenario.disconnect_share = pick(random, &[0.0, 0.1]);
+    scenario.max_job_delay = Duration::from_millis(choose_value(random, &[0, 1, 20]));
+    scenario.estimate_share = choose_value(random, &[0.0, 0.1]);
+    scenario.disconnect_share = choose_value(random, &[0.0, 0.1]);
     scenario.has_stream_leases = !seed.is_multiple_of(2);
     scenario.has_cache_policies = seed.is_multiple_of(10);
     scenario.has_cache_hints = seed % 10 == 5 || seed.is_multiple_of(20);
@@ -86,7 +86,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         hardware.ssd_wear_period = Duration::from_secs(100);
         hardware.ssd_drive_writes_per_day = Some(0.5);
     }
-    let fault_count = pick(random, &[2, 5, 10, 20]);
+    let fault_count = choose_value(random, &[2, 5, 10, 20]);
     scenario.faults = generate_faults(random, topology, Duration::ZERO..FAULT_PHASE, fault_count);
     if topology.elastic_workers > 0 {
         add_role_switches(role_random, &mut scenario);
@@ -139,7 +139,7 @@ fn add_flex_requests(random: &mut impl Rng, scenario: &mut Scenario) {
         .tenants
         .entry("batch".into())
         .or_default()
-        .weight = NonZeroU16::new(pick(random, &[1, 3]));
+        .weight = NonZeroU16::new(choose_value(random, &[1, 3]));
     let workload = &mut scenario.workload;
     let tenants = [
         "chat:0.7",
@@ -154,9 +154,9 @@ fn add_flex_requests(random: &mut impl Rng, scenario: &mut Scenario) {
         .load_steps
         .iter_mut()
         .for_each(|step| step.load *= 3.0);
-    scenario.config.requests.flex_timeout = Duration::from_secs(pick(random, &[0, 120]));
+    scenario.config.requests.flex_timeout = Duration::from_secs(choose_value(random, &[0, 120]));
     // With less memory, flex sequences fill it and are preempted.
-    scenario.config.hardware.decode_memory_tokens = pick(random, &[2_000_000, 4_000_000]);
+    scenario.config.hardware.decode_memory_tokens = choose_value(random, &[2_000_000, 4_000_000]);
 }
 
 /// Gives a share of the seeds a burst whose readers fit the decode memory only by sharing their document.
@@ -164,7 +164,7 @@ fn add_parallel_questions(random: &mut impl Rng, scenario: &mut Scenario) {
     if random.random_bool(PARALLEL_QUESTIONS_SHARE) {
         let workload = &mut scenario.workload;
         workload.burst = 70 * scenario.topology.decode_workers.min(3);
-        workload.burst_output_tokens = pick(random, &[None, Some(50)]);
+        workload.burst_output_tokens = choose_value(random, &[None, Some(50)]);
     }
 }
 
@@ -183,8 +183,10 @@ fn add_rate_limits(random: &mut impl Rng, scenario: &mut Scenario) {
     if !random.random_bool(RATE_LIMIT_SHARE) {
         return;
     }
-    let request_count = u64::from(scenario.topology.prefill_workers) * pick(random, &[10, 25, 60]);
-    let mut draw_limit = |amounts: &[u64]| NonZeroU64::new(request_count * pick(random, amounts));
+    let request_count =
+        u64::from(scenario.topology.prefill_workers) * choose_value(random, &[10, 25, 60]);
+    let mut draw_limit =
+        |amounts: &[u64]| NonZeroU64::new(request_count * choose_value(random, amounts));
     let config = scenario.config.tenants.entry("default".into()).or_default();
     config.requests_per_minute = draw_limit(&[1]);
     config.uncached_tokens_per_minute = draw_limit(&[0, 0, 0, 20_000]);
@@ -198,7 +200,7 @@ fn add_slow_engines(random: &mut impl Rng, scenario: &mut Scenario) {
         return;
     }
     let topology = scenario.topology;
-    let count = pick(random, &[1, 3, topology.get_workers().len()]);
+    let count = choose_value(random, &[1, 3, topology.get_workers().len()]);
     let nodes = topology.get_workers().choose_multiple(random, count);
     let target = FaultTarget::Nodes {
         names: Vec::from_iter(nodes.into_iter().map(|node| topology.get_name(node))),
@@ -215,9 +217,9 @@ fn add_drives(random: &mut impl Rng, scenario: &mut Scenario) {
         return;
     }
     let (hardware, topology) = (&mut scenario.config.hardware, scenario.topology);
-    hardware.ssd_count = pick(random, &[2, 3, 8]);
+    hardware.ssd_count = choose_value(random, &[2, 3, 8]);
     hardware.ssd_capacity.0 /= hardware.ssd_count as u64;
-    for _ in 0..pick(random, &[1, 3, 6]) {
+    for _ in 0..choose_value(random, &[1, 3, 6]) {
         let target = FaultTarget::Nodes {
             names: vec![topology.get_name(random.random_range(topology.get_workers()))],
             peers: Vec::new(),
@@ -241,10 +243,11 @@ fn add_locations(random: &mut impl Rng, scenario: &mut Scenario) {
         topology, network, ..
     } = scenario;
     // Every zone has both roles, because a zone's link is too slow for all of its handoffs.
-    topology.locations.zones = Some(pick(random, &[1, 2, 3, 3]).min(topology.prefill_workers));
-    topology.locations.domain_size = pick(random, &[None, Some(2), Some(4)]);
-    network.oversubscription = pick(random, &[1.0, 4.0, 8.0]);
-    network.zone_link_share = pick(random, &[0.01, 0.05, 0.25]);
+    topology.locations.zones =
+        Some(choose_value(random, &[1, 2, 3, 3]).min(topology.prefill_workers));
+    topology.locations.domain_size = choose_value(random, &[None, Some(2), Some(4)]);
+    network.oversubscription = choose_value(random, &[1.0, 4.0, 8.0]);
+    network.zone_link_share = choose_value(random, &[0.01, 0.05, 0.25]);
     if scenario.config.policy.name != PolicyName::Kvfleet {
         // A baseline ignores locations, so narrow links would keep it overloaded after the faults.
         (network.oversubscription, network.zone_link_share) = (1.0, 1.0);
@@ -257,10 +260,11 @@ fn add_locations(random: &mut impl Rng, scenario: &mut Scenario) {
 /// gateway and some workers on one side.
 fn add_role_switches(random: &mut impl Rng, scenario: &mut Scenario) {
     let (config, topology) = (&mut scenario.config, scenario.topology);
-    config.hardware.role_switch_time = Duration::from_millis(pick(random, &[100, 1000, 2000]));
-    config.worker.min_role_time = Duration::from_secs(pick(random, &[0, 2]));
-    config.roles.migrate_after = Duration::from_secs(pick(random, &[0, 0, 1, 60]));
-    config.roles.controller = pick(
+    config.hardware.role_switch_time =
+        Duration::from_millis(choose_value(random, &[100, 1000, 2000]));
+    config.worker.min_role_time = Duration::from_secs(choose_value(random, &[0, 2]));
+    config.roles.migrate_after = Duration::from_secs(choose_value(random, &[0, 0, 1, 60]));
+    config.roles.controller = choose_value(
         random,
         &[RoleControllerName::Forecast, RoleControllerName::Feedback],
     );
@@ -315,12 +319,12 @@ fn generate_config(random: &mut impl Rng) -> Config {
         .get(policy_index)
         .unwrap_or(&PolicyName::Kvfleet);
     config.model.bytes_per_token = 1;
-    config.model.mean_output_tokens = pick(random, &[40, 100, 400]);
+    config.model.mean_output_tokens = choose_value(random, &[40, 100, 400]);
     // A short run divides these by 10. The smallest DRAM then holds two of the longest prompts.
-    config.hardware.dram_capacity = ByteSize::gb(pick(random, &[160, 250, 500]));
-    config.hardware.ssd_capacity = ByteSize::gb(pick(random, &[0, 100, 400, 4000]));
-    config.worker.stream_interval = Duration::from_millis(pick(random, &[0, 30, 100]));
-    config.worker.jitter = pick(random, &[0.0, 0.1]);
+    config.hardware.dram_capacity = ByteSize::gb(choose_value(random, &[160, 250, 500]));
+    config.hardware.ssd_capacity = ByteSize::gb(choose_value(random, &[0, 100, 400, 4000]));
+    config.worker.stream_interval = Duration::from_millis(choose_value(random, &[0, 30, 100]));
+    config.worker.jitter = choose_value(random, &[0.0, 0.1]);
     config
 }
 
@@ -328,11 +332,11 @@ fn generate_workload(random: &mut impl Rng, seed: u64) -> WorkloadOptions {
     use WorkloadName::*;
     let duration = FAULT_PHASE + MAX_FAULT_DURATION + HEALED_PHASE;
     WorkloadOptions {
-        workload: pick(
+        workload: choose_value(
             random,
             &[Rated, Rated, HotPrefix, SharedDocuments, TightDeadlines],
         ),
-        load: pick(random, &[0.4, 0.8, 0.8, 2.0]),
+        load: choose_value(random, &[0.4, 0.8, 0.8, 2.0]),
         load_steps: vec![kvfleet_bench::LoadStep {
             at: FAULT_PHASE,
             load: 0.4,
@@ -343,7 +347,7 @@ fn generate_workload(random: &mut impl Rng, seed: u64) -> WorkloadOptions {
         seed,
         hot_start: Some(Duration::from_secs(3)),
         hot_end: Some(FAULT_PHASE),
-        burst: pick(random, &[0, 0, 5, 20]),
+        burst: choose_value(random, &[0, 0, 5, 20]),
         burst_at: Some(random.random_range(Duration::ZERO..FAULT_PHASE)),
         ..WorkloadOptions::default()
     }
@@ -352,10 +356,10 @@ fn generate_workload(random: &mut impl Rng, seed: u64) -> WorkloadOptions {
 fn generate_level(random: &mut impl Rng, kind: FaultKind) -> FaultLevel {
     match kind.get_default_level() {
         FaultLevel::None => FaultLevel::None,
-        FaultLevel::Share(_) => FaultLevel::Share(pick(random, &[0.002, 0.01, 0.05, 0.25])),
+        FaultLevel::Share(_) => FaultLevel::Share(choose_value(random, &[0.002, 0.01, 0.05, 0.25])),
         FaultLevel::Stalls { .. } => {
-            let length = Duration::from_millis(pick(random, &[20, 70, 150, 400]));
-            let period = length * pick(random, &[2, 5, 7]);
+            let length = Duration::from_millis(choose_value(random, &[20, 70, 150, 400]));
+            let period = length * choose_value(random, &[2, 5, 7]);
             FaultLevel::Stalls { length, period }
         }
     }
@@ -389,7 +393,7 @@ fn add_area_faults(random: &mut impl Rng, scenario: &mut Scenario, time: Range<D
     let level_count = usize::from(topology.get_domain_count() > 1)
         + usize::from(topology.locations.get_zone_count() > 1);
     for _ in 0..level_count * scenario.faults.len().div_ceil(FAULTS_PER_AREA_FAULT) {
-        let kind = pick(
+        let kind = choose_value(
             random,
             &[
                 PowerLoss,
@@ -403,7 +407,7 @@ fn add_area_faults(random: &mut impl Rng, scenario: &mut Scenario, time: Range<D
         );
         let areas = topology.locate_node(random.random_range(topology.get_workers()));
         let target = FaultTarget::Nodes {
-            names: vec![pick(random, &areas[..level_count]).to_string()],
+            names: vec![choose_value(random, &areas[..level_count]).to_string()],
             peers: Vec::new(),
         };
         scenario
@@ -426,15 +430,15 @@ fn generate_faults(
         )
     });
     let mut generate_fault = || {
-        let kind = pick(random, &node_kinds);
+        let kind = choose_value(random, &node_kinds);
         let role = if kind == FaultKind::Delete {
             Role::Gateway
         } else if kind.is_for_workers_only() {
-            pick(random, &[Role::Prefill, Role::Decode])
+            choose_value(random, &[Role::Prefill, Role::Decode])
         } else {
-            pick(random, &ROLES)
+            choose_value(random, &ROLES)
         };
-        let node_count = pick(random, &[1, 1, 1, 2, 3]);
+        let node_count = choose_value(random, &[1, 1, 1, 2, 3]);
         let is_correlated = matches!(
             kind,
             FaultKind::Pause | FaultKind::Stalls | FaultKind::PacketLoss
@@ -445,7 +449,7 @@ fn generate_faults(
             false => topology.get_nodes(role).choose_multiple(random, node_count),
         };
         let peer_count = if kind.is_partition() {
-            pick(random, &[0, 0, 1, 3])
+            choose_value(random, &[0, 0, 1, 3])
         } else {
             0
         };

@@ -19,7 +19,7 @@ use crate::drives::Drives;
 use crate::event::Input;
 use crate::network::{Partition, PeerLink};
 use crate::node::{Node, Process};
-use crate::random::pick;
+use crate::random::choose_value;
 use crate::{NodeIndex, PlantedBug, Topology};
 
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(6);
@@ -150,7 +150,8 @@ impl Faults {
         let mut faults = Self {
             topology,
             weighted_actions,
-            min_listed_count: pick(&mut random, &[1, 3, 3, 5]).min(topology.schedulers as usize),
+            min_listed_count: choose_value(&mut random, &[1, 3, 3, 5])
+                .min(topology.schedulers as usize),
             random,
             ends: BTreeMap::new(),
             copies: Vec::new(),
@@ -243,7 +244,7 @@ impl Faults {
             Action::RestoreLog => self.restore_log(cluster, checker),
             Action::RollBackMajority => self.roll_back_majority(cluster, checker),
             Action::TearWrite => {
-                let written_part = pick(
+                let written_part = choose_value(
                     &mut self.random,
                     &[TornWrite::PayloadsOnly, TornWrite::RecordsOnly],
                 );

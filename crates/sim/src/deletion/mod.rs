@@ -38,7 +38,7 @@ use checker::Checker;
 pub use checker::DeletionCounts;
 use faults::{Faults, WEIGHTED_ACTIONS, WeightedActions};
 
-use crate::random::pick;
+use crate::random::choose_value;
 pub(crate) use requests::Response;
 
 const FAULT_PHASE: Duration = Duration::from_secs(20);
@@ -70,7 +70,7 @@ pub fn run_deletion_seed(
 ) -> anyhow::Result<DeletionCounts> {
     // A generator of its own leaves the seeds with one drive as they are.
     let drive_random = &mut Xoshiro256PlusPlus::seed_from_u64(!seed);
-    let ssd_count = planted_bug.map_or(pick(drive_random, &[1, 1, 1, 2, 3]), |_| 1);
+    let ssd_count = planted_bug.map_or(choose_value(drive_random, &[1, 1, 1, 2, 3]), |_| 1);
     run_seed_with_actions(seed, planted_bug, WEIGHTED_ACTIONS, ssd_count)
 }
 
@@ -110,26 +110,26 @@ fn run_seed_with_actions(
 
 fn generate_scenario(random: &mut impl Rng, seed: u64) -> Scenario {
     let topology = Topology {
-        schedulers: pick(random, &[1, 2, 3, 3, 3, 5, 5]),
-        gateways: pick(random, &[1, 2]),
-        prefill_workers: pick(random, &[1, 2]),
-        decode_workers: pick(random, &[1, 2]),
+        schedulers: choose_value(random, &[1, 2, 3, 3, 3, 5, 5]),
+        gateways: choose_value(random, &[1, 2]),
+        prefill_workers: choose_value(random, &[1, 2]),
+        decode_workers: choose_value(random, &[1, 2]),
         elastic_workers: 0,
         locations: Default::default(),
     };
     let mut config = Config::default();
-    config.pool.max_idle_age = Duration::from_secs(pick(random, &[3, 3600]));
+    config.pool.max_idle_age = Duration::from_secs(choose_value(random, &[3, 3600]));
     // A small tier is soon full, so writes reuse slots. Without one, only hits can show a deleted block.
-    config.hardware.ssd_capacity = ByteSize::gb(pick(random, &[0, 3, 3, 4000, 4000, 4000]));
+    config.hardware.ssd_capacity = ByteSize::gb(choose_value(random, &[0, 3, 3, 4000, 4000, 4000]));
     let workload = WorkloadOptions {
         seed,
         short_run: true,
         ..WorkloadOptions::default()
     };
     let mut scenario = Scenario::new(config, workload, topology);
-    scenario.network.latency = Duration::from_micros(pick(random, &[200, 5000, 20_000]));
-    scenario.network.latency_jitter = Duration::from_millis(pick(random, &[0, 4, 100]));
-    scenario.max_job_delay = Duration::from_millis(pick(random, &[0, 5, 100]));
+    scenario.network.latency = Duration::from_micros(choose_value(random, &[200, 5000, 20_000]));
+    scenario.network.latency_jitter = Duration::from_millis(choose_value(random, &[0, 4, 100]));
+    scenario.max_job_delay = Duration::from_millis(choose_value(random, &[0, 5, 100]));
     scenario
 }
 
@@ -149,9 +149,9 @@ fn create_cluster(scenario: Scenario) -> anyhow::Result<Cluster> {
 
 impl DeletionRun {
     fn inject_faults(&mut self) -> anyhow::Result<()> {
-        let fault_probability = pick(&mut self.random, &[0.01, 0.02, 0.05]);
+        let fault_probability = choose_value(&mut self.random, &[0.01, 0.02, 0.05]);
         // At the lower rate, the log often drops the last record of a scope.
-        let deletion_probability = pick(&mut self.random, &[0.01, 0.04, 0.04]);
+        let deletion_probability = choose_value(&mut self.random, &[0.01, 0.04, 0.04]);
         while self.cluster.now < Timestamp::ZERO + FAULT_PHASE {
             if self.random.random_bool(0.15) {
                 self.store_document();
@@ -311,7 +311,7 @@ impl DeletionRun {
     fn draw_scope(&mut self) -> CacheScope {
         CacheScope {
             salt: self.random.random_range(SALTS),
-            ..CacheScope::new(pick(&mut self.random, &TENANTS), None)
+            ..CacheScope::new(choose_value(&mut self.random, &TENANTS), None)
         }
     }
 

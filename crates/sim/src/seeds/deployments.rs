@@ -6,7 +6,7 @@ use kvfleet_bench::{ModelShare, RolloutPeriod};
 use rand::Rng;
 
 use super::FAULT_PHASE;
-use crate::random::pick;
+use crate::random::choose_value;
 use crate::{FaultKind, FaultLevel, FaultTarget, FaultTrigger, Scenario, ScriptedFault};
 
 /// Adds a rollout, a second deployment or both.
@@ -20,17 +20,17 @@ pub(super) fn add_deployments(random: &mut impl Rng, scenario: &mut Scenario) {
             share: 1.0,
             block_tokens,
         };
-        let second_name = pick(random, &["first", "second"]);
+        let second_name = choose_value(random, &["first", "second"]);
         options.models = vec![
             create_model("first", "v1", None),
             create_model(
                 second_name,
                 "v2",
-                pick(random, &[None, Some(256), Some(1024)]),
+                choose_value(random, &[None, Some(256), Some(1024)]),
             ),
         ];
         scenario.fixed_shares.extend(
-            pick(random, &[None, Some(0.0), Some(0.5)])
+            choose_value(random, &[None, Some(0.0), Some(0.5)])
                 .map(|share| (format!("{second_name}@v2"), share)),
         );
     }
@@ -44,7 +44,10 @@ pub(super) fn add_deployments(random: &mut impl Rng, scenario: &mut Scenario) {
             duration: end - start,
         });
         options.rollback = has_rollback.then(|| random.random_range((start + end) / 2..end));
-        options.rollout_downtime = Some(Duration::from_millis(pick(random, &[10, 500, 2000])));
+        options.rollout_downtime = Some(Duration::from_millis(choose_value(
+            random,
+            &[10, 500, 2000],
+        )));
         (options.even_rollout, scenario.kills_replaced_workers) = (true, true);
     }
     if random.random_ratio(1, 3) {

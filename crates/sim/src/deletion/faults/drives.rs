@@ -6,7 +6,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use super::{Checker, Cluster, DetachedDrives, FaultEnd, Faults};
 use crate::NodeIndex;
 use crate::drives::{Drive, Drives};
-use crate::random::pick;
+use crate::random::choose_value;
 
 #[derive(Clone, Copy, Debug)]
 enum DriveAction {
@@ -21,7 +21,7 @@ impl Faults {
     pub fn start_drive_fault(&mut self, cluster: &mut Cluster, checker: &mut Checker) {
         use DriveAction::*;
         let node = self.random.random_range(self.topology.get_workers());
-        let action = pick(
+        let action = choose_value(
             &mut self.random,
             &[Fail, Fail, Detach, Detach, Attach, Attach, Attach, AddEmpty],
         );
