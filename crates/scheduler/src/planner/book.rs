@@ -15,7 +15,7 @@ use crate::WorkerIndex;
 
 /// The share of a request's spare time that others may use. The rest covers its handoff, whose link
 /// time stays booked at the predicted time.
-const LENDABLE_SHARE: f64 = 0.8;
+const PREEMPTIBLE_SLACK_SHARE: f64 = 0.8;
 
 #[derive(Clone, Copy)]
 pub(super) enum PlanOrigin {
@@ -45,7 +45,7 @@ struct PlanBooking<'a> {
     /// When the workers begin.
     start_time: f64,
     /// The delay that the first token can bear for the sake of a request that would be refused.
-    lendable_seconds: f64,
+    preemptible_slack_seconds: f64,
     /// The assignments that are booked so far.
     participants: SmallVec<[Participant; 4]>,
     senders: SmallVec<[WorkerIndex; 4]>,
@@ -107,7 +107,7 @@ impl Planner {
         let load = self.fleet.get_view(deployment);
         let first_token_target = load.targets.first_token_seconds;
         let predicted_seconds = plan.predicted_first_token_after.as_secs_f64();
-        let (is_admitted, lendable_seconds) = match origin {
+        let (is_admitted, preemptible_slack_seconds) = match origin {
             PlanOrigin::Shared => (true, 0.0),
             PlanOrigin::Own { .. } if request.is_resumed() => (false, 0.0),
             PlanOrigin::Own { mut budget_seconds } => {
@@ -118,7 +118,7 @@ impl Planner {
                 let spare_seconds = budget_seconds.min(plan.first_token_limit.as_secs_f64())
                     - margin_seconds
                     - predicted_seconds;
-                (false, spare_seconds * LENDABLE_SHARE)
+                (false, spare_seconds * PREEMPTIBLE_SLACK_SHARE)
             }
         };
         let delays = Delays::new(request, self.forwarding_seconds);
@@ -133,7 +133,7 @@ impl Planner {
             sources,
             origin_time: decision_time + delays.get_reservation_seconds(),
             start_time: decision_time + delays.get_start_seconds(),
-            lendable_seconds,
+            preemptible_slack_seconds,
             participants: SmallVec::new(),
             senders: SmallVec::new(),
             shared_links: SmallVec::new(),
@@ -242,7 +242,9 @@ impl Planner {
             due_time: booking.origin_time + assignment.due_after.as_secs_f64(),
             ready_time,
             promised_time,
-            lendable_seconds: (ready_time + booking.lendable_seconds - promised_time).max(0.0),
+            preemptible_slack_seconds: (ready_time + booking.preemptible_slack_seconds
+                - promised_time)
+                .max(0.0),
             latest_finish_time: promised_time.max(ready_time + spare_seconds),
             latency_seconds,
             finish_time: booking.start_time,

@@ -21,7 +21,7 @@ pub struct PrefillJob {
     /// New requests may delay the finish up to this time.
     pub promised_time: f64,
     /// A new request that would otherwise be refused may delay it by this much more.
-    pub lendable_seconds: f64,
+    pub preemptible_slack_seconds: f64,
     /// A later finish misses the time-to-first-token target.
     pub latest_finish_time: f64,
     /// The request's predicted time to first token.
@@ -110,7 +110,7 @@ impl PrefillQueue {
                 due_time,
                 ready_time: report_time,
                 promised_time: due_time,
-                lendable_seconds: 0.0,
+                preemptible_slack_seconds: 0.0,
                 latest_finish_time: f64::INFINITY,
                 latency_seconds: 0.0,
                 finish_time,

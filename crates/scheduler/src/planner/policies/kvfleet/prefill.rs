@@ -518,7 +518,7 @@ impl PrefillPlacer<'_> {
                 false => {
                     job.promised_time
                         + f64::from(self.is_urgent || outranks_job)
-                            * (job.lendable_seconds - self.reserved_seconds).max(0.0)
+                            * (job.preemptible_slack_seconds - self.reserved_seconds).max(0.0)
                 }
             };
             if finish_time > latest_time || job.due_time < start_time + DUE_TIME_RESOLUTION {
