@@ -4,6 +4,7 @@
 //! [`RequestRecord`], and a [`Recorder`] turns the records into a [`Report`].
 
 mod check;
+mod device_time;
 mod history;
 mod jsonl;
 mod load;
@@ -12,6 +13,7 @@ mod prompt;
 mod record;
 mod report;
 mod retry;
+mod statistics;
 mod usage_log;
 mod workload;
 

@@ -8,7 +8,7 @@ use kvfleet_protocol::{FinishReason, MAX_PREFILL_SEGMENTS, RequestId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::report::{PromptTokens, get_token_rate};
+use crate::device_time::{PromptTokens, get_token_rate};
 use crate::{RequestClass, RunPlan, ScheduledRequest};
 
 pub(crate) const MAX_GOOD_FIRST_TOKEN_SECONDS: f64 = 2.0;

@@ -6,7 +6,7 @@ use kvfleet_protocol::RequestId;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use crate::report::{GroupStatistics, LatencyHistogram};
+use crate::statistics::{GroupStatistics, LatencyHistogram};
 use crate::{AttemptRecord, GroupReport, LatencySummary, RequestRecord};
 
 /// The length of the windows before and after a fault, and the time allowed for recovery.

@@ -4,6 +4,7 @@ use kvfleet_model::{HardwareProfile, ModelConfig};
 use kvfleet_protocol::OutputLimits;
 use serde::{Deserialize, Serialize};
 
+use crate::device_time::{PromptTokens, compute_step_seconds, get_token_rate};
 use crate::record::MAX_GOOD_TOKEN_INTERVAL_SECONDS;
 use crate::{FleetSize, RequestRecord};
 
@@ -26,31 +27,6 @@ pub struct Ceiling {
     /// The limit if the workers were divided between the roles at `ideal_prefill_share`.
     pub fleet_requests_per_second: f64,
     pub ideal_prefill_share: f64,
-}
-
-/// Ranges of prompts, with what determines their compute time.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct PromptTokens {
-    count: f64,
-    /// The sum of each token's index in its prompt.
-    index_sum: f64,
-}
-
-impl PromptTokens {
-    pub fn add_range(&mut self, start: u32, end: u32) {
-        let count = f64::from(end.saturating_sub(start));
-        self.count += count;
-        self.index_sum += count * (f64::from(start) + (count - 1.0) / 2.0);
-    }
-
-    /// Returns the time that one prefill worker takes to compute them.
-    pub fn compute_seconds(&self, hardware: &HardwareProfile) -> f64 {
-        let attention_tokens = match hardware.prefill_context_tokens {
-            0 => 0.0,
-            context_tokens => self.index_sum / f64::from(context_tokens),
-        };
-        (self.count + attention_tokens) / hardware.prefill_tokens_per_second
-    }
 }
 
 /// The work that the offered requests need, whether they were served or not.
@@ -240,17 +216,6 @@ fn find_rate(worker_count: f64, count_workers: impl Fn(f64) -> f64) -> f64 {
         }
     }
     low
-}
-
-/// Returns the tokens that a device with `byte_rate` transfers in a second.
-pub(crate) fn get_token_rate(hardware: &HardwareProfile, byte_rate: bytesize::ByteSize) -> f64 {
-    byte_rate.as_u64() as f64 / f64::from(hardware.full_bytes_per_token)
-}
-
-/// Returns the time of a step that attends to `batch_tokens`.
-pub(crate) fn compute_step_seconds(hardware: &HardwareProfile, batch_tokens: f64) -> f64 {
-    hardware.decode_step_base.as_secs_f64()
-        + batch_tokens * hardware.decode_step_nanoseconds_per_token * 1e-9
 }
 
 /// Returns one decode worker's context token steps in a second, with full batches of which

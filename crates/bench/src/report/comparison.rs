@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::tables::{Table, format_share};
+use super::table::{Table, format_share};
 use super::{Ceiling, PredictionReport, Report, describe_missed_targets};
 use crate::jsonl::read_jsonl;
 use crate::{FleetSize, MissedTarget};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::tables::Table;
+use super::table::Table;
 use crate::{RequestRecord, RunPlan};
 
 /// The longest timeout of each group, in seconds.

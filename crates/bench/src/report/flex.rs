@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::ceiling::Demand;
-use super::statistics::{GroupReport, GroupStatistics};
+use crate::statistics::{GroupReport, GroupStatistics};
 use crate::{RequestRecord, RunPlan};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

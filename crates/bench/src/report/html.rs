@@ -4,7 +4,8 @@ use itertools::Itertools;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::plot::{Plot, Series, format_number};
-use super::tables::{Table, create_series_names, create_sweep_table, create_tables, format_title};
+use super::table::Table;
+use super::tables::{create_series_names, create_sweep_table, create_tables, format_title};
 use super::verdict::{Headline, create_target_table, describe_sources, describe_targets};
 use super::{Report, SecondReport, UsageWindow};
 

@@ -10,7 +10,7 @@ mod prediction;
 mod recorder;
 mod retries;
 mod search;
-mod statistics;
+mod table;
 mod tables;
 mod usage;
 mod verdict;
@@ -23,11 +23,10 @@ use anyhow::Context;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+pub use crate::statistics::{GroupReport, LatencySummary, RequestCounts};
 use crate::{CheckReport, MissedTarget, RecoveryReport, RunPlan};
+pub(crate) use ceiling::predict_output_steps;
 pub use ceiling::{Ceiling, Demand};
-pub(crate) use ceiling::{
-    PromptTokens, compute_step_seconds, get_token_rate, predict_output_steps,
-};
 pub use comparison::{Comparison, RunSummary, read_run_summaries};
 pub use deadlines::DeadlineGroup;
 pub use flex::FlexReport;
@@ -36,9 +35,7 @@ pub use prediction::PredictionReport;
 pub use recorder::{FleetObservations, Recorder};
 pub use retries::{AttemptCounts, AttemptReport};
 pub use search::{SearchReport, SearchTrial};
-pub use statistics::{GroupReport, LatencySummary, RequestCounts};
-pub(crate) use statistics::{GroupStatistics, LatencyHistogram};
-pub use tables::format_share;
+pub use table::format_share;
 pub use usage::{
     DeviceUtilization, DriveWritesPerDay, FleetUsage, LinkUsage, ProcessUsage, SharedLinkUsage,
     UplinkUsage, UsageMeter, UsageWindow,

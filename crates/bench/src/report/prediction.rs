@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::statistics::{LatencyHistogram, LatencySummary, compute_share};
 use crate::RequestRecord;
+use crate::statistics::{LatencyHistogram, LatencySummary, compute_share};
 
 /// A first token is late if it follows its prediction by more than this many seconds.
 const MAX_DELAY_SECONDS: f64 = 0.2;

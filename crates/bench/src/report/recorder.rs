@@ -12,9 +12,9 @@ use super::ceiling::Demand;
 use super::deadlines::{self, DeadlineGroup};
 use super::flex::FlexStatistics;
 use super::prediction::PredictionErrors;
-use super::statistics::{GroupStatistics, LatencyHistogram, compute_share};
 use super::{AttemptReport, FleetUsage, NamedGroup, ProcessUsage, Report, SecondReport};
 use crate::check::{Checker, FaultTracker};
+use crate::statistics::{GroupStatistics, LatencyHistogram, compute_share};
 use crate::{Fault, FleetState, MissedTarget, RequestClass, RequestRecord, RunPlan};
 
 /// Each bucket's name and exclusive upper bound in prompt tokens.

@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::statistics::compute_share;
-use super::tables::{Table, format_share};
+use super::table::{Table, format_share};
 use super::{Report, SecondReport};
+use crate::statistics::compute_share;
 use crate::{Outcome, RequestRecord};
 
 const MAX_TIMELINE_ROWS: usize = 15;

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::Report;
-use super::tables::{Table, format_share};
+use super::table::{Table, format_share};
 use crate::FleetSize;
 
 /// One run of a search.

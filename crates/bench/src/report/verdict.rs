@@ -3,7 +3,8 @@
 use itertools::Itertools;
 
 use super::Report;
-use super::tables::{Table, create_series_names, format_share};
+use super::table::{Table, format_share};
+use super::tables::create_series_names;
 use crate::MissedTarget;
 use crate::record::{
     MAX_GOOD_FIRST_TOKEN_SECONDS, MAX_GOOD_GAP_SECONDS, MAX_GOOD_TOKEN_INTERVAL_SECONDS,

@@ -4,7 +4,8 @@ use kvfleet_model::{HardwareProfile, ModelConfig, mix};
 use rustc_hash::FxHashMap;
 
 use super::ScheduledRequest;
-use crate::report::{compute_step_seconds, predict_output_steps};
+use crate::device_time::compute_step_seconds;
+use crate::report::predict_output_steps;
 
 /// A segment in decode memory.
 #[derive(Clone, Copy, Default)]
