@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use anyhow::ensure;
 use http::Method;
+use kvfleet_bench::parse_share;
 use kvfleet_scheduler::status::SchedulerStatus;
-use kvfleet_sim::parse_share;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::scheduler_target::SchedulerTarget;

@@ -9,6 +9,7 @@ mod history;
 mod jsonl;
 mod load;
 mod monitor;
+mod number_flags;
 mod prompt;
 mod record;
 mod report;
@@ -24,6 +25,7 @@ pub use check::{
 pub use history::{HistoryWriter, check_histories, read_faults};
 pub use load::*;
 pub use monitor::{FleetMonitor, MonitoredNode, read_audit_log};
+pub use number_flags::parse_share;
 pub use prompt::{PromptContent, Segment};
 pub use record::{
     AttemptRecord, Call, MissedTarget, Outcome, RequestRecord, RetriedError, Verdict,

@@ -50,14 +50,3 @@ pub use search::{Objective, RunScenario, Search, estimate_busy_workers};
 pub use seeds::{FIRST_DEPLOYMENT_SEED, FLEX_SEEDS, add_random_faults, generate_scenario};
 pub use simulation::run_simulation;
 pub use topology::{NodeIndex, Topology};
-
-/// Parses a command-line share, as `0.05` or `5%`.
-pub fn parse_share(text: &str) -> Result<f64, String> {
-    let (number, divisor) = text
-        .strip_suffix('%')
-        .map_or((text, 1.0), |number| (number, 100.0));
-    let share = number.parse().ok().map(|number: f64| number / divisor);
-    share
-        .filter(|share| (0.0..=1.0).contains(share))
-        .ok_or_else(|| format!("{text:?} is not a share from 0 to 1 or 0% to 100%"))
-}

@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use humantime::format_duration;
+use kvfleet_bench::parse_share;
 use kvfleet_model::duration::parse_duration;
 use kvfleet_protocol::{Location, Role};
-
-use crate::parse_share;
 
 /// The duration of a fault that names none.
 const DEFAULT_DURATION: Duration = Duration::from_secs(10);

@@ -12,13 +12,13 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use clap::value_parser;
 use indicatif::{ProgressBar, ProgressStyle};
-use kvfleet_bench::{FleetSize, Report, ReportOptions, WorkloadOptions};
+use kvfleet_bench::{FleetSize, Report, ReportOptions, WorkloadOptions, parse_share};
 use kvfleet_config::{ConfigArgs, PolicyName};
 use kvfleet_model::duration::parse_duration;
 use kvfleet_sim::{
     DomainRouting, FaultTarget, LocationOptions, Objective, Scenario, ScriptedFault, Search,
     Topology, add_random_faults, check_fault_run, choose_thread_count, estimate_busy_workers,
-    generate_scenario, parse_share, run_simulation,
+    generate_scenario, run_simulation,
 };
 use rayon::prelude::*;
 use tracing::subscriber::NoSubscriber;

@@ -10,8 +10,9 @@ use kvfleet_model::duration::parse_duration;
 use kvfleet_model::{ModelConfig, mix};
 use serde::{Deserialize, Serialize};
 
-use super::options::{parse_positive, scale_time};
+use super::options::scale_time;
 use super::{FleetSize, MAX_RUN_DURATION, ScheduledRequest};
+use crate::number_flags::parse_positive;
 
 const DEFAULT_DOWNTIME: Duration = Duration::from_secs(60);
 /// The share of the prefill workers that a rollout replaces at twice the rate of the decode workers. The

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::random::RandomWorkload;
 use super::{FleetSize, TimeUnit};
+use crate::number_flags::{parse_non_negative, parse_positive, parse_share};
 
 /// A short run divides DRAM, SSD and the workload's times by this.
 const SHORT_RUN_DIVISOR: u32 = 10;
@@ -128,24 +129,6 @@ impl FromStr for TenantShare {
             priority: (priority.parse()).map_err(|_| format!("{priority:?} is not an integer"))?,
         })
     }
-}
-
-fn parse_non_negative(text: &str) -> Result<f64, String> {
-    let value = text
-        .parse()
-        .ok()
-        .filter(|value| (0.0..=1e6).contains(value));
-    value.ok_or_else(|| format!("{text:?} is not a number from 0 to 1000000"))
-}
-
-pub(super) fn parse_positive(text: &str) -> Result<f64, String> {
-    let value = parse_non_negative(text).ok().filter(|&value| value >= 1e-6);
-    value.ok_or_else(|| format!("{text:?} is not a number from 0.000001 to 1000000"))
-}
-
-fn parse_share(text: &str) -> Result<f64, String> {
-    let value = parse_non_negative(text).ok().filter(|&value| value <= 1.0);
-    value.ok_or_else(|| format!("{text:?} is not a number from 0 to 1"))
 }
 
 fn parse_retry_interval(text: &str) -> Result<Duration, String> {

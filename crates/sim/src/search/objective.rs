@@ -9,10 +9,10 @@ use kvfleet_bench::{Report, format_share};
 #[command(next_help_heading = "Objective of --find")]
 pub struct Objective {
     /// Least share of good requests
-    #[arg(long, value_name = "SHARE", default_value_t = 0.99, value_parser = crate::parse_share)]
+    #[arg(long, value_name = "SHARE", default_value_t = 0.99, value_parser = kvfleet_bench::parse_share)]
     pub min_good: f64,
     /// Least share of good requests in each range of prompt lengths
-    #[arg(long, value_name = "SHARE", default_value_t = 0.97, value_parser = crate::parse_share)]
+    #[arg(long, value_name = "SHARE", default_value_t = 0.97, value_parser = kvfleet_bench::parse_share)]
     pub min_good_by_length: f64,
     /// Highest p99 time to first token
     #[arg(long, value_name = "TIME", value_parser = kvfleet_model::duration::parse_duration)]
