@@ -25,6 +25,9 @@ pub struct Args {
     /// Let its share follow its capacity, which is the default
     #[arg(long, group = "rule")]
     follow_capacity: bool,
+    /// Let the next worker bind this label to other weights or settings. Stop its workers first
+    #[arg(long, group = "rule")]
+    release_label: bool,
     /// Accept a deployment that has no worker yet
     #[arg(long)]
     force: bool,
@@ -42,33 +45,42 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         .iter()
         .flatten()
         .flat_map(|status| &status.deployments);
-    let labels = deployments
-        .map(|deployment| &deployment.label)
-        .collect::<BTreeSet<_>>();
-    ensure!(
-        args.force || labels.contains(&label),
-        "there is no deployment {label:?}, only {labels:?}. To set a share before its workers start, pass --force"
-    );
-    let share = args.share.or(args.roll_back.then_some(0.0));
-    let path = format!("/traffic/{}", utf8_percent_encode(label, NON_ALPHANUMERIC));
-    let results = match share {
-        Some(share) => {
-            schedulers
-                .query::<()>(Method::PUT, &format!("{path}/{share}"))
-                .await?
+    let segment = utf8_percent_encode(label, NON_ALPHANUMERIC);
+    let (method, path, effect) = if args.release_label {
+        let worker_count = deployments
+            .filter(|deployment| deployment.label == *label)
+            .map(|deployment| deployment.prefill_worker_count + deployment.decode_worker_count)
+            .max()
+            .unwrap_or(0);
+        ensure!(
+            worker_count == 0,
+            "{label} has active workers ({worker_count}). Stop them before you release the label"
+        );
+        let effect = "will be bound to the weights and settings of its next worker".to_owned();
+        (Method::DELETE, format!("/labels/{segment}"), effect)
+    } else {
+        let labels = BTreeSet::from_iter(deployments.map(|deployment| &deployment.label));
+        ensure!(
+            args.force || labels.contains(&label),
+            "there is no deployment {label:?}, only {labels:?}. To set a share before its workers start, pass --force"
+        );
+        let share = args.share.or(args.roll_back.then_some(0.0));
+        let effect = match share {
+            Some(0.0) => {
+                "gets only the traffic for which the other versions have no capacity".to_owned()
+            }
+            Some(share) => format!("gets {}% of the new sessions", (share * 100.0) as f32),
+            None => "gets new sessions in proportion to its capacity".to_owned(),
+        };
+        match share {
+            Some(share) => (Method::PUT, format!("/traffic/{segment}/{share}"), effect),
+            None => (Method::DELETE, format!("/traffic/{segment}"), effect),
         }
-        None => schedulers.query(Method::DELETE, &path).await?,
     };
+    let results = schedulers.query::<()>(method, &path).await?;
     for error in results.iter().filter_map(|result| result.as_ref().err()) {
         eprintln!("warning: {error:#}");
     }
-    let effect = match share {
-        Some(0.0) => {
-            "gets only the traffic for which the other versions have no capacity".to_owned()
-        }
-        Some(share) => format!("gets {}% of the new sessions", (share * 100.0) as f32),
-        None => "gets new sessions in proportion to its capacity".to_owned(),
-    };
     println!(
         "{label} {effect}. {} of {} schedulers have confirmed this.",
         results.iter().flatten().count(),

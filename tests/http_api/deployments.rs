@@ -171,7 +171,7 @@ fn workers_that_crash_and_return_with_the_other_version_change_no_answer() {
 }
 
 #[test]
-fn a_worker_whose_weights_differ_from_those_of_its_label_waits_until_the_label_is_free() {
+fn a_worker_whose_weights_differ_from_those_of_its_label_waits_until_the_label_is_released() {
     let (cluster, _) = start_pairs();
     let prefill = switch_version(&cluster, "prefill-1", &[]);
     let list_new_workers = || {
@@ -200,7 +200,22 @@ fn a_worker_whose_weights_differ_from_those_of_its_label_waits_until_the_label_i
     assert_eq!(list_new_workers(), ["prefill-1"]);
     assert!(!is_node_healthy(&cluster, "decode-1"));
 
+    let release_label = || run_command(&cluster, &["traffic", "kvfleet-sim@v2", "--release-label"]);
+    assert!(!release_label().status.success());
+
+    // Only the schedulers' files have the binding now.
     drop(prefill);
+    let names = ["gateway-0", "gateway-1", "scheduler-0", "scheduler-1"];
+    names.iter().for_each(|name| kill_node(&cluster, name));
+    let schedulers = ["scheduler-0", "scheduler-1"].map(|name| restart_node(&cluster, name));
+    wait_until("the restarted schedulers refuse the other weights", || {
+        (schedulers.iter())
+            .all(|scheduler| scheduler.read_log().contains("refusing a worker"))
+            .then_some(())
+    });
+    assert!(list_new_workers().is_empty());
+
+    assert!(release_label().status.success());
     wait_until("the second worker joins", || {
         (list_new_workers() == ["decode-1"]).then_some(())
     });

@@ -1,6 +1,5 @@
 //! Names of the model versions that a cluster serves. See `journal/deployments.md`.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -45,50 +44,6 @@ pub struct DeploymentState {
     pub max_context_tokens: u32,
     /// The memory in tokens of the largest [`MAX_CHOICE_COUNT`] decode workers.
     pub decode_memories: Vec<u64>,
-}
-
-/// An operator's choice for one version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct TrafficRule {
-    /// The rule with the highest one applies.
-    pub revision: u64,
-    /// Its share of new sessions in millionths. `None` follows its capacity.
-    pub share_millionths: Option<u32>,
-}
-
-/// A last-writer-wins register for each label, which is the `Display` form of a [`Deployment`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TrafficRules(pub BTreeMap<String, TrafficRule>);
-
-impl TrafficRules {
-    pub fn get_fixed_share(&self, label: &str) -> Option<f64> {
-        Some((f64::from(self.0.get(label)?.share_millionths?) / 1e6).min(1.0))
-    }
-
-    /// `min_revision` is the wall-clock time, so that the rule also replaces ones that this node has not seen.
-    pub fn set_fixed_share(&mut self, label: &str, share: Option<f64>, min_revision: u64) {
-        let next_revision = self
-            .0
-            .get(label)
-            .map_or(0, |rule| rule.revision.saturating_add(1));
-        let rule = TrafficRule {
-            revision: next_revision.max(min_revision),
-            share_millionths: share.map(|share| (share * 1e6).round() as u32),
-        };
-        self.0.insert(label.to_owned(), rule);
-    }
-
-    /// Returns whether `other` had a newer rule.
-    pub fn merge_rules(&mut self, other: &Self) -> bool {
-        let mut has_changed = false;
-        for (label, rule) in &other.0 {
-            if self.0.get(label) < Some(rule) {
-                self.0.insert(label.clone(), *rule);
-                has_changed = true;
-            }
-        }
-        has_changed
-    }
 }
 
 /// A hash of a [`Deployment`], for the messages of each request.

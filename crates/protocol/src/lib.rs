@@ -34,8 +34,9 @@ pub mod status;
 pub mod task;
 pub mod time;
 pub mod traffic;
+pub mod traffic_rules;
 pub mod transfer;
-pub mod usage;
+mod usage;
 
 pub use backoff::*;
 pub use block::*;
@@ -66,5 +67,6 @@ pub use status::*;
 pub use task::*;
 pub use time::*;
 pub use traffic::*;
+pub use traffic_rules::TrafficRules;
 pub use transfer::*;
 pub use usage::*;

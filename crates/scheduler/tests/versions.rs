@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use common::harness::{GATEWAY, Harness, get_node_id};
 use common::{create_stored_event, extend_chain};
-use kvfleet_protocol::{BlockKey, DeploymentId, Message, PlanRequest, RequestVersion, Role, Tier};
+use kvfleet_protocol::{
+    BlockKey, Deployment, DeploymentId, Message, PlanRequest, RequestVersion, Role, Tier,
+    TrafficRules,
+};
 
 const VERSIONS: [&str; 2] = ["old", "new"];
 const OLD: usize = 0;
@@ -296,4 +299,52 @@ fn a_deployment_leaves_with_its_last_worker_and_another_takes_its_index() {
         ["kvfleet-sim@old", "kvfleet-sim@third"]
     );
     assert_eq!(fleet.count_new_sessions(&[]), 100);
+}
+
+#[test]
+fn a_scheduler_without_saved_rules_removes_workers_that_contradict_an_earlier_binding() {
+    let earlier_rules = Fleet::new([1, 1])
+        .harness
+        .scheduler
+        .get_traffic_rules()
+        .clone();
+    let mut harness = Harness::new();
+    harness.scheduler.set_clock_origin(Duration::from_secs(60));
+    harness.config.model.version = Some(VERSIONS[NEW].to_owned());
+    let right_model = harness.config.model.clone();
+    harness.config.model.fingerprint = "other".to_owned();
+    harness.start_worker(100, Role::Prefill);
+    let count_workers = |harness: &mut Harness| {
+        harness.advance_time(Duration::from_secs(1));
+        let statuses = harness.scheduler.list_deployments();
+        (statuses.iter()).fold((0, 0), |(prefill_count, decode_count), status| {
+            (
+                prefill_count + status.prefill_worker_count,
+                decode_count + status.decode_worker_count,
+            )
+        })
+    };
+    assert_eq!(count_workers(&mut harness), (1, 0));
+
+    harness.receive_message(GATEWAY, Message::TrafficRules(earlier_rules.clone().into()));
+    assert_eq!(*harness.scheduler.get_traffic_rules(), earlier_rules);
+    harness.config.model = right_model;
+    harness.start_worker(101, Role::Decode);
+    assert_eq!(count_workers(&mut harness), (0, 1));
+}
+
+#[test]
+fn the_model_of_a_restarted_scheduler_rebinds_its_label() {
+    let mut harness = Harness::new();
+    let deployment = harness.config.model.get_deployment();
+    let (label, mut rules) = (deployment.to_string(), TrafficRules::default());
+    let previous = Deployment {
+        digest: 1,
+        ..deployment.clone()
+    };
+    rules.bind_label(&label, previous.get_id(), 0);
+    harness.scheduler.merge_traffic_rules(&rules);
+    harness.start_worker(100, Role::Prefill);
+    rules.merge_rules(harness.scheduler.get_traffic_rules());
+    assert_eq!(rules.get_label_owner(&label), Some(deployment.get_id()));
 }

@@ -4,7 +4,6 @@ import re
 import shutil
 import signal
 import socket
-import subprocess
 from itertools import count
 
 from local_cluster import repeat_in_background, wait_until
@@ -205,21 +204,3 @@ def test_the_table_of_deployments_compares_a_canary(start_cluster, page):
         ):
             expect(cells.nth(7)).to_contain_text("ms")
     save_screenshot(page, "deployments")
-
-
-def test_a_refused_worker_exits_before_a_restarted_scheduler_accepts_it(start_cluster):
-    cluster = start_cluster(
-        "--schedulers=1", "--prefill=2", "--decode=2", "--models=m@v0:1,m@v1:1"
-    )
-    worker = cluster.start_process(
-        *("worker", "--role=decode", "--name=other-weights"),
-        *("--schedulers", cluster.nodes["scheduler-0"]["address"]),
-        *("--set=model.name=m", "--set=model.version=v1", "--set=model.vocab_size=9"),
-        stderr=subprocess.PIPE,
-        text=True,
-    )
-    assert any("has refused this worker" in line for line in worker.stderr)
-    cluster.send_signal("scheduler-0", signal.SIGKILL)
-    cluster.restart_node("scheduler-0")
-    assert worker.wait(timeout=60) == 1
-    assert "has restarted while this worker was refused" in worker.stderr.read()

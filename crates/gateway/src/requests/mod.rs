@@ -379,7 +379,7 @@ impl<C> RequestManager<C> {
             } => match scheduler_rank {
                 Some(rank) => {
                     self.schedulers.insert(now, peer.id, rank);
-                    if !self.traffic_rules.0.is_empty() {
+                    if !self.traffic_rules.is_empty() {
                         let message = Message::TrafficRules(self.traffic_rules.clone().into());
                         self.commands
                             .push_back(NetworkCommand::Send(peer.id, message));

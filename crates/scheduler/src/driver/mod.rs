@@ -88,6 +88,7 @@ pub async fn run_scheduler(
     deletion_metrics::register_deletion_metrics(&mut registry, inspector.clone());
     deployment_metrics::register_deployment_metrics(&mut registry, inspector.clone());
     let mut scheduler = Scheduler::new(&config, rand::random(), clock.now(), log);
+    scheduler.set_clock_origin(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
     scheduler.merge_traffic_rules(&rules);
     let index = scheduler.get_index().clone();
     let (relay, relay_task) = Relay::spawn(&relay_runtime, endpoint, index);

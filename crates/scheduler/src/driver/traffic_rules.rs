@@ -16,7 +16,7 @@ use tokio::sync::Mutex;
 use super::inspector::{ErrorResponse, Inspector};
 
 const FILE_NAME: &str = "traffic-rules.json";
-/// The longest delay until a rule from another scheduler is saved.
+/// The longest delay until a label's binding or a rule from another scheduler is saved.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A damaged file does not stop the scheduler, because the other schedulers and the gateways have the rules too.
@@ -77,21 +77,30 @@ impl RuleStore {
         Ok(())
     }
 
-    async fn set_share(
+    /// `change` gets the wall-clock time as the minimum revision.
+    async fn change_rules(
         &self,
-        label: String,
-        share: Option<f64>,
+        change: impl FnOnce(&mut TrafficRules, u64) + Send + 'static,
     ) -> Result<Json<()>, ErrorResponse> {
         let min_revision = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         self.inspector
             .access_scheduler(move |scheduler, _| {
                 let mut rules = scheduler.get_traffic_rules().clone();
-                rules.set_fixed_share(&label, share, min_revision);
-                tracing::info!(?label, ?share, "setting the share of a deployment");
+                change(&mut rules, min_revision);
                 scheduler.merge_traffic_rules(&rules);
             })
             .await?;
         self.save_changes().await.map(Json)
+    }
+
+    async fn set_share(
+        &self,
+        label: String,
+        share: Option<f64>,
+    ) -> Result<Json<()>, ErrorResponse> {
+        tracing::info!(?label, ?share, "setting the share of a deployment");
+        self.change_rules(move |rules, revision| rules.set_fixed_share(&label, share, revision))
+            .await
     }
 }
 
@@ -115,6 +124,16 @@ async fn delete_share(
     store.set_share(label, None).await
 }
 
+async fn release_label(
+    State(store): State<Arc<RuleStore>>,
+    extract::Path(label): extract::Path<String>,
+) -> Result<Json<()>, ErrorResponse> {
+    tracing::info!(?label, "releasing a label");
+    store
+        .change_rules(move |rules, revision| rules.release_label(&label, revision))
+        .await
+}
+
 /// Also starts a task that saves the rules from other schedulers, until the decision loop ends.
 pub(super) fn create_router(
     inspector: Inspector,
@@ -129,6 +148,7 @@ pub(super) fn create_router(
     let router = Router::new()
         .route("/traffic/{label}", delete(delete_share))
         .route("/traffic/{label}/{share}", put(put_share))
+        .route("/labels/{label}", delete(release_label))
         .with_state(store.clone());
     tokio::spawn(async move {
         while !store.inspector.inspections.is_closed() {

@@ -4,10 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfleet_protocol::{
-    DeploymentState, Message, NodeInfo, Role, RoleAuthority, Timestamp, TrafficRules,
-    TrafficSummary,
-};
+use kvfleet_protocol::{DeploymentState, Message, Role, RoleAuthority, Timestamp, TrafficSummary};
 
 use super::Scheduler;
 use super::roles::RoleObserver;
@@ -30,39 +27,6 @@ pub(super) struct DeploymentControl {
 }
 
 impl Scheduler {
-    pub fn get_traffic_rules(&self) -> &TrafficRules {
-        &self.traffic_rules
-    }
-
-    /// Applies the newer of `rules`, and passes them on through the gateways.
-    pub fn merge_traffic_rules(&mut self, rules: &TrafficRules) {
-        if self.traffic_rules.merge_rules(rules) {
-            self.send_to_gateways(Message::TrafficRules(self.traffic_rules.clone().into()));
-        }
-    }
-
-    /// Fails if connected workers have the label of `peer` with other weights or settings.
-    pub(super) fn check_label(&self, peer: &NodeInfo) -> Result<(), String> {
-        let (label, id) = (peer.deployment.to_string(), peer.deployment.get_id());
-        for (index, entry) in self.fleet.get_deployments().iter() {
-            if entry.label == label
-                && entry.id != id
-                && let Some((other, _)) = self
-                    .fleet
-                    .get_workers()
-                    .iter()
-                    .find(|(_, state)| state.deployment == index && state.is_connected())
-            {
-                return Err(format!(
-                    "the [model] sections of {label} differ between {} and {}; other weights need another model.version",
-                    self.fleet.get_session(other).name,
-                    peer.name
-                ));
-            }
-        }
-        Ok(())
-    }
-
     pub(super) fn is_deployment_ready(&self, index: DeploymentIndex) -> bool {
         self.readiness.heartbeat.is_ready && self.fleet.get_workers().has_both_roles(index)
     }
@@ -143,8 +107,7 @@ impl Scheduler {
         }));
         statuses.extend(
             self.traffic_rules
-                .0
-                .keys()
+                .iter_share_labels()
                 .map(create_status)
                 .filter(|status| status.fixed_share.is_some()),
         );

@@ -9,6 +9,7 @@ mod gateways;
 mod handover;
 mod index_feed;
 mod inspection;
+mod labels;
 mod monitoring;
 mod plan_queue;
 mod pool_queries;
@@ -77,6 +78,8 @@ pub struct Scheduler {
     /// As last sent to the gateways.
     deployment_states: Arc<[DeploymentState]>,
     traffic_rules: TrafficRules,
+    /// The Unix time of [`Timestamp::ZERO`].
+    clock_origin: Duration,
     /// Only for gateways: no decision of the scheduler reads it.
     rate_ledger: RateLedger,
     estimates: EstimateHistory,
@@ -107,6 +110,7 @@ impl Scheduler {
             controls: BTreeMap::new(),
             deployment_states: Arc::default(),
             traffic_rules: TrafficRules::default(),
+            clock_origin: Duration::ZERO,
             rate_ledger: RateLedger::default(),
             readiness: Readiness::default(),
             stream_settings: StreamSettings::default(),
@@ -547,7 +551,7 @@ impl Scheduler {
             peer.id,
             Message::Deployments(self.deployment_states.clone()),
         );
-        if !self.traffic_rules.0.is_empty() {
+        if !self.traffic_rules.is_empty() {
             self.send(
                 peer.id,
                 Message::TrafficRules(self.traffic_rules.clone().into()),
@@ -562,7 +566,7 @@ impl Scheduler {
 
     fn add_worker(&mut self, now: Timestamp, peer: &NodeInfo, first_seen_at: Option<Timestamp>) {
         if let Err(reason) =
-            validation::validate_deployment(&peer.deployment).and_then(|()| self.check_label(peer))
+            validation::validate_deployment(&peer.deployment).and_then(|()| self.claim_label(peer))
         {
             tracing::warn!(worker = ?peer.name, reason, "refusing a worker");
             self.refused_workers.insert(peer.id, now);

@@ -11,7 +11,6 @@ mod engine;
 mod executors;
 mod fetch_traces;
 mod inbound;
-mod join_guard;
 mod memory;
 mod memory_limit;
 mod metrics;

@@ -32,7 +32,6 @@ use super::emulation::EmulatedDevices;
 use super::engine::{EngineResources, JobRunner, ProcessEngine};
 use super::executors::Executors;
 use super::fetch_traces::FetchTraces;
-use super::join_guard::JoinGuard;
 use super::options::DriverOptions;
 use super::timer::Timer;
 use super::{inbound, outbound, role_file, shared_fetches};
@@ -79,7 +78,6 @@ struct Core<E: ProcessEngine> {
     /// The task of each fetch. An entry of a finished fetch stays until its slot is reused.
     fetches: SecondaryMap<FetchId, AbortHandle>,
     fetch_traces: FetchTraces,
-    join_guard: JoinGuard,
     /// Ends the event loop.
     fatal_error: Option<anyhow::Error>,
     /// A new stream can have the slot of one whose last replies are still queued.
@@ -168,7 +166,6 @@ impl<E: ProcessEngine> Node<E> {
                     job_results,
                     fetches: SecondaryMap::new(),
                     fetch_traces: FetchTraces::default(),
-                    join_guard: JoinGuard::default(),
                     fatal_error: None,
                     outbound_streams: FxHashMap::default(),
                 }),
@@ -307,9 +304,8 @@ impl<E: ProcessEngine> Node<E> {
             {
                 self.append_audit_line(attempt.request);
             }
-            if let Err(error) = core.join_guard.check_event(&event) {
-                core.fatal_error = Some(error);
-                return Poll::Ready(None);
+            if let NetworkEvent::Received(scheduler, Message::JoinRefused(reason)) = &event {
+                tracing::warn!(%scheduler, reason, "a scheduler has refused this worker");
             }
             if let NetworkEvent::Received(peer, Message::DescriptionRequest { offset }) = event {
                 let part = DescriptionPart::new(&self.description, offset);
