@@ -11,7 +11,8 @@ use super::replica::Replica;
 use super::storage::{LogStorage, compute_loss_key};
 
 /// A join raises a roster entry's generation to a multiple of this. The generations up to the next
-/// multiple are for restoring the entry while the same process is connected.
+/// multiple are for restoring the entry while the same process is connected. Only the process's own
+/// decommissioning sets the last of them.
 const GENERATIONS_PER_JOIN: u32 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -329,18 +330,31 @@ impl Follower {
     fn update_entry(&self, id: WorkerId, storage: &mut LogStorage) {
         let entry = storage.get_state().roster.get(&id);
         let current_generation = entry.map_or(0, |entry| entry.generation);
+        // Two processes without directories can share an id and a generation, so neither's removal is final.
+        let final_generation = (self.get_worker_state())
+            .filter(|state| matches!(state.directory, DataDirectory::Open(_)))
+            .and_then(|state| state.verified_generation)
+            .map(compute_last_generation);
         let generation = match self.get_worker_state() {
-            // A scheduler that has this removal from a peer first restores the entry, which this
+            // A scheduler that has a removal from a peer first can restore the entry, which this
             // undoes. It cannot undo the join of a later process on the same directory.
-            Some(state) if state.is_decommissioned => state.verified_generation.map(|verified| {
-                current_generation.clamp(verified, verified | (GENERATIONS_PER_JOIN - 1)) | 1
+            Some(state) if state.is_decommissioned => final_generation.or_else(|| {
+                let verified = state.verified_generation?;
+                Some(current_generation.clamp(verified, compute_last_generation(verified)) | 1)
             }),
+            // This state precedes the decommissioning, whose own state may never arrive here.
+            _ if final_generation == Some(current_generation) => None,
             _ if entry.is_some_and(RosterEntry::is_member) => None,
             _ if entry.is_some_and(RosterEntry::is_replaced) => {
                 return self.save_start_revision(storage);
             }
             Some(state) if state.verified_generation.is_some() => {
-                Some((current_generation | 1).saturating_add(1))
+                // An operator's next removal must not look final.
+                let restored = (current_generation | 1).saturating_add(1);
+                Some(match restored | 1 == compute_last_generation(restored) {
+                    true => compute_next_generation(entry),
+                    false => restored,
+                })
             }
             _ => Some(compute_next_generation(entry)),
         };
@@ -398,6 +412,11 @@ impl Follower {
 /// Returns the generation of a worker that joins.
 fn compute_next_generation(entry: Option<&RosterEntry>) -> u32 {
     entry.map_or(0, |entry| {
-        (entry.generation | (GENERATIONS_PER_JOIN - 1)).saturating_add(1)
+        compute_last_generation(entry.generation).saturating_add(1)
     })
+}
+
+/// Returns the last generation of the join that `generation` belongs to.
+fn compute_last_generation(generation: u32) -> u32 {
+    generation | (GENERATIONS_PER_JOIN - 1)
 }
