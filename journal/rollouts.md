@@ -114,7 +114,9 @@ Not built: a worker that goes on serving after SIGTERM until its version can spa
   1 or 2 in 87,000 requests, and 590 fault seeds saw none. A reservation precedes the admission that fixes the version, so the worker's check
   of it could not help. `Start`, `Activate` and `Attach` now name the version too. A third of the seeds got old reports and 20 ms stalls
   of all workers, and without the fix seeds 1000019 and 1000062 of the first 100 fail.
-- **A restarted scheduler gave a label to a refused worker**, which was still retrying, and then refused all the others. Such a worker now exits
-  when a scheduler restarts. That leaves a race with a worker that starts at that moment; saving each label's weights would close it.
+- **A restarted scheduler gave a label to a refused worker**, which was still retrying, and then refused all the others. Making such a worker exit
+  when a scheduler restarts left a race with a worker that starts at that moment. Now the traffic rules bind each label to its first worker's id, and that exit is gone.
+  A binding that expires without workers would fail after a power loss, when the wrong worker can load first, so only an operator releases one.
+  Of two concurrent bindings the earlier holds, so a scheduler with an empty disk loses to any gateway's copy, which precedes that gateway's requests.
 - **A restarted scheduler ended long drains** with its first ping, before it knew of the rollout. A drain now keeps its longest timeout.
 - **The cache policy check assumed one block size**, and reported leaks in 4 of 500 seeds.

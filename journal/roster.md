@@ -51,6 +51,10 @@ deletions pending for good. Now the scheduler tells the worker, and only a highe
 Each restart leaves a replaced entry. Dropping one is safe, since the worst result is a pending deletion, so the merge drops
 them after 4,096 to 8,192 joins. The rule reads only the merged state, so all copies and the file agree.
 
+A decommissioned start had the same problem. A paused scheduler read the removal from its peers, then an older state of the worker, and restored the entry;
+the state that would undo that was lost with the connection (4 of 6 runs). A start's own decommissioning now sets the last generation of its join, which no state restores (0 of 6).
+Workers without directories can share an id and a generation, so their removal cannot be final.
+
 ## An original with unrecorded writes is a backup
 
 Compare two runs. In the first, a directory is copied, its worker writes one more block and is killed, paused or cut off, and the copy starts.

@@ -174,20 +174,6 @@ fn only_a_new_state_restores_the_entry_of_a_worker_that_has_left() {
 }
 
 #[test]
-fn a_delayed_state_does_not_restore_the_entry_of_a_decommissioned_directory() {
-    let mut schedulers = Schedulers::start_confirmed(3);
-    let state = schedulers.join_worker(&[0, 1, 2], DIRECTORY);
-    schedulers.announce_decommission(&[1, 2], state.clone());
-    schedulers.run_ticks();
-    schedulers.send_message(WORKER, 0, DeletionMessage::State(state));
-    for node in 0..3 {
-        schedulers.apply_event(node, NetworkEvent::Disconnected(to_node_id(WORKER)));
-    }
-    schedulers.run_ticks();
-    assert!(schedulers.request_deletion().is_complete());
-}
-
-#[test]
 fn empty_disks_on_a_majority_are_a_loss_although_no_follower_knew_the_log() {
     for (count, lost_count, is_loss) in [
         (2, 1, false),
@@ -361,4 +347,32 @@ fn a_lost_record_is_pulled_from_a_verified_worker_and_a_gateway_without_a_roster
         );
         assert!(schedulers.services[0].get_status().is_roster_unconfirmed);
     }
+}
+
+fn assert_removal_survives_delayed_state(directory: DataDirectory) {
+    let mut schedulers = Schedulers::start_confirmed(3);
+    let state = schedulers.join_worker(&[0, 1, 2], directory);
+    schedulers.announce_decommission(&[1, 2], state.clone());
+    schedulers.run_ticks();
+    schedulers.send_message(WORKER, 0, DeletionMessage::State(state));
+    for node in 0..3 {
+        schedulers.apply_event(node, NetworkEvent::Disconnected(to_node_id(WORKER)));
+    }
+    schedulers.run_ticks();
+    assert!(
+        schedulers.request_deletion().is_complete(),
+        "a stopped worker is on the roster"
+    );
+}
+
+#[test]
+fn a_delayed_state_does_not_restore_the_entry_of_a_decommissioned_directory() {
+    assert_removal_survives_delayed_state(DIRECTORY);
+}
+
+/// A known issue: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a stopped worker is on the roster")]
+fn a_delayed_state_does_not_restore_the_entry_of_a_stopped_worker_without_a_directory() {
+    assert_removal_survives_delayed_state(DataDirectory::Absent);
 }
