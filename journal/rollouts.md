@@ -120,3 +120,12 @@ Not built: a worker that goes on serving after SIGTERM until its version can spa
   Of two concurrent bindings the earlier holds, so a scheduler with an empty disk loses to any gateway's copy, which precedes that gateway's requests.
 - **A restarted scheduler ended long drains** with its first ping, before it knew of the rollout. A drain now keeps its longest timeout.
 - **The cache policy check assumed one block size**, and reported leaks in 4 of 500 seeds.
+- **A restarted scheduler reversed a rollout**, because it ranked the versions' growth by the order of their connections. A worker's first
+  report now has its uptime, and a version has grown when its second youngest worker started. Saving the direction would fail without a data directory.
+- **Rules did not divide a shared alias.** Shares were computed for each `model.name`, and schedulers do not know aliases. They are now computed
+  for each request, among the versions that it offers. Fixed shares that summed to under 100% were scaled up, which gave a canary of 5% half of the sessions.
+- **Short turns made a session a shared prefix**, since 8 of them ended in one block. A request now counts only if it is no longer than an
+  earlier one with that prefix. Of n questions about one system prompt, only about ln n are the longest so far.
+- **Workers that no gateway could serve passed `/health`.** A worker cannot tell whether the gateways have a tokenizer's path, so they now confirm each deployment that they load.
+- **An estimate chose a version that then rejected the text**, for its context limit or its template. The gateway now submits it again to
+  the versions that accept it. Offering long texts only to the largest limit would have moved sessions against the traffic rules.

@@ -18,8 +18,8 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_OPEN_REQUEST_TIME: Duration = Duration::from_secs(300);
 
 /// Waits for the exit of `node`, which has just got SIGTERM. Fails if the exit is overdue or its
-/// status is not 0. A gateway's time starts when it has no open request, and so does a worker's
-/// among several deployments, where it may have to finish its answers.
+/// status is not 0. A gateway's time starts when it has no open request, and a worker's among
+/// several deployments when it has no running sequence, since its answers may have no other worker.
 pub async fn wait_for_drain(
     cluster: &RefCell<&mut LocalCluster>,
     node: usize,
@@ -61,7 +61,7 @@ pub async fn wait_for_drain(
                     client
                         .get_json::<WorkerState>(url, "/state")
                         .await?
-                        .reservation_count
+                        .running_sequence_count
                 }
                 _ => 0,
             })

@@ -403,9 +403,7 @@ fn a_scheduler_starts_with_damaged_traffic_rules() {
     });
 }
 
-/// A known issue: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "a worker whose tokenizer no node has is healthy")]
 fn a_worker_whose_tokenizer_no_node_has_fails_its_health_check() {
     let (cluster, _) = start_pairs();
     let _worker = switch_version(
@@ -419,5 +417,53 @@ fn a_worker_whose_tokenizer_no_node_has_fails_its_health_check() {
             "a worker whose tokenizer no node has is healthy"
         );
         std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn a_long_text_that_one_version_rejects_after_its_estimate_is_served_by_the_other() {
+    let (cluster, [client, _]) = start_pairs();
+    let _workers = ["prefill-1", "decode-1"]
+        .map(|name| switch_version(&cluster, name, &["model.context_limit=131072"]));
+    wait_until("the version is served", || {
+        let body = json!({"prompt": [1], "max_tokens": 1, "model": VERSION});
+        (client.post(COMPLETIONS, &body).status == 200).then_some(())
+    });
+    // About 3 bytes a token, so the estimate is within the limit and the prompt is not.
+    let mut indices = 0_u64..;
+    for _ in 0..6 {
+        let reply = wait_until("the text is admitted", || {
+            let text = String::from_iter(indices.by_ref().take(80_000).flat_map(|index| {
+                let bytes = kvfleet_model::mix(index).to_le_bytes();
+                let letters = bytes.map(|byte| char::from(b"etaoinshr"[usize::from(byte) % 9]));
+                letters.into_iter().take(5).chain([' '])
+            }));
+            let body = json!({"prompt": text, "max_tokens": 1}).to_string();
+            let reply = client.send("POST", COMPLETIONS, body).unwrap();
+            (![429, 502, 503].contains(&reply.status)).then_some(reply)
+        });
+        assert!(reply.headers.contains_key("x-admitted-after-ms"));
+        let answer = reply.read_json(200);
+        assert!(answer["usage"]["prompt_tokens"].as_u64() > Some(131_072));
+    }
+}
+
+#[test]
+fn the_resumed_stream_of_a_background_response_names_its_version() {
+    let (cluster, [client, _]) = start_pairs();
+    let _workers = ["prefill-1", "decode-1"].map(|name| switch_version(&cluster, name, &[]));
+    let response = wait_until("the version is served", || {
+        let body =
+            json!({"input": "a", "max_output_tokens": 20, "model": VERSION, "background": true});
+        let reply = client.post("/v1/responses", &body);
+        (reply.status == 200).then(|| reply.read_json(200))
+    });
+    let path = format!(
+        "/v1/responses/{}?stream=true",
+        response["id"].as_str().unwrap()
+    );
+    // The second stream replays the stored events.
+    for _ in 0..2 {
+        assert_eq!(client.get(&path).headers["x-model-version"], VERSION);
     }
 }

@@ -532,7 +532,7 @@ impl Driver {
                 }
                 () = &mut timer, if timer_at.is_some() => timer_at = None,
                 Some((id, result)) = self.models.wait_for_load() => {
-                    self.models.finish_load(self.clock.now(), id, result);
+                    self.models.finish_load(self.clock.now(), id, result, &mut self.endpoint);
                 }
                 _ = report_timer.tick() => {
                     self.reporter.end_interval(self.clock.now(), &mut self.endpoint);

@@ -80,6 +80,8 @@ pub enum Message {
     DescriptionRequest {
         offset: usize,
     },
+    /// The gateway can serve the worker's deployment.
+    DescriptionLoaded,
 
     // Worker to gateway.
     ReserveReply(AttemptId, Result<(), RejectionReason>),

@@ -256,6 +256,9 @@ pub struct PingEcho {
 pub struct WorkerReport {
     pub sequence_number: u64,
     pub profile: Option<WorkerProfile>,
+    /// The age of the worker's process, in the first report of a stream.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub uptime: Duration,
     /// In each report of an elastic worker, and in the first of any other.
     pub role: Option<Box<RoleStatus>>,
     /// Every extent has been sent on this stream.

@@ -16,6 +16,9 @@ pub struct StoreDigest {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerState {
     pub reservation_count: u64,
+    /// The part of `reservation_count` that is being decoded.
+    #[serde(default)]
+    pub running_sequence_count: u64,
     pub pin_count: u64,
     /// Fetches and serves in progress.
     pub transfer_count: u64,

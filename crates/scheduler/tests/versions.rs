@@ -19,6 +19,9 @@ const NEW: usize = 1;
 struct Fleet {
     harness: Harness,
     ids: [DeploymentId; 2],
+    names: [&'static str; 2],
+    /// Added to each prompt, after its last block.
+    tail_tokens: u32,
 }
 
 /// Returns the port of a version's first prefill worker. The next port is a decode worker's.
@@ -36,8 +39,12 @@ fn create_chain(version: usize, parts: &[(u64, usize)]) -> Vec<BlockKey> {
 impl Fleet {
     /// Each version gets its count of prefill workers, and as many decode workers.
     fn new(pair_counts: [u16; 2]) -> Self {
-        let mut harness = Harness::new();
+        Self::with_harness(Harness::new(), pair_counts, ["kvfleet-sim"; 2])
+    }
+
+    fn with_harness(mut harness: Harness, pair_counts: [u16; 2], names: [&'static str; 2]) -> Self {
         let ids = [OLD, NEW].map(|version| {
+            harness.config.model.name = names[version].to_owned();
             harness.config.model.version = Some(VERSIONS[version].to_owned());
             for port in (0..pair_counts[version]).map(|pair| get_first_port(version) + 2 * pair) {
                 harness.start_worker(port, Role::Prefill);
@@ -46,12 +53,21 @@ impl Fleet {
             harness.config.model.get_deployment().get_id()
         });
         harness.advance_time(Duration::from_secs(1));
-        Self { harness, ids }
+        Self {
+            harness,
+            ids,
+            names,
+            tail_tokens: 0,
+        }
     }
 
     fn set_share(&mut self, version: usize, share: Option<f64>) {
         let mut rules = self.harness.scheduler.get_traffic_rules().clone();
-        rules.set_fixed_share(&format!("kvfleet-sim@{}", VERSIONS[version]), share, 0);
+        rules.set_fixed_share(
+            &format!("{}@{}", self.names[version], VERSIONS[version]),
+            share,
+            0,
+        );
         self.harness
             .receive_message(GATEWAY, Message::TrafficRules(rules.into()));
         self.harness.advance_time(Duration::from_millis(100));
@@ -74,6 +90,7 @@ impl Fleet {
         let mut request = self.harness.create_request(&create_chain(OLD, parts));
         let fields = Arc::make_mut(&mut request);
         fields.deployment = self.ids[OLD];
+        fields.prompt_tokens += self.tail_tokens;
         fields.other_versions.push(RequestVersion {
             deployment: self.ids[NEW],
             chain: create_chain(NEW, parts).into(),
@@ -347,4 +364,51 @@ fn the_model_of_a_restarted_scheduler_rebinds_its_label() {
     harness.start_worker(100, Role::Prefill);
     rules.merge_rules(harness.scheduler.get_traffic_rules());
     assert_eq!(rules.get_label_owner(&label), Some(deployment.get_id()));
+}
+
+#[test]
+fn a_restarted_scheduler_finds_the_growing_version_by_the_ages_of_the_workers() {
+    for (growing, shrinking) in [(OLD, NEW), (NEW, OLD)] {
+        let mut harness = Harness::new();
+        // One worker of the shrinking version has just restarted.
+        for (version, uptimes) in [(growing, [60, 50, 40, 30]), (shrinking, [900, 900, 900, 1])] {
+            let ports = get_first_port(version)..;
+            (harness.uptimes).extend(ports.zip(uptimes.map(Duration::from_secs)));
+        }
+        let mut fleet = Fleet::with_harness(harness, [2, 2], ["kvfleet-sim"; 2]);
+        for version in [OLD, NEW] {
+            fleet.store_blocks(version, &[(1, 20)]);
+        }
+        assert_eq!(fleet.select_version(&[(1, 21)], None), Some(growing));
+    }
+}
+
+#[test]
+fn rules_apply_to_an_alias_of_deployments_with_different_names() {
+    let mut fleet = Fleet::with_harness(Harness::new(), [3, 1], ["first", "second"]);
+    for (share, expected) in [(None, 50), (Some(0.05), 10), (Some(0.0), 0)] {
+        fleet.set_share(NEW, share);
+        assert_eq!(fleet.count_new_sessions(&[]), expected, "{share:?}");
+    }
+}
+
+#[test]
+fn the_larger_version_takes_the_sessions_that_fixed_shares_leave() {
+    for (pair_counts, expected) in [([3, 1], 10), ([1, 3], 190)] {
+        let mut fleet = Fleet::new(pair_counts);
+        for version in [OLD, NEW] {
+            fleet.set_share(version, Some(0.05));
+        }
+        assert_eq!(fleet.count_new_sessions(&[]), expected, "{pair_counts:?}");
+    }
+}
+
+#[test]
+fn a_session_with_many_turns_in_one_block_keeps_its_version() {
+    let mut fleet = Fleet::new([1, 1]);
+    fleet.store_blocks(OLD, &[(1, 20)]);
+    for _ in 0..30 {
+        fleet.tail_tokens += 10;
+        assert_eq!(fleet.select_version(&[(1, 20)], None), Some(OLD));
+    }
 }

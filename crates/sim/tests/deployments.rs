@@ -14,9 +14,9 @@ fn a_sample_of_seeds_with_deployments_keeps_every_promise() {
     }
 }
 
-#[test]
-fn a_rollout_fails_no_request_and_moves_no_session_twice() {
+fn check_rollout(kills_replaced_workers: bool) {
     let mut scenario = create_scenario(6, 300, &[]);
+    scenario.kills_replaced_workers = kills_replaced_workers;
     (scenario.workload.load, scenario.has_real_payloads) = (0.4, false);
     scenario.config.worker.stream_interval = std::time::Duration::from_millis(100);
     scenario.workload.deployments.rollout = "10s:290s".parse().ok();
@@ -28,6 +28,16 @@ fn a_rollout_fails_no_request_and_moves_no_session_twice() {
     assert_eq!(report.total.counts.get_failed_count(), 0);
     assert!(figures["session_moves"] > 0.0, "{figures:?}");
     assert_eq!(figures["repeated_session_moves"], 0.0);
+}
+
+#[test]
+fn a_rollout_fails_no_request_and_moves_no_session_twice() {
+    check_rollout(false);
+}
+
+#[test]
+fn a_rollout_that_kills_draining_workers_fails_no_request_and_moves_no_session_twice() {
+    check_rollout(true);
 }
 
 #[test]

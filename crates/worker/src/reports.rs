@@ -56,6 +56,7 @@ pub(crate) struct ReportContents {
 }
 
 pub(crate) struct Reporter {
+    started_at: Timestamp,
     profile: WorkerProfile,
     report_interval: Duration,
     ticks_per_report: u64,
@@ -64,8 +65,9 @@ pub(crate) struct Reporter {
 }
 
 impl Reporter {
-    pub fn new(config: &WorkerConfig, profile: WorkerProfile) -> Self {
+    pub fn new(now: Timestamp, config: &WorkerConfig, profile: WorkerProfile) -> Self {
         Self {
+            started_at: now,
             profile,
             report_interval: config.report_interval,
             ticks_per_report: config.get_ticks_per_report().into(),
@@ -174,6 +176,7 @@ impl Reporter {
             }
             if stream.next_sequence_number == 0 {
                 report.profile = Some(self.profile.clone());
+                report.uptime = now - self.started_at;
                 report.updates = replay_attempts();
                 report.events.clear();
             }

@@ -13,6 +13,8 @@ pub(crate) struct Startup {
     joined_at: Option<Timestamp>,
     /// The most gateways that a scheduler has counted.
     expected_gateway_count: usize,
+    /// A gateway can serve the worker's deployment. If none can, a rollout must not continue.
+    pub is_description_loaded: bool,
     is_finished: bool,
 }
 
@@ -22,10 +24,12 @@ impl Startup {
         self.expected_gateway_count = self.expected_gateway_count.max(gateway_count);
     }
 
-    /// Returns whether all gateways have connected, now or earlier, or have had the time to.
+    /// Returns whether all gateways have connected, now or earlier, or have had the time to, and one of
+    /// the `connected_count`, if any, has loaded the description.
     pub fn check_gateways(&mut self, now: Timestamp, connected_count: usize) -> bool {
         self.is_finished |= self.joined_at.is_some_and(|joined_at| {
-            connected_count >= self.expected_gateway_count || now - joined_at >= GATEWAY_TIMEOUT
+            (connected_count >= self.expected_gateway_count || now - joined_at >= GATEWAY_TIMEOUT)
+                && (connected_count == 0 || self.is_description_loaded)
         });
         self.is_finished
     }

@@ -97,7 +97,7 @@ impl<E: Engine> Worker<E> {
             engine,
             blocks: BlockManager::new(config, id, role, seed, store),
             requests: Requests::new(config, id, role, &profile),
-            reporter: Reporter::new(&config.worker, profile.to_worker_profile(config)),
+            reporter: Reporter::new(now, &config.worker, profile.to_worker_profile(config)),
             startup: Startup::default(),
             lifecycle: Lifecycle::new(now, config),
             deletion_sync,
@@ -124,6 +124,9 @@ impl<E: Engine> Worker<E> {
             },
             NetworkEvent::Received(node, Message::Deletion(message)) => {
                 worker.handle_deletion_message(now, node, *message)
+            }
+            NetworkEvent::Received(_, Message::DescriptionLoaded) => {
+                worker.startup.is_description_loaded = true
             }
             NetworkEvent::Received(node, message) => match worker.requests.find_gateway(node) {
                 Some(gateway) => {
@@ -370,7 +373,8 @@ impl<E: Engine> Worker<E> {
 
     pub fn get_state(&self) -> WorkerState {
         let mut state = self.blocks.get_state();
-        state.reservation_count += self.requests.count_running_sequences() as u64;
+        state.running_sequence_count = self.requests.count_running_sequences() as u64;
+        state.reservation_count += state.running_sequence_count;
         state
     }
 

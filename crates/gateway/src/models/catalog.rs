@@ -41,6 +41,12 @@ impl ModelCatalog {
             )
     }
 
+    /// Returns a model of the deployment with [`DeploymentId::to_tag`] `tag`, unless several have it.
+    pub fn find_by_tag(&self, tag: u16) -> Option<&Arc<ServedModel>> {
+        let mut models = (self.models.iter()).filter(|model| model.deployment.to_tag() == tag);
+        (models.next()).filter(|first| models.all(|other| other.deployment == first.deployment))
+    }
+
     /// Returns the models with workers, or all if none has any.
     pub fn get_listed_models(&self) -> &[Arc<ServedModel>] {
         match self.live_count {

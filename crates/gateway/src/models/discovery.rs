@@ -173,6 +173,9 @@ impl ModelDiscovery {
         self.has_default_name |= deployment.name == self.config.model.name;
         let entry = &mut self.entries[index];
         entry.workers.push(worker);
+        if !entry.models.is_empty() {
+            endpoint.execute(NetworkCommand::Send(worker, Message::DescriptionLoaded));
+        }
         if entry.workers.len() == 1 {
             if let State::Failed = entry.state {
                 entry.start_download(now, endpoint);
@@ -232,7 +235,13 @@ impl ModelDiscovery {
         self.loads.join_next().await?.ok()
     }
 
-    pub fn finish_load(&mut self, now: Timestamp, id: DeploymentId, result: LoadResult) {
+    pub fn finish_load(
+        &mut self,
+        now: Timestamp,
+        id: DeploymentId,
+        result: LoadResult,
+        endpoint: &mut Endpoint,
+    ) {
         let Some(entry) = self.entries.iter_mut().find(|entry| entry.id == id) else {
             return;
         };
@@ -242,6 +251,9 @@ impl ModelDiscovery {
             Ok(models) => {
                 tracing::info!(%deployment, "loaded a deployment");
                 entry.models = models;
+                for &worker in &entry.workers {
+                    endpoint.execute(NetworkCommand::Send(worker, Message::DescriptionLoaded));
+                }
                 match entry.state {
                     State::Loading { source } if entry.workers.contains(&source) => State::Loaded {
                         source: Some(source),

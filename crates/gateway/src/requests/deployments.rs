@@ -85,7 +85,18 @@ impl<C> RequestManager<C> {
         if self.requests[slot].phase == Phase::Reserving {
             return submission.deployment;
         }
-        let get_share = |id| self.find_deployment(id).map_or(0.0, |state| state.share);
+        // `state.share` is of one `model.name`, but an alias can join several.
+        let get_share = |id| {
+            self.find_deployment(id).map_or(0.0, |state| {
+                let rule = self
+                    .traffic_rules
+                    .get_fixed_share(&state.deployment.to_string());
+                match state.share {
+                    1.0 => rule.unwrap_or(1.0),
+                    share => share.into(),
+                }
+            })
+        };
         let others = submission
             .other_versions
             .iter()

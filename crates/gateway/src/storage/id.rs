@@ -39,7 +39,7 @@ pub(crate) struct ResponseId {
     /// The key of the first block of its prompt, or 0 if that has none.
     pub(super) first_key: u128,
     /// See [`CachedPrefix::deployment_tag`].
-    pub(super) deployment_tag: u16,
+    pub deployment_tag: u16,
 }
 
 impl ResponseId {

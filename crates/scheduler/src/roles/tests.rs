@@ -286,11 +286,27 @@ fn a_lost_pool_has_a_worker_after_one_switch_time() {
         }
         fleet.run_seconds(2, |_| [0.0; 2]);
         assert!(fleet.manager.is_refilling_pool());
-        assert!(fleet.last_proposal.as_ref().unwrap().is_pool_empty);
+        let proposal = fleet.last_proposal.as_ref().unwrap();
+        assert!(proposal.is_pool_empty && proposal.migrate_after.is_zero());
         fleet.run_seconds(SWITCH_SECONDS, |_| [0.0; 2]);
         assert_eq!(fleet.count_serving()[pool], 1);
         fleet.run_seconds(4, |_| [0.0; 2]);
         assert!(fleet.count_serving()[pool] >= 8 && !fleet.manager.is_refilling_pool());
+    }
+}
+
+#[test]
+fn a_shortage_lets_the_sequences_of_a_donor_run_for_migrate_after() {
+    for lost_count in [24, 36] {
+        let mut fleet = TestFleet::create_elastic(RoleControllerName::Forecast);
+        fleet.run_seconds(60, |_| [20.0, 30.0]);
+        fleet.workers.drain(..lost_count);
+        fleet.run_seconds(6, |_| [20.0, 30.0]);
+        let proposal = fleet.last_proposal.unwrap();
+        assert_eq!(
+            (proposal.role, proposal.migrate_after),
+            (Role::Prefill, Config::default().roles.migrate_after)
+        );
     }
 }
 

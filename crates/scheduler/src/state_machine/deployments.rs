@@ -127,14 +127,14 @@ impl Scheduler {
         let (deployments, workers) = (self.fleet.get_deployments(), self.fleet.get_workers());
         let mut planner = self.planner.lock();
         let mut models = BTreeMap::<&str, (Vec<_>, Vec<_>)>::new();
-        let mut shares = Vec::new();
+        let (mut shares, mut all_inputs) = (Vec::new(), Vec::new());
         for (index, entry) in deployments.iter() {
             shares.resize(index as usize + 1, VersionShare::default());
             if let Some(usage) = planner.get_usage(now, index) {
                 let input = VersionInput {
                     fixed_share: self.traffic_rules.get_fixed_share(&entry.label),
                     capacities: usage.capacities,
-                    growth_rank: entry.growth_rank,
+                    grown_at: entry.grown_at,
                     is_shrinking: (self.controls.get(&entry.id))
                         .is_some_and(|control| control.shrink_detector.is_shrinking(now)),
                 };
@@ -142,10 +142,11 @@ impl Scheduler {
                     .entry(&entry.deployment.name)
                     .or_default()
                     .extend([(index, input)]);
+                all_inputs.push((index, input));
             }
         }
         for (indices, inputs) in models.values() {
-            for (&index, share) in indices.iter().zip(compute_shares(inputs)) {
+            for (&index, share) in indices.iter().zip(compute_shares(inputs.iter().copied())) {
                 shares[index as usize] = share;
             }
         }
@@ -169,7 +170,7 @@ impl Scheduler {
                 };
             }
         }
-        planner.versions.set_shares(&shares);
+        planner.versions.set_inputs(&all_inputs);
         drop(planner);
         let entries = deployments
             .iter()

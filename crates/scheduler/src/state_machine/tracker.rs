@@ -388,6 +388,10 @@ impl FleetTracker {
         };
         self.suspend_worker(worker, Suspension::Unsynchronized);
         let (session, mut state) = (&mut self.sessions[worker], self.workers[worker]);
+        if session.meter.is_none() {
+            let start_seconds = now.as_secs_f64() - report.uptime.as_secs_f64();
+            (self.deployments).record_worker_start(state.deployment, start_seconds);
+        }
         session.set_profile(
             now,
             &self.deployments[state.deployment].deployment,

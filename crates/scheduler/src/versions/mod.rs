@@ -9,6 +9,8 @@ mod prefixes;
 mod retirement;
 mod shares;
 
+use std::collections::BTreeMap;
+
 use kvfleet_protocol::{BlockKey, RefusalReason, Timestamp};
 use smallvec::SmallVec;
 
@@ -32,8 +34,8 @@ const MAX_DEFICIT: f64 = 20.0;
 
 #[derive(Default)]
 pub struct VersionSelector {
-    /// Keyed by [`DeploymentIndex`]. Each has the number of new sessions by which it is behind its share.
-    versions: Vec<(VersionShare, f64)>,
+    /// The ready deployments, each with the number of new sessions by which it is behind its share.
+    versions: BTreeMap<DeploymentIndex, (VersionInput, f64)>,
     prefixes: PrefixTable,
     pub estimates: EstimateHistory,
 }
@@ -49,6 +51,7 @@ struct Candidate {
     cached_share: f64,
     /// The hash of that prefix.
     prefix_key: Option<u64>,
+    prompt_tokens: u32,
 }
 
 impl Candidate {
@@ -72,16 +75,20 @@ fn compute_load(usage: DeploymentUsage) -> f64 {
 }
 
 impl VersionSelector {
-    /// `shares` is keyed by [`DeploymentIndex`].
-    pub fn set_shares(&mut self, shares: &[VersionShare]) {
-        self.versions.resize_with(shares.len(), Default::default);
-        for ((share, deficit), &new_share) in self.versions.iter_mut().zip(shares) {
-            if (share.is_fixed, share.fraction > 0.0)
-                != (new_share.is_fixed, new_share.fraction > 0.0)
-            {
-                *deficit = 0.0;
-            }
-            *share = new_share;
+    /// A change of a deployment's rule clears its deficit.
+    pub fn set_inputs(&mut self, inputs: &[(DeploymentIndex, VersionInput)]) {
+        self.versions = BTreeMap::from_iter(inputs.iter().map(|&(index, input)| {
+            let previous = (self.versions.get(&index))
+                .filter(|(previous, _)| previous.fixed_share == input.fixed_share);
+            (index, (input, previous.map_or(0.0, |entry| entry.1)))
+        }));
+    }
+
+    /// The shares are those among `candidates`, since an alias can join deployments of several models.
+    fn assign_shares(&self, candidates: &mut Candidates) {
+        let inputs = (candidates.iter()).map(|candidate| self.versions[&candidate.deployment].0);
+        for (share, candidate) in compute_shares(inputs).into_iter().zip(candidates) {
+            candidate.share = share;
         }
     }
 
@@ -94,24 +101,21 @@ impl VersionSelector {
             )
         };
         let holder = candidates.iter().copied().max_by_key(get_rank)?;
-        let prefix = self.prefixes.record_request(now, holder.prefix_key?);
+        let prefix = self
+            .prefixes
+            .record_request(now, holder.prefix_key?, holder.prompt_tokens);
         let destination = find_destination(candidates).filter(|_| prefix.has_moved);
         (!prefix.is_shared()).then(|| destination.unwrap_or(holder))
     }
 
     fn record_new_session(&mut self, candidates: &Candidates, chosen: DeploymentIndex) {
-        let total: f64 = candidates
-            .iter()
-            .map(|candidate| candidate.share.fraction)
-            .sum();
-        for candidate in candidates
-            .iter()
-            .filter(|candidate| candidate.share.fraction > 0.0)
-        {
-            let change =
-                candidate.share.fraction / total - f64::from(candidate.deployment == chosen);
-            self.versions[candidate.deployment as usize].1 =
-                (candidate.deficit + change).clamp(-MAX_DEFICIT, MAX_DEFICIT);
+        for candidate in candidates {
+            if let Some((_, deficit)) = self.versions.get_mut(&candidate.deployment)
+                && candidate.share.fraction > 0.0
+            {
+                let change = candidate.share.fraction - f64::from(candidate.deployment == chosen);
+                *deficit = (*deficit + change).clamp(-MAX_DEFICIT, MAX_DEFICIT);
+            }
         }
     }
 }
@@ -149,14 +153,15 @@ fn create_candidate(
     index: &SharedIndex,
 ) -> Option<Candidate> {
     let (deployment, chain) = (located.deployment, &located.request.chain);
-    let (share, deficit) = *planner.versions.versions.get(deployment as usize)?;
+    let (_, deficit) = *planner.versions.versions.get(&deployment)?;
     let known_count = planner.versions.estimates.count_known_blocks(now, chain);
     let block_count = count_stored_blocks(located, index)
         .max(planner.count_booked_blocks(chain))
         .max(known_count) as usize;
     Some(Candidate {
         deployment,
-        share,
+        share: VersionShare::default(),
+        prompt_tokens: located.request.prompt_tokens,
         deficit,
         load: compute_load(planner.get_usage(now, deployment)?),
         cached_share: block_count as f64 / chain.len().max(1) as f64,
@@ -222,9 +227,10 @@ pub fn decide_among_versions(
     index: &SharedIndex,
 ) {
     let versions = std::iter::once(&decision.located).chain(&decision.other_versions);
-    let candidates = Candidates::from_iter(
+    let mut candidates = Candidates::from_iter(
         versions.filter_map(|located| create_candidate(planner, now, located, index)),
     );
+    planner.versions.assign_shares(&mut candidates);
     let holder = planner.versions.find_session(now, &candidates);
     let order = match holder {
         Some(holder) => order_for_session(holder, &candidates),

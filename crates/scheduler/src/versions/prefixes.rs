@@ -8,12 +8,14 @@ use crate::table::ShardedTable;
 
 /// A count loses a factor of e over this time.
 const COUNT_WINDOW: Duration = Duration::from_secs(60);
-/// A session's prefix grows with its turns, so one at which this many requests end is a common prompt.
+/// A prefix with this `request_count` is a common prompt.
 const MIN_SHARED_COUNT: f32 = 8.0;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Prefix {
+    /// The requests that were no longer than an earlier one. Each turn of a session is longer than the last.
     request_count: f32,
+    max_prompt_tokens: u32,
     /// The prefix that its session has on the destination can look shorter while a holder restarts.
     pub has_moved: bool,
     used_at: Timestamp,
@@ -30,8 +32,11 @@ impl Prefix {
 pub(super) struct PrefixTable(ShardedTable<Prefix, 6>);
 
 impl PrefixTable {
-    pub fn record_request(&mut self, now: Timestamp, key: u64) -> Prefix {
-        self.update_prefix(now, key, |prefix| prefix.request_count += 1.0)
+    pub fn record_request(&mut self, now: Timestamp, key: u64, prompt_tokens: u32) -> Prefix {
+        self.update_prefix(now, key, |prefix| {
+            prefix.request_count += f32::from(prompt_tokens <= prefix.max_prompt_tokens);
+            prefix.max_prompt_tokens = prefix.max_prompt_tokens.max(prompt_tokens);
+        })
     }
 
     pub fn record_move(&mut self, now: Timestamp, key: u64) {

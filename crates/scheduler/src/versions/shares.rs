@@ -1,12 +1,14 @@
-//! Divides the new sessions of one model among its ready versions.
+//! Divides the new sessions of one served name among its ready versions.
+
+use smallvec::SmallVec;
 
 #[derive(Clone, Copy, Debug)]
 pub struct VersionInput {
     pub fixed_share: Option<f64>,
     /// Of its prefill and its decode pool.
     pub capacities: [f64; 2],
-    /// Highest for the version that has gained workers last.
-    pub growth_rank: u64,
+    /// When it last gained workers, in seconds.
+    pub grown_at: f64,
     /// It has recently lost a worker, and gained none since.
     pub is_shrinking: bool,
 }
@@ -21,8 +23,41 @@ pub struct VersionShare {
     pub is_retiring: bool,
 }
 
+fn find_max_index<K: PartialOrd>(count: usize, get_key: impl Fn(usize) -> K) -> Option<usize> {
+    (0..count).reduce(|best, index| {
+        if get_key(index) >= get_key(best) {
+            index
+        } else {
+            best
+        }
+    })
+}
+
+/// If every version has a fixed share, and those sum to less than 1, removes that of the version with
+/// the largest share, then capacity, then age. It takes the rest, so that a canary keeps its limit.
+fn assign_remainder(versions: &mut [VersionInput]) {
+    let total: Option<f64> = versions.iter().map(|version| version.fixed_share).sum();
+    let get_rank = |index: usize| {
+        let version = &versions[index];
+        (
+            version.fixed_share,
+            version.capacities[0].round(),
+            -version.grown_at,
+        )
+    };
+    if total.is_some_and(|total| total > 0.0 && total < 1.0)
+        && let Some(index) = find_max_index(versions.len(), get_rank)
+    {
+        versions[index].fixed_share = None;
+    }
+}
+
 /// Versions without a fixed share divide the rest by the capacity of their scarcer pools.
-pub fn compute_shares(versions: &[VersionInput]) -> Vec<VersionShare> {
+pub fn compute_shares(
+    inputs: impl IntoIterator<Item = VersionInput>,
+) -> SmallVec<[VersionShare; 2]> {
+    let mut versions = SmallVec::<[_; 2]>::from_iter(inputs);
+    assign_remainder(&mut versions);
     let unfixed = versions
         .iter()
         .filter(|version| version.fixed_share.is_none());
@@ -40,20 +75,20 @@ pub fn compute_shares(versions: &[VersionInput]) -> Vec<VersionShare> {
         .iter()
         .filter_map(|version| version.fixed_share)
         .sum();
-    let weights = Vec::from_iter(versions.iter().map(|version| {
+    let weights = SmallVec::<[_; 2]>::from_iter(versions.iter().map(|version| {
         version.fixed_share.unwrap_or_else(|| {
             (1.0 - fixed_total).max(0.0) * get_capacity(version) / total_capacity
         })
     }));
     let total_weight: f64 = weights.iter().sum();
-    let destination = (0..versions.len()).max_by_key(|&index| {
+    let destination = find_max_index(versions.len(), |index| {
         (
             weights[index] > 0.0,
             versions[index].fixed_share.is_none(),
-            versions[index].growth_rank,
+            versions[index].grown_at,
         )
     });
-    Vec::from_iter((0..versions.len()).map(|index| VersionShare {
+    SmallVec::from_iter((0..versions.len()).map(|index| VersionShare {
         fraction: match total_weight > 0.0 {
             true => weights[index] / total_weight,
             false => 1.0 / versions.len() as f64,

@@ -14,16 +14,21 @@ pub struct DeploymentEntry {
     pub label: String,
     /// Suspended workers count.
     pub worker_count: u32,
-    /// The lowest `worker_count` since `growth_rank` was set.
+    /// The lowest `worker_count` since it last rose by two. One worker may only have restarted.
     min_worker_count: u32,
-    /// Highest for the deployment that has last gained two workers. One may only have restarted.
-    pub growth_rank: u64,
+    /// It has gained two workers, and lost none since.
+    is_growing: bool,
+    /// The two latest starts of its workers' processes, in ascending order. Seconds on the scheduler's
+    /// clock, and negative before its start.
+    latest_starts: [f64; 2],
+    /// The earlier of `latest_starts`, when it was last growing. To a restarted scheduler every deployment
+    /// is growing, so only the workers' ages show the direction of a rollout.
+    pub grown_at: f64,
 }
 
 /// Index 0 is the deployment of the scheduler's own config, which stays even without workers.
 pub struct DeploymentTable {
     entries: Slab<DeploymentEntry>,
-    growth_count: u64,
 }
 
 impl Index<DeploymentIndex> for DeploymentTable {
@@ -38,7 +43,6 @@ impl DeploymentTable {
     pub fn new(own_deployment: &Deployment) -> Self {
         let mut table = Self {
             entries: Slab::new(),
-            growth_count: 0,
         };
         table.insert(own_deployment);
         table
@@ -51,7 +55,9 @@ impl DeploymentTable {
             label: deployment.to_string(),
             worker_count: 0,
             min_worker_count: 0,
-            growth_rank: 0,
+            is_growing: false,
+            latest_starts: [f64::MIN; 2],
+            grown_at: f64::MIN,
         }) as DeploymentIndex
     }
 
@@ -59,14 +65,27 @@ impl DeploymentTable {
         let entry = &mut self.entries[index as usize];
         entry.worker_count += 1;
         if entry.worker_count > entry.min_worker_count + 1 {
-            self.growth_count += 1;
-            (entry.growth_rank, entry.min_worker_count) = (self.growth_count, entry.worker_count);
+            (entry.is_growing, entry.min_worker_count) = (true, entry.worker_count);
+        }
+    }
+
+    /// Call it once for each worker, after [`Self::add_worker`].
+    pub fn record_worker_start(&mut self, index: DeploymentIndex, start_seconds: f64) {
+        let entry = &mut self.entries[index as usize];
+        let [earlier, later] = entry.latest_starts;
+        entry.latest_starts = [
+            start_seconds.clamp(earlier, later),
+            later.max(start_seconds),
+        ];
+        if entry.is_growing {
+            entry.grown_at = entry.latest_starts[0];
         }
     }
 
     pub fn remove_worker(&mut self, index: DeploymentIndex) {
         let entry = &mut self.entries[index as usize];
         entry.worker_count -= 1;
+        entry.is_growing = false;
         entry.min_worker_count = entry.min_worker_count.min(entry.worker_count);
         if entry.worker_count == 0 && index != 0 {
             self.entries.remove(index as usize);

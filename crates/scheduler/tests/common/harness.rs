@@ -41,6 +41,8 @@ pub struct Harness {
     pub config: Config,
     /// By port, the names that replace `ROLE-PORT`.
     pub node_names: BTreeMap<u16, String>,
+    /// By port, the uptimes that replace 0.
+    pub uptimes: BTreeMap<u16, Duration>,
     pub scheduler: Scheduler,
     pub now: Timestamp,
     pub outputs: Vec<NetworkCommand>,
@@ -68,6 +70,7 @@ impl Harness {
             next_report_at: now,
             incarnation_count: 0,
             node_names: BTreeMap::new(),
+            uptimes: BTreeMap::new(),
         };
         harness.connect(GATEWAY, Role::Gateway, 0);
         harness
@@ -133,6 +136,7 @@ impl Harness {
         let report = WorkerReport {
             sequence_number: worker.sequence_number,
             profile: (worker.sequence_number == 0).then(create_profile),
+            uptime: self.uptimes.get(&port).copied().unwrap_or_default(),
             is_snapshot_complete: worker.is_snapshot_complete,
             echo: ping.map(|&ping| PingEcho {
                 value: ping.0,

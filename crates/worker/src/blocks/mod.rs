@@ -610,6 +610,7 @@ impl<P: Payload> BlockManager<P> {
             acquisition_count + outbound_count == 0 && store.get_reserved_bytes() > 0;
         WorkerState {
             reservation_count: acquisition_count as u64 + u64::from(has_leaked_bytes),
+            running_sequence_count: 0,
             // Demotions and probes continue on an idle worker.
             pin_count: store.get_pin_count() - u64::from(self.storage.count_own_jobs()),
             transfer_count: (self.acquirer.streams.count_streams() + outbound_count) as u64,

@@ -244,7 +244,11 @@ fn a_new_worker_is_healthy_once_the_gateways_have_connected_or_had_the_time_to()
         };
         cluster.send_message(SCHEDULER, worker, message);
     }
-    assert_eq!(list_health(&mut cluster, 1000), [true, false]);
+    assert_eq!(list_health(&mut cluster, 100), [false, false]);
+    for worker in [0, 1] {
+        cluster.send_message(GATEWAY, worker, Message::DescriptionLoaded);
+    }
+    assert_eq!(list_health(&mut cluster, 900), [true, false]);
     assert_eq!(list_health(&mut cluster, 1100), [true, true]);
 }
 

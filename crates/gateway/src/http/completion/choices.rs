@@ -22,16 +22,18 @@ use super::{CompletionHandler, RequestHead};
 use crate::answer::AnswerText;
 use crate::api::Api;
 use crate::driver::{OpenRequest, SubmitMode};
-use crate::error::ApiError;
+use crate::error::{ApiError, ErrorKind};
 use crate::http::meter::RequestMeter;
 use crate::models::ServedModel;
 use crate::parsing::RequestOptions;
 use crate::preparation::{Estimate, PreparedRequest};
-use crate::requests::{PromptVersion, Submission, subtract_delivery_margin};
+use crate::requests::{Failure, PromptVersion, Resumption, Submission, subtract_delivery_margin};
 use crate::storage::{ResponseId, derive_stream_key};
 
 /// A choice's index is added to this bit of the request's id, which the gateway's counter never reaches.
 const CHOICE_INDEX_SHIFT: u32 = 56;
+/// Keeps late messages about the replaced choices from reaching the new ones.
+const RESUBMISSION_ID_OFFSET: u64 = 1 << (CHOICE_INDEX_SHIFT - 1);
 
 #[derive(Default)]
 pub(super) struct Choices {
@@ -40,11 +42,16 @@ pub(super) struct Choices {
     pub model: Option<Arc<ServedModel>>,
     /// How they were submitted.
     mode: Option<SubmitMode>,
+    /// The admission time of the choices that these have replaced.
+    first_admitted_after: Option<Duration>,
 }
 
 impl Choices {
     /// Returns the time from arrival until the last choice was admitted, if all were.
     pub fn get_admission_time(&self) -> Option<Duration> {
+        if self.first_admitted_after.is_some() {
+            return self.first_admitted_after;
+        }
         let mut latest = None;
         for request in &self.requests {
             latest = latest.max(Some(
@@ -174,6 +181,45 @@ impl ChoiceSubmitter<'_> {
         let index = self.submit_choices(&candidates, choices).await?;
         drop(candidates);
         Ok(versions.swap_remove(index))
+    }
+
+    /// Replaces `choices`, which were admitted on an estimate for a version that has then rejected the
+    /// request. The new ones have a cutoff of their own, and their refusal is a failure.
+    pub async fn resubmit_versions(
+        &mut self,
+        versions: PerVersion<PreparedRequest>,
+        choices: &mut Choices,
+    ) -> Result<(Arc<ServedModel>, PreparedRequest), ApiError> {
+        choices.wait_for_admission().await?;
+        // A deletion since the first admission must cover the blocks of the new version too.
+        let fencing_token = choices.requests[0].read_progress(|progress| progress.fencing_token);
+        let head = RequestHead {
+            resumption: Some(Resumption::WithToken(fencing_token)),
+            ..self.head.clone()
+        };
+        *choices = Choices {
+            first_admitted_after: choices.get_admission_time(),
+            ..Choices::default()
+        };
+        let delay = self.arrived_at.elapsed();
+        self.arrived_at += delay;
+        self.cutoff_extension += delay;
+        let submitter = ChoiceSubmitter {
+            head: &head,
+            id: RequestId(self.id.0.wrapping_add(RESUBMISSION_ID_OFFSET)),
+            ..*self
+        };
+        let submitting = async {
+            let version = submitter.submit_versions(versions, choices).await?;
+            choices.wait_for_admission().await.map(|()| version)
+        };
+        submitting.await.map_err(|error| match error.kind {
+            ErrorKind::Refused(_) => ApiError {
+                message: "the request failed: the version that admitted it cannot serve its prompt, and the others have no capacity".into(),
+                ..Failure::RetriesExhausted.into()
+            },
+            _ => error,
+        })
     }
 
     /// Returns the index of the version that answers. No work starts before [`Self::start_choices`].

@@ -187,7 +187,7 @@ impl CompletionHandler {
         let meter = record.meter.clone();
         let tokenizing = (meter.span_parent.as_ref())
             .map(|parent| parent.start_span("tokenize", upload.read_at, []));
-        let submitter = ChoiceSubmitter {
+        let mut submitter = ChoiceSubmitter {
             meter: &meter,
             handler: self,
             head,
@@ -227,10 +227,14 @@ impl CompletionHandler {
                 (model, prepared)
             }
             (Some(model), _) => {
-                let (model, result) = (prepared.into_iter())
-                    .find(|(version, _)| Arc::ptr_eq(version, model))
-                    .expect("every version has a result");
-                (model, result?)
+                let mut versions = prepared;
+                versions.sort_by_key(|(version, _)| !Arc::ptr_eq(version, model));
+                let is_accepted = versions[0].1.is_ok();
+                let mut versions = select_valid_versions(versions)?;
+                match is_accepted {
+                    true => versions.swap_remove(0),
+                    false => Box::pin(submitter.resubmit_versions(versions, choices)).await?,
+                }
             }
         };
         let unsaved = submitter.create_unsaved_response(&model, &prepared);
@@ -379,13 +383,17 @@ impl CompletionHandler {
                 }
             };
         insert_resumption_headers(response.headers_mut(), &model, fencing_token, max_tokens);
-        if let Some(version) = &model.config.model.version {
-            let value = version
-                .try_into()
-                .expect("a valid version is visible ASCII");
-            response.headers_mut().insert(VERSION_HEADER, value);
-        }
+        insert_version_header(&mut response, &model);
         response
+    }
+}
+
+fn insert_version_header(response: &mut Response, model: &ServedModel) {
+    if let Some(version) = &model.config.model.version {
+        let value = version
+            .try_into()
+            .expect("a valid version is visible ASCII");
+        response.headers_mut().insert(VERSION_HEADER, value);
     }
 }
 

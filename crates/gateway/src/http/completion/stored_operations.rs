@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use super::background::PendingResponse;
 use super::relay::{EventSender, count_events, create_relay};
 use super::stream::build_relay_response;
-use super::{CompletionHandler, MemoryCharge, Response};
+use super::{CompletionHandler, MemoryCharge, Response, insert_version_header};
 use crate::answer::{abort_stored_response, charge_output, write_stored_end};
 use crate::error::ApiError;
 use crate::http::record::RequestRecord;
@@ -142,10 +142,16 @@ impl StoredResponse<'_> {
                 Err(error) => return Err(error),
             }
         }
-        Ok(
-            build_relay_response(self.handler.config.gateway.client_timeout, receiver)
-                .map(Either::Right),
-        )
+        let client_timeout = self.handler.config.gateway.client_timeout;
+        let mut response = build_relay_response(client_timeout, receiver).map(Either::Right);
+        if let Some(model) = self
+            .handler
+            .get_catalog()
+            .find_by_tag(self.id.deployment_tag)
+        {
+            insert_version_header(&mut response, model);
+        }
+        Ok(response)
     }
 
     /// Completes and stores the answer that `worker` offers, or has it dropped. After an error, the worker
