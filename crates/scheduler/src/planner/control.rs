@@ -121,7 +121,7 @@ impl Planner {
         Headroom {
             prefill_tokens: fleet.predict_idle_prefill_tokens(now, seconds) as u64,
             prefill_context_tokens: fleet.get_prefill_context_tokens(),
-            decode_tokens: fleet.totals.decode_headroom_tokens as u64,
+            decode_tokens: fleet.totals.decode_credit_tokens as u64,
             shed_tenants: planner.policy.list_shed_tenants(now, fleet),
         }
     }

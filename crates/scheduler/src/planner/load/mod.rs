@@ -73,6 +73,8 @@ pub struct FleetTotals {
     pub decode_available_tokens: f64,
     /// The same, over the workers that are not overcommitted.
     pub decode_headroom_tokens: f64,
+    /// The part of that which the deadlines of admitted answers leave to further sequences.
+    pub decode_credit_tokens: f64,
     /// The sum of the workers' `step_headroom_tokens`.
     pub decode_step_headroom_tokens: f64,
     /// Context tokens times steps per second, with every worker full.
@@ -87,6 +89,7 @@ impl FleetTotals {
         self.decode_committed_tokens += factor * other.decode_committed_tokens;
         self.decode_available_tokens += factor * other.decode_available_tokens;
         self.decode_headroom_tokens += factor * other.decode_headroom_tokens;
+        self.decode_credit_tokens += factor * other.decode_credit_tokens;
         self.decode_step_headroom_tokens += factor * other.decode_step_headroom_tokens;
         self.decode_token_steps_per_second += factor * other.decode_token_steps_per_second;
     }
@@ -471,6 +474,9 @@ impl Fleet {
             view.totals.decode_step_headroom_tokens = view.step_headroom_tokens;
             view.totals.decode_available_tokens = view.available_tokens;
             view.totals.decode_headroom_tokens = view.available_tokens.max(0.0);
+            view.totals.decode_credit_tokens = (view.available_tokens)
+                .min(view.decode.limit_headroom_by_deadlines(step_tokens))
+                .max(0.0);
             let key = convert_to_decode_key(view.available_tokens);
             load.decode_ranking.set_key(worker, key, 0.0, &mut self.rng);
         }

@@ -1,6 +1,6 @@
 //! Admission against the memory and the step time that admitted sequences need.
 
-use kvfleet_protocol::AttemptUpdate;
+use kvfleet_protocol::{AttemptUpdate, Precedence};
 use rand::{Rng, SeedableRng};
 
 use super::admission::create_batch_report;
@@ -164,6 +164,32 @@ fn interrupted_answers_do_not_yield_to_a_distant_tight_deadline() {
 }
 
 #[test]
+fn credit_covers_only_the_context_that_a_tight_deadline_allows() {
+    let harness = start_tight_answer();
+    let tokens = harness.planner.get_headroom(harness.now, 0).decode_tokens;
+    assert!((400_000..1_200_000).contains(&tokens), "{tokens}");
+}
+
+#[test]
+fn credited_requests_are_deferred_until_a_near_tight_deadline_has_passed() {
+    // With the shorter deadline, the wait would make the credited requests fail instead.
+    for (deadline_seconds, expected) in [(112, 10..=12), (20, 20..=20)] {
+        let mut harness = start_tight_answer();
+        let planned = (0..20).filter(|_| {
+            let mut request = create_cached_request(&mut harness, 0, 100_000, 400);
+            (request.is_admitted, request.is_credited) = (true, true);
+            request.deadline_after = Duration::from_secs(deadline_seconds);
+            harness.plan(&request).is_ok()
+        });
+        let count = planned.count();
+        assert!(
+            expected.contains(&count),
+            "{count} with {deadline_seconds} s"
+        );
+    }
+}
+
+#[test]
 fn a_tight_deadline_does_not_make_free_memory_count_as_contended() {
     let tokens = start_tight_answer().planner.fleet[1].available_tokens;
     assert!(tokens > 3e6, "{tokens}");
@@ -188,6 +214,7 @@ fn measure_light_demand(tenant: u64, priority: i64) -> (f64, f64) {
         priority,
         60_000,
         0.028,
+        Precedence::FirstAttempt,
     )
 }
 
@@ -198,6 +225,7 @@ fn measure_light_prompts(
     priority: i64,
     light_tokens: u32,
     light_probability: f64,
+    heavy_precedence: Precedence,
 ) -> (f64, f64) {
     let mut rng = PlannerRng::seed_from_u64(1);
     let (mut running, mut outcomes) = (Vec::new(), Vec::new());
@@ -216,6 +244,8 @@ fn measure_light_prompts(
             let mut request = create_cached_request(&mut harness, 0, prompt_tokens, output_tokens);
             if is_light {
                 (request.tenant, request.priority) = (TenantId(tenant), priority);
+            } else {
+                request.precedence = heavy_precedence;
             }
             let (result, attempt) = (harness.plan(&request), request.attempt);
             outcomes.extend(is_light.then_some(f64::from(result.is_err())));
@@ -271,8 +301,14 @@ fn a_light_tenant_with_long_prompts_is_served_in_decode_overload() {
     for prompt_tokens in [60_000, 300_000] {
         for probability in [0.0028, 0.0056, 0.014] {
             let harness = Harness::new(PolicyName::Kvfleet, 1, 3);
-            let (refused_share, _) =
-                measure_light_prompts(harness, 1, 0, prompt_tokens, probability);
+            let (refused_share, _) = measure_light_prompts(
+                harness,
+                1,
+                0,
+                prompt_tokens,
+                probability,
+                Precedence::FirstAttempt,
+            );
             assert_eq!(
                 refused_share, 0.0,
                 "light prompts of {prompt_tokens} tokens were refused at probability {probability}"
@@ -287,7 +323,18 @@ fn a_light_tenant_is_served_before_the_averaged_demand_shows_the_overload() {
     // Its compute time lengthens the averaging window to minutes.
     harness.plan_document(1, 500_000).unwrap();
     harness.advance_time(Duration::from_secs(10));
-    assert_eq!(measure_light_prompts(harness, 1, 0, 300_000, 0.0056).0, 0.0);
+    let (refused_share, _) =
+        measure_light_prompts(harness, 1, 0, 300_000, 0.0056, Precedence::FirstAttempt);
+    assert_eq!(refused_share, 0.0);
+}
+
+#[test]
+fn retries_leave_the_memory_reserve_to_another_tenant() {
+    let harness = Harness::new(PolicyName::Kvfleet, 1, 3);
+    let (refused_share, memory_share) =
+        measure_light_prompts(harness, 1, 0, 300_000, 0.014, Precedence::Retry);
+    assert_eq!(refused_share, 0.0);
+    assert!(memory_share > 0.7, "{memory_share}");
 }
 
 #[test]

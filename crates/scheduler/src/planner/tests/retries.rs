@@ -62,6 +62,24 @@ fn a_light_tenant_or_a_better_priority_retries_ahead_of_an_overload() {
 }
 
 #[test]
+fn a_light_tenant_retries_ahead_of_the_retries_of_another() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let mut refused_count = 0;
+    for step in 0..1000 {
+        harness.advance_time(Duration::from_millis(50));
+        harness.send_report(1, Duration::ZERO, &WorkerReport::default());
+        for tenant in [0, 0, 0].into_iter().chain((step % 10 == 0).then_some(1)) {
+            let mut request = harness.create_request(harness.request_count, 8000);
+            (request.precedence, request.tenant) = (Precedence::Retry, TenantId(tenant));
+            let is_refused = harness.plan(&request).is_err();
+            // The averaged demand needs a few seconds to show the overload.
+            refused_count += u32::from(is_refused && tenant == 1 && step >= 100);
+        }
+    }
+    assert_eq!(refused_count, 0);
+}
+
+#[test]
 fn the_retry_delay_grows_with_the_backlog_and_ends_with_it() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
     for _ in 0..2 {

@@ -74,6 +74,11 @@ impl DecodeLoad {
         self.deadline_limit_tokens = self.deadline_limit_tokens.min(max_tokens);
     }
 
+    /// Returns the part of `step_headroom_tokens` with which every sequence still meets its deadline.
+    pub fn limit_headroom_by_deadlines(&self, step_headroom_tokens: f64) -> f64 {
+        step_headroom_tokens - (self.get_step_limit_tokens() - self.deadline_limit_tokens).max(0.0)
+    }
+
     /// Returns the mean step time over `output_tokens` of `new`, during which contexts grow and booked
     /// sequences start.
     pub fn predict_mean_step_seconds(&self, new: &BookedSequence, output_tokens: u32) -> f64 {

@@ -116,7 +116,10 @@ pub struct RequestDemand {
 #[derive(Debug)]
 pub struct Admission {
     target: f64,
+    /// Of first attempts.
     demand: DemandTable,
+    /// Of first attempts and retries. It divides the capacity that retries use among the tenants.
+    attempt_demand: DemandTable,
     pub totals: DemandTotals,
     counted_costs: CountedCosts,
     excess: PerResource<ExcessDemand>,
@@ -159,6 +162,7 @@ impl Admission {
         Self {
             target: first_token_target,
             demand: DemandTable::default(),
+            attempt_demand: DemandTable::default(),
             totals: DemandTotals::default(),
             counted_costs: CountedCosts::default(),
             excess: PerResource::default(),
@@ -269,7 +273,7 @@ impl Admission {
                 return Err(RefusalReason::OverFairShare);
             }
         }
-        self.check_memory_reserve(context, explanation)
+        self.check_memory_reserve(context, Precedence::FirstAttempt, explanation)
     }
 
     /// Refuses a request that is over its tenant's share, if it would take the decode memory that
@@ -277,16 +281,21 @@ impl Admission {
     fn check_memory_reserve(
         &mut self,
         context: &PlanContext,
+        precedence: Precedence,
         explanation: &mut Explanation,
     ) -> Result<(), RefusalReason> {
         let (request, totals) = (context.request, &context.fleet.totals);
         let (tenant, worker_count) = (request.tenant, context.fleet.count_workers(Role::Decode));
+        let is_overloaded = self.is_overloaded(context.now, Resource::DecodeMemory);
+        let demand = match precedence {
+            Precedence::FirstAttempt => &mut self.demand,
+            Precedence::Retry | Precedence::Flex => &mut self.attempt_demand,
+        };
         // The averages can lag an overload by longer than the memory takes to fill. Their proportions do not.
-        let capacity = match self.is_overloaded(context.now, Resource::DecodeMemory) {
-            true => worker_count.min(self.demand.get_total_memory_rate() * OVERLOAD_COVERED_SHARE),
+        let capacity = match is_overloaded {
+            true => worker_count.min(demand.get_total_memory_rate() * OVERLOAD_COVERED_SHARE),
             false => worker_count,
         };
-        let demand = &mut self.demand;
         if !is_memory_contended(context.fleet)
             || demand
                 .find_memory_within_share(tenant, capacity, |other| other <= request.priority)
@@ -465,16 +474,12 @@ impl Admission {
     fn record_request(&mut self, context: &PlanContext, class: Class, cost: PerResource) {
         let (now, request) = (context.now, context.request);
         self.prompt_lengths.add_sample(request.prompt_tokens.into());
-        let mut typical_seconds = 0.0_f64;
         for resource in Resource::ALL {
             let cost_seconds =
                 cost[resource as usize] / self.get_capacity(now, context.fleet, resource);
-            let excess = &mut self.excess[resource as usize];
-            excess.record_request(now, self.target, cost_seconds);
-            typical_seconds = typical_seconds.max(excess.costs.get_size_biased_mean());
+            self.excess[resource as usize].record_request(now, self.target, cost_seconds);
         }
-        let window_seconds =
-            self.target * OVERLOAD_QUEUE_SHARE + DEMAND_WINDOW_REQUESTS * typical_seconds;
+        let window_seconds = self.compute_demand_window();
         (self.demand).record_request(
             now,
             window_seconds,
@@ -486,6 +491,12 @@ impl Admission {
         self.demand
             .weights
             .set_configured(request.tenant, request.tenant_weight);
+    }
+
+    /// Returns the seconds over which demand is averaged.
+    fn compute_demand_window(&self) -> f64 {
+        let costs = (self.excess.iter()).map(|excess| excess.costs.get_size_biased_mean());
+        self.target * OVERLOAD_QUEUE_SHARE + DEMAND_WINDOW_REQUESTS * costs.fold(0.0, f64::max)
     }
 
     /// Returns the workers that `resource` has for new requests.

@@ -359,11 +359,11 @@ impl DecodePlacer {
                 && !is_over_memory_share(context, worker, &delayed_tenants);
         let near_time = context.now + NEAR_DEADLINE_TARGETS * context.first_token_target;
         let has_room = is_within_share && has_failover_room(context, worker, sharing);
-        let is_inadmissible = !has_room && !request.is_resumed()
+        let is_inadmissible = !has_room && !request.is_admitted
             || delayed.iter().any(|other| {
-                // An interrupted answer is deferred only if its deadline allows the wait.
+                // An admitted request is deferred only if its deadline allows the wait.
                 other.deadline_time <= near_time
-                    && (!request.is_resumed()
+                    && (!request.is_admitted
                         || other.deadline_time
                             + work.tail_tokens * decode.predict_full_step_seconds()
                             < sequence.deadline_time)

@@ -520,7 +520,11 @@ impl KvfleetPolicy {
         let latest_start_time =
             now + budget.safe_seconds - decode.first_step_seconds - decode.step_seconds / 2.0;
         if request.is_credited {
-            return Ok(());
+            // It cannot be refused, so the gateway repeats a plan request that gets an error.
+            return match decode.is_inadmissible {
+                true => Err(RefusalReason::DecodeOverload),
+                false => Ok(()),
+            };
         } else if decode.block_time > latest_start_time && !is_fleet_idle {
             return Err(RefusalReason::PrefillOverload);
         }

@@ -2,10 +2,11 @@
 //!
 //! Only first attempts count as demand, so no later precedence causes their shedding. Each later one
 //! is admitted up to a lower backlog than the one before it, which leaves the rest to that one.
+//! Between tenants and priorities, a retry is judged by the demand of all attempts.
 
 use kvfleet_protocol::{Precedence, RefusalReason};
 
-use super::super::demand::{PerResource, Resource};
+use super::super::demand::{Class, PerResource, Resource};
 use super::{Admission, NEGLIGIBLE_RELATIVE_COST, RequestDemand};
 use crate::planner::context::PlanContext;
 use crate::planner::{Explanation, PlannerRng, ShedCause};
@@ -44,21 +45,20 @@ impl Admission {
         }
     }
 
-    /// Returns whether first attempts overload the fleet, but all of the request's tenant and priority fit.
+    /// Returns whether the attempts exceed the fleet, but all of the request's tenant and priority fit.
     fn outranks_overload(&self, context: &PlanContext) -> bool {
         let (now, request) = (context.now, context.request);
         let mut is_overloaded = false;
         for resource in Resource::ALL {
             let capacity = self.get_capacity(now, context.fleet, resource);
             if self
-                .demand
+                .attempt_demand
                 .get_priority_rank(resource, request.tenant, request.priority)
                 > capacity
             {
                 return false;
             }
-            is_overloaded |= self.is_overloaded(now, resource)
-                && self.demand.get_total_rate(now, resource) > capacity;
+            is_overloaded |= self.attempt_demand.get_total_rate(now, resource) > capacity;
         }
         is_overloaded
     }
@@ -93,6 +93,9 @@ impl Admission {
         rng: &mut PlannerRng,
         explanation: &mut Explanation,
     ) -> Result<(), RefusalReason> {
+        if precedence != Precedence::Flex {
+            self.record_attempt(context, demand);
+        }
         let Some(max_pressure) = get_max_pressure(precedence) else {
             return self.check_first_attempt(context, demand, rng, explanation);
         };
@@ -111,10 +114,32 @@ impl Admission {
         };
         if !self.stalled_budget.has_backlog(context.now) && Resource::ALL.into_iter().all(has_room)
         {
-            return Ok(());
+            return match precedence {
+                Precedence::Retry => self.check_memory_reserve(context, precedence, explanation),
+                // Workers preempt a flex sequence for its memory.
+                _ => Ok(()),
+            };
         }
         explanation.shed_cause = Some(ShedCause::Precedence);
         Err(RefusalReason::OverFairShare)
+    }
+
+    fn record_attempt(&mut self, context: &PlanContext, demand: &RequestDemand) {
+        let (request, window_seconds) = (context.request, self.compute_demand_window());
+        let class = Class {
+            priority: request.priority,
+            is_deferrable: true,
+            cost_class: 0,
+        };
+        self.attempt_demand.record_request(
+            context.now,
+            window_seconds,
+            request.tenant,
+            class,
+            demand.cost,
+            request.prompt_tokens,
+        );
+        (self.attempt_demand.weights).set_configured(request.tenant, request.tenant_weight);
     }
 
     /// Returns the seconds after which a shed request should be retried.
