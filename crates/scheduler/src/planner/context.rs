@@ -289,16 +289,24 @@ impl PlanContext<'_> {
                 let stored = self.sources.get_stored_blocks(worker);
                 stored.count_blocks(&source.blocks, Some(Tier::Dram)) < source.blocks.end
             });
+        let view = &self.fleet[worker];
         let arrival_times = awaited.filter_map(|source| match source.is_imported {
-            true => source.ready_time,
+            true => Some(source.ready_time?.max(view.path_free_time)),
             // That request may be ready much later, once it has computed blocks of its own.
             false => Some(
-                source
-                    .ready_time?
-                    .min(self.now + self.fleet[worker].ingress.get_backlog_seconds(self.now)),
+                source.ready_time?.min(
+                    view.path_free_time
+                        .max(self.now + view.ingress.get_backlog_seconds(self.now)),
+                ),
             ),
         });
         arrival_times.reduce(f64::max).unwrap_or(self.now)
+    }
+
+    /// Returns the earliest time at which `reader` can have a further block from `source`.
+    pub fn get_path_free_time(&self, source: LocationIndex, reader: WorkerIndex) -> f64 {
+        let view = &self.fleet[reader];
+        f64::from(source != view.state.location) * view.path_free_time
     }
 
     /// Returns whether `worker` may take part in this attempt in `role`.

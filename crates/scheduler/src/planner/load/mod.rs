@@ -114,6 +114,9 @@ pub struct WorkerView {
     pub egress: Calendar,
     pub ssd: Calendar,
     pub ingress: Calendar,
+    /// The end of its reported backlog from other domains. A shared link gives a reader no more than its
+    /// part, whatever that link's calendar has booked. The backlog delays no fetch within the domain.
+    pub path_free_time: f64,
     /// The link time of one block of its deployment at the rate of its profile, or 0 if that has none.
     pub nominal_link_seconds: f64,
     pub pins: PinnedBlocks,
@@ -308,6 +311,7 @@ impl Fleet {
             flex: FlexView::default(),
             egress: link.clone(),
             ingress: link,
+            path_free_time: 0.0,
             pins: PinnedBlocks::new(profile.dram_bytes / load.block_bytes),
             nominal_link_seconds: (profile.link_bytes_per_second)
                 .map_or(0.0, |rate| load.block_bytes as f64 / rate),
@@ -387,13 +391,9 @@ impl Fleet {
                     calendar.seconds_per_byte = 1.0 / (share * rate as f64).max(1.0);
                 }
             }
-            // A shared link gives a reader no more than its part, whatever its calendar has booked.
-            let path_bytes = load.path_backlog.as_secs_f64() / view.ingress.seconds_per_byte;
+            view.path_free_time = report_time + load.path_backlog.as_secs_f64();
             for (calendar, backlog_bytes) in [
-                (
-                    &mut view.ingress,
-                    load.ingress_backlog_bytes.max(path_bytes as u64),
-                ),
+                (&mut view.ingress, load.ingress_backlog_bytes),
                 (&mut view.egress, load.egress_backlog_bytes),
                 (&mut view.ssd, load.ssd_read_backlog_bytes),
             ] {

@@ -255,16 +255,22 @@ fn simultaneous_readers_of_a_new_prefix_bring_it_to_the_other_zone_once() {
 }
 
 #[test]
-fn a_follow_up_avoids_a_holder_that_reports_a_backlog_from_other_domains() {
-    for seconds in [0, 3] {
-        let mut harness = create_harness();
+fn a_reported_backlog_from_other_domains_delays_only_the_handoffs_from_those() {
+    for (has_local_prefill, seconds) in [(false, 0), (false, 3), (true, 3)] {
+        let (mut harness, holder) = match has_local_prefill {
+            true => (create_harness(), 25),
+            false => (create_single_role_harness(), 8),
+        };
         let request = harness.create_request(1, 100 * 512);
-        harness.store_blocks(25, &request, 0..96, Tier::Dram);
+        harness.store_blocks(holder, &request, 0..96, Tier::Dram);
         let mut report = WorkerReport::default();
         report.load.path_backlog = Duration::from_secs(seconds);
-        harness.send_report(25, Duration::ZERO, &report);
+        harness.send_report(holder, Duration::ZERO, &report);
         let plan = harness.plan(&request).unwrap();
-        assert_eq!(get_index(plan.decode.worker) == 25, seconds == 0);
+        assert_eq!(
+            get_index(plan.decode.worker) == holder,
+            has_local_prefill || seconds == 0
+        );
     }
 }
 

@@ -273,8 +273,9 @@ impl DecodePlacer {
                 link_time.max(last.ready_time + context.delays.get_activation_seconds());
             let cached_blocks = context.get_block_count() - last.new_blocks;
             let destination = Destination::new(context, holdings, candidate, cached_blocks);
-            let path_time =
-                last.predict_path_handoff(context, destination.location, last.new_blocks);
+            let path_time = last
+                .predict_path_handoff(context, destination.location, last.new_blocks)
+                .max(context.get_path_free_time(context.get_location(last.worker), worker));
             let block_time = block_time.max(candidate.arrival_time).max(path_time);
             let mut choice =
                 self.evaluate_worker(context, prices, work, (worker, received_blocks), block_time);

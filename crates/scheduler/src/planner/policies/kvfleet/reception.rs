@@ -51,7 +51,8 @@ pub fn predict_reception(
             let ends = [route.location, location];
             let (path_time, path_cost) = paths.predict_transfer(context, ends, block_count);
             paths.add_transfer(ends, block_count);
-            reception.time = reception.time.max(time).max(path_time);
+            let free_time = context.get_path_free_time(route.location, candidate.worker);
+            reception.time = reception.time.max(time).max(path_time).max(free_time);
             reception.cost += path_cost;
         } else if route.is_in_flight {
             reception.time = reception

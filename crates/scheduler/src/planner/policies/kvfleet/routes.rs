@@ -93,7 +93,8 @@ pub fn iter_deliveries<'a>(
         paths.add_transfer(ends, block_count);
         Delivery {
             route,
-            time: time.max(route.finish_time),
+            time: (time.max(route.finish_time))
+                .max(context.get_path_free_time(route.location, reader)),
             path_cost,
         }
     })
