@@ -1,10 +1,11 @@
 //! Opens and reads the files of a data directory without following symbolic links.
 
-use nix::libc;
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+
+use nix::libc;
 
 /// Never follows a symbolic link, whose target is not ours to overwrite.
 pub(crate) fn build_open_options(extra_flags: i32) -> OpenOptions {

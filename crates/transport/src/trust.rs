@@ -1,12 +1,13 @@
 //! What all TLS configurations share: the cipher suites, and certificates from PEM files.
 
+use std::path::Path;
+use std::sync::Arc;
+
 use anyhow::{Context, Result};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::{CipherSuite, RootCertStore};
-use std::path::Path;
-use std::sync::Arc;
 
 /// Prefers AES-128-GCM, the fastest suite on processors with AES instructions.
 pub fn create_provider() -> Arc<CryptoProvider> {

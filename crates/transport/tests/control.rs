@@ -4,7 +4,6 @@ mod common;
 
 use std::time::Duration;
 
-use common::*;
 use kvfleet_config::Config;
 use kvfleet_protocol::{
     BlockKey, MAX_FRAME_BYTES, MembershipUpdate, Message, NetworkCommand, NetworkEvent, NodeId,
@@ -13,6 +12,8 @@ use kvfleet_protocol::{
 use kvfleet_transport::{Connection, Endpoint, HandshakeRequest, bind_listener};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
+
+use common::*;
 
 /// Returns a scheduler and a worker that have both seen the connection.
 async fn connect_pair(config: &Config) -> (Endpoint, Endpoint) {

@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use common::*;
 use kvfleet_config::{Config, Encryption};
 use kvfleet_protocol::{Block, BlockKey, FetchReply, MAX_FRAME_BYTES, ReplyFrame, Role, Tier};
 use kvfleet_transport::{
     BlockMemory, DataClient, DataConnection, Endpoint, FetchStream, HandshakeRequest,
 };
+
+use common::*;
 
 const KEYS: [BlockKey; 6] = [
     BlockKey([0; 16]),

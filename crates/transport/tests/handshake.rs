@@ -5,7 +5,6 @@ mod common;
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
-use common::*;
 use kvfleet_config::{ApiKey, Config};
 use kvfleet_protocol::{DEFAULT_MODEL_NAME, PROTOCOL_VERSION, Role, decode_frame};
 use kvfleet_transport::{
@@ -13,6 +12,8 @@ use kvfleet_transport::{
     load_https_config, write_certificates,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use common::*;
 
 async fn perform_handshake(
     connector: &Connector,

@@ -5,13 +5,14 @@ mod common;
 use std::sync::Arc;
 use std::time::Duration;
 
-use common::{TEST_TIMEOUT, build_options, create_tls_config};
 use kvfleet_config::{Config, NodeOptions};
 use kvfleet_protocol::{Block, BlockKey, FetchReply, FetchRequest, NodeId, Role, Tier};
 use kvfleet_transport::{Endpoint, FetchMesh, IncomingFetch, OutgoingFetch};
 use prometheus_client::registry::Registry;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
+
+use common::{TEST_TIMEOUT, build_options, create_tls_config};
 
 struct Peer {
     endpoint: Endpoint,

@@ -2,10 +2,11 @@
 
 mod common;
 
-use common::*;
 use kvfleet_config::Config;
 use kvfleet_protocol::{Message, NetworkCommand, NetworkEvent, Role};
 use kvfleet_transport::Endpoint;
+
+use common::*;
 
 #[tokio::test]
 async fn a_reload_needs_a_node_certificate_that_its_own_authority_file_trusts() {

@@ -1,65 +1,17 @@
 //! The requests whose answers a real engine formats: those with tool calls, reasoning, a grammar or
 //! log probabilities. vLLM validates and interprets their fields, so the gateway only forwards them.
 
-use kvfleet_config::Config;
-use kvfleet_model::EngineKind;
 use serde_json::{Value, json};
 
 use super::RequestOptions;
-use super::fields::{FieldTable, Fields, list_effective_fields};
+use super::engine_fields::{DEPENDENT_FIELDS, ENGINE_FIELDS, THINKING_BUDGET};
+use super::fields::{Fields, list_effective_fields};
 use crate::api::Api;
 use crate::error::ApiError;
 use crate::json::serialize_with_literals;
 
 /// The fields travel in each reservation, on connections whose queues are bounded.
 const MAX_FORMAT_BYTES: usize = 1 << 20;
-
-const FORCED_TOOL_CHOICE: FieldTable = &[("tool_choice", &["\"auto\"", "\"none\""])];
-const THINKING_BUDGET: FieldTable = &[("thinking_token_budget", &[])];
-const ENGINE_FIELDS: FieldTable = &[
-    ("include_reasoning", &["true"]),
-    ("logprobs", &["false"]),
-    ("response_format", &["{\"type\":\"text\"}"]),
-    ("structured_outputs", &["{}"]),
-    ("top_logprobs", &["0"]),
-];
-/// These matter only in an answer that an engine formats for another reason.
-const DEPENDENT_FIELDS: FieldTable = &[
-    ("parallel_tool_calls", &[]),
-    ("return_tokens_as_token_ids", &[]),
-    ("spaces_between_special_tokens", &[]),
-    ("tool_choice", &[]),
-];
-
-/// Returns whether an engine must format the answer. Fails if the cluster's engines cannot.
-pub(super) fn needs_engine_format(
-    fields: &Fields,
-    api: Api,
-    config: &Config,
-) -> Result<bool, ApiError> {
-    let is_simulated = config.model.engine == EngineKind::Simulated;
-    if is_simulated || !config.api.parsers.contains_key("tool_calls") {
-        let cause = "other values need vLLM with --enable-auto-tool-choice and --tool-call-parser";
-        fields.reject_fields(FORCED_TOOL_CHOICE, cause)?;
-    }
-    if is_simulated || api == Api::Completions || !config.api.parsers.contains_key("reasoning") {
-        fields.reject_fields(
-            THINKING_BUDGET,
-            "it needs a chat, and vLLM with --reasoning-parser",
-        )?;
-    }
-    if is_simulated {
-        fields.reject_fields(
-            ENGINE_FIELDS,
-            "the simulated engine supports no other value",
-        )?;
-        return Ok(false);
-    }
-    Ok(list_effective_fields(&fields.other_fields, ENGINE_FIELDS)
-        .next()
-        .is_some()
-        || (api != Api::Completions && !config.api.parsers.is_empty()))
-}
 
 /// Returns [`kvfleet_protocol::EngineInput::answer_format`]. `fields` have their long strings restored.
 pub(super) fn build_answer_format(

@@ -5,6 +5,7 @@ mod answer_format;
 mod bulk;
 mod cache_options;
 mod delimiters;
+mod engine_fields;
 mod fields;
 mod format_validation;
 mod masks;

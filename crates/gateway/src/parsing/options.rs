@@ -12,8 +12,8 @@ use kvfleet_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::answer_format::needs_engine_format;
 use super::cache_options::{find_marked_lifetime, get_options_lifetime, parse_cache_policy};
+use super::engine_fields::needs_engine_format;
 use super::fields::{Fields, StopStrings};
 use crate::api::{Api, Operation};
 use crate::error::ApiError;

@@ -9,9 +9,9 @@ use std::time::Duration;
 use anyhow::ensure;
 use kvfleet_gateway::requests::DeletionOutcome;
 use kvfleet_protocol::{BlockKey, CacheScope, LogVersion, PlaceholderBlock, Role, Timestamp};
-use kvfleet_store::MemoryDisk;
 
 use super::Cluster;
+use super::contents::{get_content_id, is_scope_covered, is_served, list_content_ids};
 use super::drive_history::DetachedDrives;
 use super::requests::Requests;
 use super::restarts::SchedulerRestarts;
@@ -90,29 +90,10 @@ pub(super) struct Checker {
     last_complete_sent_at: Option<Timestamp>,
 }
 
-/// Returns the same value for a block under any epoch, which changes both halves of its key alike.
-pub(super) fn get_content_id(key: BlockKey) -> u64 {
-    let bits = u128::from_le_bytes(key.0);
-    (bits ^ bits >> 64) as u64
-}
-
-/// The documented rule: a deletion without a salt covers its tenant, and any other only its salt.
-pub(super) fn is_scope_covered(deleted: CacheScope, stored: CacheScope) -> bool {
-    deleted == stored || deleted == CacheScope { salt: 0, ..stored }
-}
-
 /// Returns whether the disk has a sign of a loss, confirmed or not, beyond one for each log's creation.
 fn has_recorded_loss(cluster: &Cluster, scheduler: NodeIndex) -> bool {
     let state = cluster.get_node(scheduler).saved_log.metadata.get_state();
     state.losses.len() > state.origins.len()
-}
-
-pub(super) fn list_content_ids(disk: &MemoryDisk<PlaceholderBlock>) -> BTreeSet<u64> {
-    disk.list_keys().copied().map(get_content_id).collect()
-}
-
-pub(super) fn is_served(worker: &SimulatedWorker<PlaceholderBlock>, key: BlockKey) -> bool {
-    !worker.get_store().locate(&[key], 0..1).is_empty()
 }
 
 fn get_saved_version(cluster: &Cluster, scheduler: NodeIndex) -> &LogVersion {

@@ -13,7 +13,8 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::Cluster;
-use super::checker::{Checker, list_content_ids};
+use super::checker::Checker;
+use super::contents::list_content_ids;
 use super::drive_history::DetachedDrives;
 use crate::drives::Drives;
 use crate::event::Input;

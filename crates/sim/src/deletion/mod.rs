@@ -6,6 +6,7 @@
 
 mod caching;
 mod checker;
+mod contents;
 mod drive_history;
 mod faults;
 #[cfg(test)]

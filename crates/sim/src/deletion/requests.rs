@@ -17,7 +17,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::Cluster;
-use super::checker::is_scope_covered;
+use super::contents::is_scope_covered;
 use crate::event::{ClientInput, Input};
 use crate::{NodeIndex, PlantedBug};
 

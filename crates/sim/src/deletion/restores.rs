@@ -7,7 +7,8 @@ use kvfleet_protocol::{DeletionLog, PlaceholderBlock, Role, Timestamp};
 use kvfleet_store::MemoryDisk;
 
 use super::Cluster;
-use super::checker::{OpenDeletion, get_content_id, is_served, list_content_ids};
+use super::checker::OpenDeletion;
+use super::contents::{get_content_id, is_served, list_content_ids};
 use super::requests::Requests;
 use crate::NodeIndex;
 

@@ -16,8 +16,8 @@ use super::{
     ContentKind, RequestClass, ScheduledRequest, WorkloadOptions, create_segment, get_value_name,
 };
 use crate::PromptContent;
+pub use rows::TimeUnit;
 use rows::{TraceRow, read_rows};
-pub use units::TimeUnit;
 use units::{infer_block_tokens, infer_time_unit};
 
 /// Each id gives one segment. The tokens that no id covers are the row's own.

@@ -5,10 +5,9 @@ use std::path::Path;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use jiff::tz::Offset;
-use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
 
-use super::TimeUnit;
 use crate::jsonl::{open_text_file, read_jsonl};
 
 /// The names of the time, input and output columns of CSV, in lower case and without separators.
@@ -18,6 +17,24 @@ const COLUMN_NAMES: [&[&str]; 3] = [
     &["inputlength", "contexttokens", "requesttokens"],
     &["outputlength", "generatedtokens", "responsetokens"],
 ];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum TimeUnit {
+    #[value(name = "s")]
+    Seconds,
+    #[value(name = "ms")]
+    Milliseconds,
+    #[value(name = "us")]
+    Microseconds,
+    #[value(name = "ns")]
+    Nanoseconds,
+}
+
+impl TimeUnit {
+    pub(super) fn get_count_per_second(self) -> f64 {
+        1000_f64.powi(self as i32)
+    }
+}
 
 pub(super) struct TraceRow {
     pub line_number: u64,

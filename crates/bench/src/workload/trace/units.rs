@@ -1,30 +1,11 @@
 //! Infers what a trace does not state: the unit of its times and the tokens in its blocks.
 
 use anyhow::{bail, ensure};
-use serde::{Deserialize, Serialize};
 
-use super::rows::TraceRow;
+use super::rows::{TimeUnit, TraceRow};
 
 /// The block size of Mooncake's traces.
 const DEFAULT_BLOCK_TOKENS: u32 = 512;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-pub enum TimeUnit {
-    #[value(name = "s")]
-    Seconds,
-    #[value(name = "ms")]
-    Milliseconds,
-    #[value(name = "us")]
-    Microseconds,
-    #[value(name = "ns")]
-    Nanoseconds,
-}
-
-impl TimeUnit {
-    pub(super) fn get_count_per_second(self) -> f64 {
-        1000_f64.powi(self as i32)
-    }
-}
 
 /// Returns the unit, or `None` if only the convention of milliseconds speaks for one. `rows` is
 /// sorted by time and not empty.
