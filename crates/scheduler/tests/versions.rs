@@ -5,12 +5,13 @@ mod common;
 use std::sync::Arc;
 use std::time::Duration;
 
-use common::harness::{GATEWAY, Harness, get_node_id};
-use common::{create_stored_event, extend_chain};
 use kvfleet_protocol::{
     BlockKey, Deployment, DeploymentId, Message, PlanRequest, RequestVersion, Role, Tier,
     TrafficRules,
 };
+
+use common::harness::{GATEWAY, Harness, get_node_id};
+use common::{create_stored_event, extend_chain};
 
 const VERSIONS: [&str; 2] = ["old", "new"];
 const OLD: usize = 0;

@@ -1,7 +1,8 @@
 //! A table of text, which the terminal and the HTML page share.
 
-use comfy_table::{CellAlignment, presets};
 use std::fmt;
+
+use comfy_table::{CellAlignment, presets};
 
 pub(super) struct Table {
     pub header: Vec<String>,

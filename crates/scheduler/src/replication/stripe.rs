@@ -1,7 +1,8 @@
 //! The unit in which a chain is divided among its homes.
 
-use crate::WorkerIndex;
 use kvfleet_protocol::{BlockRange, Tier};
+
+use crate::WorkerIndex;
 
 /// Consecutive blocks with one home.
 #[derive(Clone, Debug, PartialEq, Eq)]

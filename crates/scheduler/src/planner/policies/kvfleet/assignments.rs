@@ -4,7 +4,7 @@ use kvfleet_protocol::{Assignment, BlockRange, FetchStep, Retention};
 use smallvec::{SmallVec, smallvec};
 
 use super::budget::compute_due_time;
-use super::prefill::Segment;
+use super::pipeline::Segment;
 use super::routes::Route;
 use crate::WorkerIndex;
 use crate::chain::append_fetch_step;

@@ -4,14 +4,14 @@
 use kvfleet_model::compute_context_factor;
 use kvfleet_protocol::{BlockRange, Role};
 
-use super::paths::price_path;
 use crate::WorkerIndex;
 use crate::average::RecentSamples;
 use crate::health::SLOW_FACTOR;
 use crate::planner::context::PlanContext;
-use crate::planner::links::LinkIndex;
+use crate::planner::links::{LinkIndex, iter_path};
 use crate::planner::load::{Calendar, WorkerView};
 use crate::prices::{BlockPrice, DevicePrices, PriceForecast, price_latency};
+use crate::topology::LocationIndex;
 
 /// The price of a second of an idle link, SSD or decode worker.
 const IDLE_PRICE: f64 = 0.2;
@@ -47,6 +47,15 @@ pub fn price_shared_link(context: &PlanContext, link: LinkIndex, blocks: BlockRa
         .convert_to_seconds(context.count_bytes(blocks.len() as u32))
         * link.worker_count
         * price_utilization(utilization)
+}
+
+/// Returns the cost of `block_count` blocks on the shared links from `source` to `reader`.
+pub fn price_path(
+    context: &PlanContext,
+    [source, reader]: [LocationIndex; 2],
+    block_count: u32,
+) -> f64 {
+    (iter_path(source, reader).map(|link| price_shared_link(context, link, 0..block_count))).sum()
 }
 
 /// The devices of a worker that move blocks.

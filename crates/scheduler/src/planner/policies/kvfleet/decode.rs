@@ -8,9 +8,8 @@ use super::candidate::{
     CandidateList, MAX_SCANNED_WORKERS, Search, extend_candidates, find_holders,
 };
 use super::cost::{Device, Prices, price_pins, price_utilization};
-use super::flex::price_flex_sequences;
 use super::paths::{Destination, DomainHoldings};
-use super::prefill::Segment;
+use super::pipeline::Segment;
 use crate::WorkerIndex;
 use crate::planner::context::PlanContext;
 use crate::planner::load::TAIL_PROBABILITY;
@@ -467,6 +466,26 @@ fn has_failover_room(context: &PlanContext, worker: WorkerIndex, sharing: Sharin
         || attended_tokens <= view.decode.memory_tokens
         || fleet.count_workers(Role::Decode) <= 1.0
         || shared_tokens <= fleet.totals.decode_step_headroom_tokens - view.step_headroom_tokens
+}
+
+/// Returns what the flex sequences on `worker` add to the cost of a new sequence.
+fn price_flex_sequences(context: &PlanContext, work: &DecodeWork, worker: WorkerIndex) -> f64 {
+    let view = &context.fleet[worker];
+    if view.flex.load.is_empty() {
+        return 0.0;
+    }
+    let spare_tokens = context.get_spare_decode_tokens(worker).max(0.0);
+    if context.is_flex {
+        let capacity_tokens = view.decode.get_capacity_tokens();
+        let worker_seconds =
+            work.token_steps * view.decode.predict_full_step_seconds() / capacity_tokens;
+        return worker_seconds * price_utilization(1.0 - (spare_tokens / capacity_tokens).min(1.0));
+    }
+    // A preempted sequence crosses a link to another decode worker.
+    let preempted_tokens = (f64::from(context.request.prompt_tokens) - spare_tokens).max(0.0);
+    (view.egress).convert_to_seconds(
+        preempted_tokens / f64::from(context.block_tokens) * context.block_bytes,
+    )
 }
 
 pub fn is_underused(context: &PlanContext, worker: WorkerIndex) -> bool {

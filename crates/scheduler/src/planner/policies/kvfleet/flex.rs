@@ -6,37 +6,12 @@ use kvfleet_protocol::{Plan, Precedence, RefusalReason, Retention, Role, Service
 use super::admission::Bottleneck;
 use super::assignments::{create_assignment, create_prefill_assignments};
 use super::candidate::Search;
-use super::cost::price_utilization;
-use super::decode::{DecodeWork, is_underused};
+use super::decode::is_underused;
 use super::routes::count_routed_blocks;
 use super::{Draft, KvfleetPolicy};
 use crate::WorkerIndex;
 use crate::planner::context::PlanContext;
 use crate::planner::{Explanation, PlannerRng, convert_to_duration};
-
-/// Returns what the flex sequences on `worker` add to the cost of a new sequence.
-pub(super) fn price_flex_sequences(
-    context: &PlanContext,
-    work: &DecodeWork,
-    worker: WorkerIndex,
-) -> f64 {
-    let view = &context.fleet[worker];
-    if view.flex.load.is_empty() {
-        return 0.0;
-    }
-    let spare_tokens = context.get_spare_decode_tokens(worker).max(0.0);
-    if context.is_flex {
-        let capacity_tokens = view.decode.get_capacity_tokens();
-        let worker_seconds =
-            work.token_steps * view.decode.predict_full_step_seconds() / capacity_tokens;
-        return worker_seconds * price_utilization(1.0 - (spare_tokens / capacity_tokens).min(1.0));
-    }
-    // A preempted sequence crosses a link to another decode worker.
-    let preempted_tokens = (f64::from(context.request.prompt_tokens) - spare_tokens).max(0.0);
-    (view.egress).convert_to_seconds(
-        preempted_tokens / f64::from(context.block_tokens) * context.block_bytes,
-    )
-}
 
 /// Returns why the flex request has no worker. It keeps its position in its gateway's queue, unless its length
 /// is the cause: it would not fit even without flex sequences, although a worker is half empty.

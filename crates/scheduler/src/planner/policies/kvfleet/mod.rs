@@ -11,8 +11,10 @@ mod decode;
 mod demand;
 mod flex;
 mod paths;
+mod pipeline;
 mod prefill;
 mod reception;
+mod recomputation;
 mod retry_forecast;
 mod routes;
 mod split;
@@ -37,8 +39,10 @@ use cost::{Device, PlanHistory, Prices, price_shared_link};
 use decode::{DecodeChoice, DecodePlacer, DecodeWork};
 use demand::Resource;
 use paths::{Destination, DomainHoldings, PathUsage};
-use prefill::{Candidates, Pipeline, PrefillPlacer, Segment};
+use prefill::{Candidates, PrefillPlacer};
 use routes::{Route, Router, Routes, count_routed_blocks, iter_deliveries};
+
+use pipeline::{Pipeline, Segment};
 
 /// A prompt that computes for longer than this share of the first-token target cannot also wait in the
 /// queues of an overloaded pool, unless it is split.
@@ -427,8 +431,8 @@ impl KvfleetPolicy {
         let workers = [options.prefill.earliest_near]
             .into_iter()
             .chain(remote_worker.map(|entry| entry.0));
-        for routes in
-            workers.flat_map(|worker| routes::iter_recomputations(&placer, worker, self.can_split))
+        for routes in workers
+            .flat_map(|worker| recomputation::iter_recomputations(&placer, worker, self.can_split))
         {
             let placer = options.create_placer(context, &routes);
             let pipeline = improve(&placer, placer.place_unsplit(&options.prefill));

@@ -3,19 +3,10 @@
 use smallvec::SmallVec;
 
 use super::candidate::Candidate;
-use super::cost::price_shared_link;
+use super::cost::{price_path, price_shared_link};
 use crate::planner::context::PlanContext;
 use crate::planner::links::{LinkIndex, iter_path};
 use crate::topology::LocationIndex;
-
-/// Returns the cost of `block_count` blocks on the shared links from `source` to `reader`.
-pub fn price_path(
-    context: &PlanContext,
-    [source, reader]: [LocationIndex; 2],
-    block_count: u32,
-) -> f64 {
-    (iter_path(source, reader).map(|link| price_shared_link(context, link, 0..block_count))).sum()
-}
 
 /// The blocks that a plan has put on each shared link so far.
 #[derive(Default)]
