@@ -134,7 +134,7 @@ impl CacheAwarePolicy {
             self.resumed_share.predict_rate(now, 0.0),
         );
         let has_queue = queue_seconds > target * RESUMED_QUEUE_TARGET_SHARE;
-        let must_wait = if slack_seconds > MIN_DEFERRAL_SLACK_SECONDS {
+        let is_deferred = if slack_seconds > MIN_DEFERRAL_SLACK_SECONDS {
             has_queue
                 || fleet.totals.decode_committed_tokens
                     > fleet.totals.decode_capacity_tokens * RESUMED_MEMORY_SHARE
@@ -143,7 +143,7 @@ impl CacheAwarePolicy {
         } else {
             queue_seconds > target * MAX_URGENT_QUEUE_TARGETS
         };
-        if share > RESUMED_SHARE && must_wait {
+        if share > RESUMED_SHARE && is_deferred {
             return Err(RefusalReason::PrefillOverload);
         }
         let pool_seconds = context.predict_compute_seconds(prefill.worker, prefill.cached_blocks)
@@ -277,9 +277,9 @@ impl Policy for CacheAwarePolicy {
         let load = (totals.decode_committed_tokens * (1.0 - ended_share) + prompt_tokens)
             / totals.decode_capacity_tokens;
         explanation.decode_pressure = load as f32;
-        let has_room =
+        let has_capacity =
             decode.get_free_tokens() + decode.get_committed_tokens() * ended_share >= prompt_tokens;
-        if decode.get_sequence_count() > 0 && (load > 1.0 || !has_room) {
+        if decode.get_sequence_count() > 0 && (load > 1.0 || !has_capacity) {
             return Err(RefusalReason::DecodeOverload);
         }
         Ok(plan)

@@ -95,7 +95,7 @@ impl DecodeChoice {
     }
 
     /// Returns whether it preempts a tenant or risks a deadline.
-    pub fn is_last_resort(&self) -> bool {
+    pub fn is_fallback(&self) -> bool {
         self.is_too_slow || self.delays_others || self.dominant_tenant.is_some()
     }
 }
@@ -358,8 +358,8 @@ impl DecodePlacer {
             || !delayed_tenants.contains(&request.tenant)
                 && !is_over_memory_share(context, worker, &delayed_tenants);
         let near_time = context.now + NEAR_DEADLINE_TARGETS * context.first_token_target;
-        let has_room = is_within_share && has_failover_room(context, worker, sharing);
-        let is_inadmissible = !has_room && !request.is_admitted
+        let has_capacity = is_within_share && has_failover_capacity(context, worker, sharing);
+        let is_inadmissible = !has_capacity && !request.is_admitted
             || delayed.iter().any(|other| {
                 // An admitted request is deferred only if its deadline allows the wait.
                 other.deadline_time <= near_time
@@ -457,7 +457,7 @@ pub fn add_fast_candidates(
 
 /// Returns whether the other workers have the step time for the shared context of `worker`, should it fail.
 /// A batch within the memory's size needs no such room, and a sole worker cannot have it.
-fn has_failover_room(context: &PlanContext, worker: WorkerIndex, sharing: Sharing) -> bool {
+fn has_failover_capacity(context: &PlanContext, worker: WorkerIndex, sharing: Sharing) -> bool {
     let (fleet, view) = (context.fleet, &context.fleet[worker]);
     let shared_tokens = view.decode.get_shared_tokens() + sharing.start_tokens;
     let attended_tokens =

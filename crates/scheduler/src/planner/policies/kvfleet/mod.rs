@@ -465,7 +465,7 @@ impl KvfleetPolicy {
             .then(|| self.select_decode(context, options, &underused, pipeline, routes))
             .filter(|(choice, _)| {
                 !choice.is_queued()
-                    && !choice.is_last_resort()
+                    && !choice.is_fallback()
                     && choice.start_time + choice.first_step_seconds <= options.prices.latest_time
             })
             .unwrap_or(cheapest)
@@ -602,7 +602,7 @@ impl KvfleetPolicy {
         });
         let slow_time = context.now.midpoint(options.prices.latest_time);
         if options.search.is_wide()
-            || decode.safe_start_time <= slow_time && !decode.is_last_resort() && is_expected
+            || decode.safe_start_time <= slow_time && !decode.is_fallback() && is_expected
         {
             return Ok(Draft {
                 pipeline,

@@ -102,7 +102,7 @@ impl Admission {
         // Of a resource that first attempts overload, only idle time is spare. But refusing a cached
         // prompt frees no prefill time, and leaves decode memory unused.
         let costs = self.convert_to_pool_seconds(context, demand);
-        let has_room = |resource| {
+        let has_capacity = |resource| {
             let excess = &self.excess[resource as usize];
             let is_negligible = resource == Resource::PrefillTime
                 && Some(costs[resource as usize] / NEGLIGIBLE_RELATIVE_COST)
@@ -112,7 +112,8 @@ impl Admission {
             self.measure_pressure(context, resource, demand.wait_seconds, 1.0)
                 <= max_pressure * (1.0 - overload)
         };
-        if !self.stalled_budget.has_backlog(context.now) && Resource::ALL.into_iter().all(has_room)
+        if !self.stalled_budget.has_backlog(context.now)
+            && Resource::ALL.into_iter().all(has_capacity)
         {
             return match precedence {
                 Precedence::Retry => self.check_memory_reserve(context, precedence, explanation),
