@@ -258,8 +258,10 @@ impl Clients {
                 let describe = || format!("request {id} had {event:?} after its outcome");
                 self.violations
                     .add_violation(ViolationKind::DuplicateOutcome, describe);
-            } else if matches!(event, RequestEvent::Admitted { .. }) {
-                self.streams.record_detached_attachment(id);
+            } else if matches!(event, RequestEvent::Admitted { .. })
+                && let Some(stream) = self.streams.find_detached_stream(id)
+            {
+                self.streams.record_attachment(stream, id);
             }
             return;
         }
@@ -385,8 +387,8 @@ impl Clients {
         let client = &mut self.clients[slot];
         match event {
             RequestEvent::Admitted { .. } => {
-                if let Some(terms) = &client.lease {
-                    self.streams.record_attachment(terms.stream);
+                if let Some((terms, id)) = client.lease.as_ref().zip(self.request_ids[slot]) {
+                    self.streams.record_attachment(terms.stream, id);
                 }
             }
             RequestEvent::Tokens(tokens) | RequestEvent::Completed { tokens, .. } => {
@@ -435,7 +437,14 @@ impl Clients {
                     )
                 });
         }
-        if self.streams.is_superseded(id) {
+        let stream = match self.request_ids[get_slot(id)] == Some(id) {
+            true => self.clients[get_slot(id)]
+                .lease
+                .as_ref()
+                .map(|terms| terms.stream),
+            false => self.streams.find_detached_stream(id),
+        };
+        if stream.is_some_and(|stream| self.streams.is_superseded(stream, id)) {
             let describe = || {
                 format!("request {id} started an attempt after another had attached to its answer")
             };

@@ -382,7 +382,7 @@ impl<E: PayloadMode> Shard<E> {
         while let Some((task, clients)) = gateway.poll_lease_task().zip(self.clients.as_mut()) {
             match task {
                 LeaseTask::Claim(id, terms, claim) => {
-                    let mut result = clients.streams.write_claim(terms.stream, claim);
+                    let mut result = clients.streams.write_claim(terms.stream, id, claim);
                     if self.setup.scenario.planted_bug == Some(PlantedBug::GrantEveryClaim) {
                         result = result.or(Ok(0));
                     }

@@ -18,8 +18,16 @@ struct BackgroundStream {
     claims: Vec<Claim>,
     /// The requests that its client has left, which continue.
     detached_requests: Vec<RequestId>,
-    /// A later request has attached after this many of them.
-    superseded_count: usize,
+    /// That of each request's last claim. The first request starts with 0.
+    fencing_tokens: FxHashMap<RequestId, u32>,
+    /// The highest fencing token of a request that has attached.
+    attached_token: u32,
+}
+
+impl BackgroundStream {
+    fn get_fencing_token(&self, id: RequestId) -> u32 {
+        self.fencing_tokens.get(&id).copied().unwrap_or(0)
+    }
 }
 
 #[derive(Default)]
@@ -74,38 +82,34 @@ impl Streams {
         true
     }
 
-    pub fn record_attachment(&mut self, stream: StreamKey) {
+    pub fn find_detached_stream(&self, id: RequestId) -> Option<StreamKey> {
+        Some(self.detached_requests.get(&id)?.0)
+    }
+
+    /// Attachments are ordered by their claims, because a paused gateway can report one late.
+    pub fn record_attachment(&mut self, stream: StreamKey, id: RequestId) {
         if let Some(state) = self.background_streams.get_mut(&stream) {
-            state.superseded_count = state.detached_requests.len();
+            state.attached_token = state.attached_token.max(state.get_fencing_token(id));
         }
     }
 
-    /// A request that waited in a paused gateway can attach after the one that replaced it, and then has the answer.
-    pub fn record_detached_attachment(&mut self, id: RequestId) {
-        if let Some((stream, _)) = self.detached_requests.get(&id)
-            && let Some(state) = self.background_streams.get_mut(stream)
-            && let superseded = &state.detached_requests[..state.superseded_count]
-            && let Some(index) = superseded.iter().position(|&other| other == id)
-        {
-            state.detached_requests[index..].rotate_left(1);
-            state.superseded_count -= 1;
-        }
+    /// Returns whether a new attempt of `id` could sample other tokens than another request has delivered.
+    pub fn is_superseded(&self, stream: StreamKey, id: RequestId) -> bool {
+        (self.background_streams.get(&stream))
+            .is_some_and(|state| state.get_fencing_token(id) < state.attached_token)
     }
 
-    /// Returns whether a new attempt of `id` could sample other tokens than its client gets.
-    pub fn is_superseded(&self, id: RequestId) -> bool {
-        self.detached_requests.get(&id).is_some_and(|(stream, _)| {
-            let state = &self.background_streams[stream];
-            state.detached_requests[..state.superseded_count].contains(&id)
-        })
-    }
-
-    pub fn write_claim(&mut self, stream: StreamKey, claim: Claim) -> Result<u32, Failure> {
-        let claims = &mut self
+    pub fn write_claim(
+        &mut self,
+        stream: StreamKey,
+        id: RequestId,
+        claim: Claim,
+    ) -> Result<u32, Failure> {
+        let state = self
             .background_streams
             .get_mut(&stream)
-            .ok_or(Failure::Revoked)?
-            .claims;
+            .ok_or(Failure::Revoked)?;
+        let claims = &mut state.claims;
         let (Claim::Attach { fencing_token } | Claim::Restart { fencing_token }) = claim;
         let is_compatible =
             |other: &Claim| matches!((claim, other), (Claim::Attach { .. }, Claim::Attach { .. }));
@@ -113,6 +117,7 @@ impl Streams {
             return Err(Failure::Superseded);
         }
         claims.push(claim);
+        state.fencing_tokens.insert(id, claims.len() as u32);
         Ok(claims.len() as u32)
     }
 }
@@ -122,18 +127,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_superseded_request_may_start_an_attempt_once_it_has_attached_itself() {
+    fn only_the_attachment_with_the_last_claim_may_start_an_attempt() {
         let mut streams = Streams::default();
         let terms =
             std::iter::repeat_with(|| streams.open_stream()).find(LeaseTerms::is_background);
         let (stream, ids) = (terms.unwrap().stream, [1, 2, 3].map(RequestId));
-        for id in ids {
-            assert!(streams.detach_request(stream, 0, id));
+        for id in &ids[1..] {
+            (streams.write_claim(stream, *id, Claim::Attach { fencing_token: 0 })).unwrap();
         }
-        streams.record_attachment(stream);
-        streams.record_detached_attachment(ids[1]);
-        assert_eq!(ids.map(|id| streams.is_superseded(id)), [true, false, true]);
-        streams.record_attachment(stream);
-        assert!(streams.is_superseded(ids[1]));
+        streams.record_attachment(stream, ids[2]);
+        streams.record_attachment(stream, ids[1]);
+        assert_eq!(
+            ids.map(|id| streams.is_superseded(stream, id)),
+            [true, true, false]
+        );
     }
 }
