@@ -20,6 +20,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from pydoc_data.topics import topics
 from typing import Any
 
 from huggingface_hub import hf_hub_download, try_to_load_from_cache
@@ -378,11 +379,8 @@ def open_directory() -> Iterator[Path]:
 
 
 def read_documents() -> list[str]:
-    """Return the project's own documentation and journal, longest first."""
-    paths = sorted([*REPOSITORY.glob("docs/*.md"), *REPOSITORY.glob("journal/*.md")])
-    # The gateway keeps a special token in a message as text, unlike the reference.
-    texts = (path.read_text().replace("<|", "<") for path in paths)
-    return sorted(texts, key=len, reverse=True)
+    """Return the topics of Python's language reference, longest first."""
+    return sorted(set(topics.values()), key=lambda text: (-len(text), text))
 
 
 def tokenize_documents(engine_url: str) -> list[int]:
