@@ -142,5 +142,6 @@ constants of their mechanism at one commit. Single bugs are in [bugs/](bugs).
 - [design-review-transport](design-review-transport.md): Any certificate of the authority counted as a node, and unauthenticated peers could take every file descriptor.
 - [design-review-engine-boundary](design-review-engine-boundary.md): The worker's parts kept their import boundaries while the source grew by half.
 - [design-review-sim-bench](design-review-sim-bench.md): The recovery check had been weakened twice, and invalid faults gave clean reports.
+- [design-review-structure](design-review-structure.md): Most import cycles came from small shared types, and one length prediction divided 0 by 0.
 - [tests-without-their-fixes](tests-without-their-fixes.md): Every test that was written after its fix fails without it.
 - [adapter-tests-without-their-fixes](adapter-tests-without-their-fixes.md): Which tests of the LMCache and SGLang adapters fail without each fix.
