@@ -10,5 +10,5 @@ Fix: the timeout starts at the accept. That alone is not enough, since a client 
 connection takes its permit at its first authenticated request. Those without one are bounded by closing the oldest.
 
 Tests: `connections::a_connection_that_sends_nothing_is_closed_after_the_client_timeout` and
-`tenant_shares::connections_of_one_tenant_and_of_clients_without_a_key_leave_room_for_another_tenant`; both fail on 0.3.0.
+`tenant_shares::connections_of_one_tenant_and_of_clients_without_a_key_leave_capacity_for_another_tenant`; both fail on 0.3.0.
 Cost: a pool that connects over 10 s before its first request must connect again.

@@ -13,5 +13,5 @@ offers were limited only in number.
 offers at a quarter of the source's DRAM. With three workers of 500 MB, decommissions of values of 1, 32 and 200 MiB
 lost none (one run each).
 
-**Tests.** `value_sizes::a_receiver_with_room_for_the_offered_values_evicts_nothing` and
+**Tests.** `value_sizes::a_receiver_with_capacity_for_the_offered_values_evicts_nothing` and
 `large_values_are_offered_one_at_a_time`; both fail without the fix. The script and its control exit 0.

@@ -167,7 +167,7 @@ fn more_connections_than_descriptors_leave_refusals_and_health_checks_available(
         read_text(stream)
     };
     assert!(send_request("GET /health").starts_with("HTTP/1.1 "));
-    // Had the health check waited for the other connections to time out, there would now be room.
+    // Had the health check waited for the other connections to time out, one would be free.
     let response = send_request(&format!("POST {COMPLETIONS}"));
     assert!(response.contains("gateway.max_connections"), "{response}");
 }

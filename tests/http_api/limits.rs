@@ -191,7 +191,7 @@ fn memory_and_connection_limits_refuse_the_excess() {
 }
 
 #[test]
-fn a_connection_beyond_the_limit_gets_429_whenever_it_sends_and_is_served_once_there_is_room() {
+fn a_connection_beyond_the_limit_gets_429_whenever_it_sends_and_is_served_once_there_is_capacity() {
     let (cluster, client) = start_cluster(&["gateway.max_connections=2"]);
     wait_for_metric(&cluster, "connections 0");
     let holders = [client.connect(), client.connect()];

@@ -56,7 +56,7 @@ fn assert_served(client: &Client) {
 }
 
 #[test]
-fn connections_of_one_tenant_and_of_clients_without_a_key_leave_room_for_another_tenant() {
+fn connections_of_one_tenant_and_of_clients_without_a_key_leave_capacity_for_another_tenant() {
     let (_cluster, client) = start_shared_cluster();
     let _silent_connections = [(); 8].map(|()| client.connect());
     let _idle_connections =

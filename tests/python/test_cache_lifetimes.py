@@ -1,4 +1,4 @@
-"""Lifetimes and prewarms through stock clients, on workers with room for a few documents."""
+"""Lifetimes and prewarms through stock clients, on workers with capacity for a few documents."""
 
 import itertools
 import re
@@ -143,7 +143,7 @@ def test_documents_with_a_lifetime_outlast_the_turnover_of_the_cache_but_not_a_d
     assert [count_cached_tokens(client, text) for text in texts] == [0] * 4
 
 
-def test_a_full_quota_allows_renewals_and_leaves_room_for_another_tenant(cluster):
+def test_a_full_quota_allows_renewals_and_leaves_capacity_for_another_tenant(cluster):
     def request_lifetime(tenant, prompt, **fields):
         client = create_clients(cluster, tenant)[0]
         return complete(

@@ -11,7 +11,7 @@ use crate::ModelConfig;
 /// The cost of a token of a split prompt, relative to an unsplit one.
 pub const SPLIT_OVERHEAD: f64 = 1.1;
 
-/// A decode worker starts a sequence only if that leaves the batch room to grow, of up to its memory
+/// A decode worker starts a sequence only if that leaves the batch space to grow, of up to its memory
 /// over this divisor.
 pub const GROWTH_MEMORY_DIVISOR: u64 = 256;
 

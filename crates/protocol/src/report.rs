@@ -30,9 +30,9 @@ pub struct WorkerProfile {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct EngineCapabilities {
-    /// The most sequences in a batch. Further ones wait, even if the memory has room for them.
+    /// The most sequences in a batch. Further ones wait, even if the memory has space for them.
     pub max_sequences: Option<u32>,
-    /// It makes room for a waiting sequence as [`crate::Plan::preempted_tenant`] asks.
+    /// It frees memory for a waiting sequence as [`crate::Plan::preempted_tenant`] asks.
     pub can_preempt: bool,
     /// It computes a prompt's tokens after the last full block in its first decode step, not in prefill.
     pub decodes_tail: bool,
@@ -209,7 +209,7 @@ pub enum AttemptUpdate {
     FlexReserved { attempt: AttemptId },
     /// The sequence joined the batch when the worker's `decode_steps` was `at_step`.
     DecodeStarted { attempt: AttemptId, at_step: u64 },
-    /// The engine had room for the sequence, and took `duration` from its blocks to its first token.
+    /// The engine had capacity for the sequence, and took `duration` from its blocks to its first token.
     /// Only engines with [`EngineCapabilities::decodes_tail`] send this.
     FirstStepMeasured {
         attempt: AttemptId,

@@ -22,14 +22,14 @@ const RUN_TIMEOUT: Duration = Duration::from_secs(20);
 /// If no run is taken for this long, no worker can take the remaining ones. It exceeds `RUN_TIMEOUT`
 /// by more than one series of attempts, so that later runs are tried first.
 const RECEIVER_TIMEOUT: Duration = Duration::from_secs(25);
-/// A run goes to this many receivers in turn that take it only if they have room.
+/// A run goes to this many receivers in turn that take it only if they have free capacity.
 const MAX_CAPACITY_REFUSALS: u32 = 8;
 /// The offers of a run in one series.
 const MAX_ATTEMPTS: u32 = 12;
 /// Longer than a receiver's own timeout for a copy. It ends only offers whose messages were lost,
 /// because a relay replies for a receiver that fails, and a silent relay is replaced.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(35);
-/// The pause before an offer that a receiver has declined although it needed no room.
+/// The pause before an offer that a receiver has declined although it needed no free capacity.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The blocks stay this long after the last reply, until every index has their new holders.
 const ERASURE_DELAY: Duration = Duration::from_secs(1);

@@ -115,8 +115,8 @@ class BlockGeometry:
         if full_blocks:
             sparse_count = (available_count - window_count) // full_blocks
         else:
-            has_room = window_count <= available_count
-            sparse_count = has_room * sequence_count * context_count
+            has_capacity = window_count <= available_count
+            sparse_count = has_capacity * sequence_count * context_count
         # vLLM starts only if one request of the longest context fits.
         return int(max(dense_count, sparse_count, context_count))
 

@@ -139,7 +139,7 @@ impl ChoicesFormat {
     }
 
     fn write_prompt_token_ids(&mut self, output: &mut Vec<u8>) {
-        /// Room for the rest of the object, so that the buffer does not double.
+        /// Capacity for the rest of the object, so that the buffer does not double.
         const TRAILER_BYTES: usize = 1024;
         if let Some(json) = self.prompt_token_ids.take() {
             output.reserve(json.len() + TRAILER_BYTES);

@@ -92,7 +92,7 @@ impl SocketActivity {
         self.written_bytes.load(Ordering::Relaxed)
     }
 
-    /// Returns whether output waits for room in the socket.
+    /// Returns whether output waits for space in the socket's buffer.
     pub fn is_write_blocked(&self) -> bool {
         self.is_write_blocked.load(Ordering::Relaxed)
     }

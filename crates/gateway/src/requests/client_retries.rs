@@ -83,7 +83,7 @@ impl ClientRetries {
         }
     }
 
-    /// Returns the rest of the delay of a repeat that has ignored it, if there is still no room.
+    /// Returns the rest of the delay of a repeat that has ignored it, if there is still no capacity.
     pub fn find_remaining_delay(
         &self,
         now: Timestamp,
@@ -109,7 +109,7 @@ impl ClientRetries {
         }
     }
 
-    /// Returns the client's retry delay. `forecast` is the time until there is room for it, or zero.
+    /// Returns the client's retry delay. `forecast` is the time until there is capacity for it, or zero.
     pub fn record_refusal(
         &mut self,
         now: Timestamp,

@@ -6,7 +6,7 @@ use super::RequestManager;
 use super::request::Phase;
 use super::table::QueuedEvent;
 
-/// Room for a typical answer, so that most requests allocate their output once.
+/// Capacity for a typical answer, so that most requests allocate their output once.
 const INITIAL_OUTPUT_CAPACITY: u32 = 512;
 
 impl<C> RequestManager<C> {

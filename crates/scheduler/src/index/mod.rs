@@ -92,7 +92,7 @@ impl BlockIndex {
     /// the new stream of events.
     pub fn add_worker(&mut self, worker: WorkerIndex) -> u64 {
         self.remove_worker(worker);
-        // Holder entries have room for MAX_OWNERS owners, including the retired ones.
+        // Holder entries can hold MAX_OWNERS owners, including the retired ones.
         if self.owners.len() == MAX_OWNERS {
             self.collect_garbage(u32::MAX);
         }

@@ -1,4 +1,4 @@
-//! Grants the lifetimes that requests ask for, as far as the homes of their blocks have room.
+//! Grants the lifetimes that requests ask for, as far as the homes of their blocks have capacity.
 //!
 //! Workers report what they hold, so the quotas survive a scheduler's restart. See
 //! journal/cache-lifetimes.md.
@@ -53,7 +53,7 @@ impl WorkerQuota {
         self.usage.total_bytes <= max_bytes && self.get_reported_bytes(tenant) <= max_bytes / 2
     }
 
-    /// A tenant may hold as much as it leaves free, so there is always room for a new tenant. Blocks
+    /// A tenant may hold as much as it leaves free, so there is always capacity for a new tenant. Blocks
     /// that wait for the SSD or for its wear budget must fit in `share` of DRAM.
     fn count_available_bytes(&self, tenant: TenantId, share: f64) -> u64 {
         let usage = &self.usage;
@@ -79,7 +79,7 @@ pub(super) struct LifetimeQuotas {
     workers: WorkerMap<WorkerQuota>,
     registration_count: u64,
     /// The ends of the lifetimes of granted prefixes, by `hash_grant` of their home and last key.
-    /// Renewing such a prefix takes no room.
+    /// Renewing such a prefix takes no capacity.
     granted_prefixes: ShardedTable<Timestamp, 10>,
 }
 
@@ -111,7 +111,7 @@ impl LifetimeQuotas {
         quota.usage = load.lifetimes.as_deref().cloned().unwrap_or_default();
     }
 
-    /// Books the longest requested prefix for which the homes in `stripes` have room.
+    /// Books the longest requested prefix for which the homes in `stripes` have capacity.
     pub fn grant_lifetime(
         &mut self,
         now: Timestamp,
@@ -163,7 +163,7 @@ impl LifetimeQuotas {
         })
     }
 
-    /// Returns the room of a plan that was not admitted.
+    /// Releases the quota of a plan that was not admitted.
     pub fn cancel_grant(&mut self, attempt: AttemptId, stripes: &[Stripe]) {
         for stripe in stripes {
             (self.workers[stripe.worker].recent_grants).retain(|grant| grant.attempt != attempt);

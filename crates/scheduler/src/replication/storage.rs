@@ -13,7 +13,7 @@ const POOL_WINDOW_SECONDS: f64 = 120.0;
 /// A block displaces at least this many hits, so that workers fill evenly before any evicts.
 const MIN_DISPLACED_HITS: f64 = 0.02;
 /// The probability of an overflow is this power of the SSD's write utilization, as in a queue with
-/// room for this many documents.
+/// capacity for this many documents.
 const OVERFLOW_EXPONENT: i32 = 20;
 /// An SSD that fails to write this share of its new home copies is saturated, whatever its nominal rate.
 const SATURATED_LOSS_SHARE: f64 = 0.05;

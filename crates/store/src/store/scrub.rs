@@ -13,7 +13,7 @@ use crate::table::ExtentRange;
 impl<P: Payload> Store<P> {
     /// Starts the next read of the scrub: of one block, or of the bytes of `max_blocks` model
     /// blocks. That is no use of them. The job must not be cancelled.
-    /// Returns `None` also while DRAM has no room for a large value.
+    /// Returns `None` also while DRAM has no space for a large value.
     pub fn begin_scrub_read(&mut self, now: Timestamp, max_blocks: u32) -> Option<SsdRead> {
         loop {
             let ExtentRange { id, blocks } = self.unscrubbed_ranges.pop()?;

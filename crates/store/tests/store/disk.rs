@@ -346,7 +346,7 @@ fn files_are_sparse_and_stay_within_the_capacity() {
     assert_eq!(tiers.store.get_digest().ssd.block_count, 10);
 }
 
-/// Returns tiers that were filled with 500 chains of one block, and reopened with room for 64.
+/// Returns tiers that were filled with 500 chains of one block, and reopened with capacity for 64.
 fn open_with_lowered_capacity(directory: &Path, block_bytes: u64) -> Tiers {
     let [old_options, new_options] = [512, 64].map(|slot_count| StoreOptions {
         block_bytes,

@@ -144,7 +144,7 @@ impl Model {
 
     /// Checks that the blocks which `copies` lacks were evicted in a permitted order, tail first
     /// and only while needed. Returns whether `byte_count` bytes could be reserved.
-    /// The bookkeeping of `value_count` inserted values needs room too.
+    /// The bookkeeping of `value_count` inserted values needs memory too.
     fn reserve_bytes(
         &mut self,
         now: Timestamp,

@@ -68,7 +68,7 @@ pub(super) fn create_block_memory(config: &mut Config, memory_limit: ByteSize) -
     }
 }
 
-/// Has the store and the pools each make room for the overhead of the other. Returns the bytes of
+/// Has the store and the pools each reserve memory for the overhead of the other. Returns the bytes of
 /// the store's bookkeeping.
 pub(super) fn balance_memory(node: &Node<impl ProcessEngine>) -> u64 {
     let bookkeeping_bytes =

@@ -88,7 +88,7 @@ fn gets_hit_on_ssd_although_their_other_values_fill_the_dram() {
 }
 
 #[test]
-fn a_receiver_with_room_for_the_offered_values_evicts_nothing() {
+fn a_receiver_with_capacity_for_the_offered_values_evicts_nothing() {
     let mut cluster = create_cluster(35_840, 2 * 512 * 35_840, 0);
     for worker in [0, 1] {
         put_values(

@@ -131,7 +131,7 @@ impl EventStream {
         }
     }
 
-    /// Returns the time that the client has to make room for the next chunk. Progress within an
+    /// Returns the time that the client has to accept the next chunk. Progress within an
     /// earlier chunk is not visible, so it includes the time to read one.
     pub fn get_read_timeout(&self) -> Duration {
         self.client_timeout + get_transfer_time(self.max_chunk_bytes)

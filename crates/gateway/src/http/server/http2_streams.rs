@@ -63,7 +63,7 @@ impl Drop for StreamGuard<'_> {
     }
 }
 
-/// Completes once the client has made room for all earlier output and a part of `byte_count`.
+/// Completes once the client has granted flow-control credit for all earlier output and a part of `byte_count`.
 fn poll_capacity(
     sender: &mut SendStream<Bytes>,
     byte_count: usize,
@@ -76,7 +76,7 @@ fn poll_capacity(
     Poll::Ready(Ok(()))
 }
 
-/// Ends the stream with `data`. It queues only what the client has made room for, because no timer
+/// Ends the stream with `data`. It queues only what the client has granted flow-control credit for, because no timer
 /// applies to a stream whose end is queued.
 fn poll_last_data(
     sender: &mut SendStream<Bytes>,

@@ -85,7 +85,7 @@ fn an_upload_and_its_homes_stay_in_one_domain() {
 }
 
 #[test]
-fn a_follow_up_goes_to_its_blocks_and_spills_to_the_nearest_domain_with_room() {
+fn a_follow_up_goes_to_its_blocks_and_spills_to_the_nearest_domain_with_capacity() {
     let mut harness = create_harness();
     let request = harness.create_follow_up(1, 2);
     let plan = harness.plan(&request).unwrap();
@@ -222,7 +222,7 @@ fn a_saturated_uplink_sheds_the_larger_tenant_and_the_worse_priority() {
 }
 
 #[test]
-fn a_backlog_of_resumed_requests_leaves_new_ones_room_on_an_uplink() {
+fn a_backlog_of_resumed_requests_leaves_new_ones_capacity_on_an_uplink() {
     let counts = count_admissions(|request| {
         (request.is_admitted, request.deadline_after) = (true, Duration::from_secs(600));
     });

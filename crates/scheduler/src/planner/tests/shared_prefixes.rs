@@ -36,7 +36,7 @@ fn readers_of_one_document_fill_the_step_time_instead_of_the_memory() {
 }
 
 #[test]
-fn readers_leave_room_for_those_of_a_failed_worker() {
+fn readers_leave_capacity_for_those_of_a_failed_worker() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 2, 3);
     let workers = plan_readers(&mut harness, 1, 400);
     // Two workers can run 222 of them.

@@ -23,7 +23,7 @@ fn request_lifetime(fixture: &mut Fixture, chain: &Chain, excess_bytes: u64) -> 
 }
 
 #[test]
-fn a_renewal_needs_no_room_with_another_question_until_the_holder_restarts() {
+fn a_renewal_needs_no_capacity_with_another_question_until_the_holder_restarts() {
     let mut fixture = Fixture::new(2);
     fixture.cache_hints.lifetime = Some(CacheLifetime {
         block_count: 29,

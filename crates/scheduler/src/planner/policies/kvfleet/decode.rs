@@ -18,7 +18,7 @@ use crate::planner::load::{
 };
 use crate::topology::LocationIndex;
 
-/// The pool packs its sequences once no worker has room for this many of the longest recent
+/// The pool packs its sequences once no worker has capacity for this many of the longest recent
 /// prompts. Until then, even batches give the most throughput.
 const PACKING_PROMPT_COUNT: f64 = 1.5;
 /// The share of the longest prompt's length that is remembered at each further request.
@@ -107,7 +107,7 @@ pub struct DecodePlacer {
 }
 
 impl DecodePlacer {
-    /// Returns the workers that hold the most of the prompt, have the most room, or were drawn at
+    /// Returns the workers that hold the most of the prompt, have the most free memory, or were drawn at
     /// random, and in a nearly full pool those that the prompt fits most tightly.
     pub fn find_candidates(
         &mut self,
@@ -456,7 +456,7 @@ pub fn add_fast_candidates(
 }
 
 /// Returns whether the other workers have the step time for the shared context of `worker`, should it fail.
-/// A batch within the memory's size needs no such room, and a sole worker cannot have it.
+/// A batch within the memory's size needs no such margin, and a sole worker cannot have it.
 fn has_failover_capacity(context: &PlanContext, worker: WorkerIndex, sharing: Sharing) -> bool {
     let (fleet, view) = (context.fleet, &context.fleet[worker]);
     let shared_tokens = view.decode.get_shared_tokens() + sharing.start_tokens;

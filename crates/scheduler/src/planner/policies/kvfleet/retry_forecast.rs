@@ -1,4 +1,4 @@
-//! Forecasts when there will be room for a shed request. See journal/client-retries.md.
+//! Forecasts when there will be capacity for a shed request. See journal/client-retries.md.
 
 use std::collections::VecDeque;
 
@@ -11,7 +11,7 @@ use crate::planner::PlannerRng;
 
 /// One for each second. The gateway's jitter takes the last second of the longest delay.
 const SLOT_COUNT: usize = MAX_RETRY_AFTER.as_secs() as usize - 1;
-/// Retries are booked for this share of the capacity beyond the spare one, because room comes in
+/// Retries are booked for this share of the capacity beyond the spare one, because it becomes free in
 /// short intervals and some clients do not return.
 const OVERBOOKED_SHARE: f64 = 0.2;
 
@@ -47,7 +47,7 @@ impl RetryForecast {
     }
 
     /// Books the first second with spare capacity, and returns the delay until then. A backlog that
-    /// fills the calendar is spread over all of it, so that it can use any room that appears.
+    /// fills the calendar is spread over all of it, so that it can use any capacity that appears.
     pub fn book_retry(&mut self, now: f64, cost: PerResource) -> f64 {
         let slots = &mut self.booked_shares;
         let elapsed_slots = (now - self.first_slot_time).floor().max(0.0);
