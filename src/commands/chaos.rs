@@ -121,6 +121,7 @@ async fn record_run(args: &Args) -> anyhow::Result<Report> {
     };
     let mut cluster = LocalCluster::prepare(&args.cluster, &config, layout)?;
     let client = create_client_options(&cluster.get_manifest().gateway_urls, &config);
+    let monitor = create_monitor(cluster.get_manifest(), &config);
 
     let injector = Injector::launch_cluster(&mut cluster, &config).await?;
     let job = LoadJob::new(&args.workload, &config, fleet, client)?;
@@ -138,8 +139,10 @@ async fn record_run(args: &Args) -> anyhow::Result<Report> {
         job.plan.scored_time.end
     ));
     let mut records = Vec::new();
+    // The report of `daily` needs the workers' SSD writes.
+    let monitor = job.plan.day.map(|_| monitor);
     let (mut observations, mut faults, ()) = tokio::try_join!(
-        run_load(&job, None, |record| records.push(record)),
+        run_load(&job, monitor.as_ref(), |record| records.push(record)),
         injector.inject_faults(
             &faults,
             job.get_origin()?.into(),
@@ -148,6 +151,11 @@ async fn record_run(args: &Args) -> anyhow::Result<Report> {
         injector.roll_back(deployments.rollback, job.get_origin()?.into()),
     )?;
     let _proxies = injector.into_proxies();
+    // A killed process loses its last counts, which these figures cannot tolerate.
+    observations.processes.clear();
+    if let Some(usage) = &mut observations.usage {
+        (usage.prefill_tokens, usage.shared_links) = Default::default();
+    }
 
     cluster.require_all_running()?;
     let manifest = cluster.get_manifest();

@@ -511,3 +511,34 @@ fn daily_scores_the_last_whole_peak_hour() {
         assert_eq!(time.start.as_secs()..time.end.as_secs(), expected_seconds);
     }
 }
+
+#[test]
+fn a_shorter_day_shrinks_the_ssds_and_their_wear_period_but_not_dram() {
+    let create_plan = |arguments| {
+        create_workload(arguments, Config::default()).map(|workload| workload.get_plan().clone())
+    };
+    let usual = create_plan("--workload daily --short-run").unwrap();
+    let short = create_plan("--workload daily --short-run --day 48m").unwrap();
+    assert_eq!(short.scored_time.end.as_secs(), 2 * 2880);
+    assert_eq!(short.peak_hour.unwrap().start.as_secs(), 4320 - 60);
+    assert_eq!(short.hardware.ssd_wear_period.as_secs(), 2880);
+    assert_eq!(
+        short.hardware.ssd_capacity.0,
+        usual.hardware.ssd_capacity.0 / 3
+    );
+    assert_eq!(short.hardware.dram_capacity, usual.hardware.dram_capacity);
+    assert!(create_plan("--workload rated --day 48m").is_err());
+}
+
+#[test]
+fn a_hot_prefix_replaces_a_quarter_of_the_returning_requests() {
+    let arrivals = create_arrivals(
+        "--workload returning --short-run --rate 200 --hot-start 800s --hot-end 1000s",
+    );
+    let is_hot = |arrival: &&ScheduledRequest| arrival.class == RequestClass::HotPrefix;
+    let hot_slice = get_time_slice(&arrivals, 800, 1000);
+    let hot_count = arrivals.iter().filter(is_hot).count();
+    assert_eq!(hot_slice.iter().filter(is_hot).count(), hot_count);
+    assert_near(hot_slice.len() as f64, 200.0 * 200.0, 0.04);
+    assert_near(hot_count as f64 / hot_slice.len() as f64, 0.25, 0.04);
+}

@@ -616,8 +616,9 @@ impl Clients {
         is_scored: bool,
     ) -> ClientKey {
         let gateway_count = self.gateway_statuses.len();
+        let is_healthy = |index: usize| self.gateway_statuses[index] == GatewayStatus::Healthy;
         let gateway_index = match &mut self.domain_router {
-            Some(router) => router.route_prompt(&arrival.prompt),
+            Some(router) => router.route_prompt(&arrival.prompt, is_healthy),
             None => arrival.index as usize % gateway_count,
         };
         self.serial_number += 1;

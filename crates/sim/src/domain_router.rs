@@ -47,10 +47,20 @@ impl DomainRouter {
         }
     }
 
-    /// Returns the index of the domain, and so of the gateway, that serves `prompt`.
-    pub fn route_prompt(&mut self, prompt: &PromptContent) -> usize {
+    /// Returns the index of the domain, and so of the gateway, that serves `prompt`. A session
+    /// whose domain fails `is_healthy` is routed like a new one, and stays in its new domain.
+    pub fn route_prompt(
+        &mut self,
+        prompt: &PromptContent,
+        is_healthy: impl Fn(usize) -> bool,
+    ) -> usize {
+        let has_healthy_domain = self.worker_domains.iter().copied().any(&is_healthy);
+        let is_usable = |domain| !has_healthy_domain || is_healthy(domain);
         let known_count = (prompt.segments.iter())
-            .take_while(|segment| self.prefixes.contains_key(&segment.content_id))
+            .take_while(|segment| {
+                (self.prefixes.get(&segment.content_id))
+                    .is_some_and(|prefix| is_usable(prefix.domain))
+            })
             .count();
         let (known_segments, new_segments) = prompt.segments.split_at(known_count);
         let parent =
@@ -61,7 +71,7 @@ impl DomainRouter {
                 parent.branch_count += 1;
                 parent.domain
             }
-            _ => self.choose_domain(new_segments),
+            _ => self.choose_domain(new_segments, is_usable),
         };
         for (index, segment) in new_segments.iter().enumerate() {
             let branch_count = u32::from(index + 1 < new_segments.len());
@@ -76,16 +86,26 @@ impl DomainRouter {
         domain
     }
 
-    fn choose_domain(&mut self, new_segments: &[Segment]) -> usize {
-        let worker_count = self.worker_domains.len();
+    fn choose_domain(
+        &mut self,
+        new_segments: &[Segment],
+        is_usable: impl Fn(usize) -> bool,
+    ) -> usize {
+        let (workers, unusable_workers): (Vec<_>, Vec<_>) = (0..self.worker_domains.len())
+            .partition(|&index| is_usable(self.worker_domains[index]));
         let worker = match self.routing {
             DomainRouting::Hash => (new_segments.first())
-                .map(|segment| mix(segment.content_id) as usize % worker_count),
-            DomainRouting::LeastTokens => {
-                (0..worker_count).min_by_key(|&index| self.token_counts[index])
-            }
+                .map(|segment| workers[mix(segment.content_id) as usize % workers.len()]),
+            DomainRouting::LeastTokens => workers
+                .iter()
+                .copied()
+                .min_by_key(|&index| self.token_counts[index]),
         };
-        let worker = worker.unwrap_or_default();
+        let worker = worker.unwrap_or(workers[0]);
+        // Otherwise a domain that returns would get every new session until its count has caught up.
+        for index in unusable_workers {
+            self.token_counts[index] = self.token_counts[index].max(self.token_counts[worker]);
+        }
         self.token_counts[worker] += new_segments
             .iter()
             .map(|segment| u64::from(segment.token_count))
@@ -111,7 +131,7 @@ mod tests {
                     content_id,
                     token_count: 1000,
                 });
-                router.route_prompt(&segments.into_iter().collect())
+                router.route_prompt(&segments.into_iter().collect(), |_| true)
             };
             let domains = (1..100).map(&mut route_session).collect_vec();
             assert!(
@@ -122,5 +142,33 @@ mod tests {
             assert_eq!(domains.iter().unique().count(), 4);
             assert_eq!((1..100).map(route_session).collect_vec(), domains);
         }
+    }
+
+    #[test]
+    fn a_failed_domain_spreads_its_sessions_and_returns_with_an_equal_share() {
+        let mut topology = Topology::new(4, 4, 8, 12);
+        topology.locations.domain_size = Some(5);
+        let mut router = DomainRouter::new(topology, DomainRouting::LeastTokens);
+        let mut route_sessions = |sessions: std::ops::Range<u64>, failed_domain| {
+            let route_session = |content_id| {
+                let segment = Segment {
+                    content_id,
+                    token_count: 1000,
+                };
+                router.route_prompt(&[segment].into_iter().collect(), |domain| {
+                    Some(domain) != failed_domain
+                })
+            };
+            let counts = sessions.map(route_session).counts();
+            [0, 1, 2, 3].map(|domain| counts.get(&domain).copied().unwrap_or(0))
+        };
+        assert_eq!(route_sessions(0..240, None), [60; 4]);
+        assert_eq!(route_sessions(0..240, Some(0)), [0, 80, 80, 80]);
+        assert_eq!(route_sessions(0..240, None), [0, 80, 80, 80]);
+        let counts = route_sessions(240..320, None);
+        assert!(
+            counts.iter().all(|count| count.abs_diff(20) <= 2),
+            "{counts:?}"
+        );
     }
 }

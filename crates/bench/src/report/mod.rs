@@ -5,6 +5,7 @@ mod comparison;
 mod deadlines;
 mod flex;
 mod html;
+mod periods;
 mod plot;
 mod prediction;
 mod recorder;
@@ -30,6 +31,7 @@ pub use ceiling::{Ceiling, Demand};
 pub use comparison::{Comparison, RunSummary, read_run_summaries};
 pub use deadlines::DeadlineGroup;
 pub use flex::FlexReport;
+pub use periods::PeriodReport;
 pub(crate) use plot::format_number;
 pub use prediction::PredictionReport;
 pub use recorder::{FleetObservations, Recorder};
@@ -70,7 +72,7 @@ pub struct Report {
     pub total: GroupReport,
     /// The arrivals of the whole scored time, if the other figures cover only the peak hour's.
     pub whole_day: Option<GroupReport>,
-    /// Present if the workload has flex requests. Only this, `by_tenant`, `check` and the figures of the workers include them.
+    /// Present if the workload has flex requests. Only this, `by_tenant`, `by_period`, `check` and the figures of the workers include them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub flex: Option<FlexReport>,
     pub offered_requests_per_second: f64,
@@ -125,6 +127,9 @@ pub struct Report {
     pub figures: BTreeMap<String, f64>,
     /// From the start of the run, warm-up included.
     pub by_second: Vec<SecondReport>,
+    /// For `daily`: each 96th of a day, warm-up included.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub by_period: Vec<PeriodReport>,
     pub usage: Option<FleetUsage>,
     pub processes: Vec<ProcessUsage>,
     pub check: CheckReport,

@@ -11,6 +11,7 @@ use rustc_hash::FxHashSet;
 use super::ceiling::Demand;
 use super::deadlines::{self, DeadlineGroup};
 use super::flex::FlexStatistics;
+use super::periods::PeriodRecorder;
 use super::prediction::PredictionErrors;
 use super::{AttemptReport, FleetUsage, NamedGroup, ProcessUsage, Report, SecondReport};
 use crate::check::{Checker, FaultTracker};
@@ -51,6 +52,7 @@ pub struct Recorder {
     by_deadline: Vec<DeadlineGroup>,
     ssd_follow_ups: GroupStatistics,
     by_second: Vec<SecondReport>,
+    by_period: Option<PeriodRecorder>,
     missed_targets: BTreeMap<MissedTarget, u64>,
     attempts: Option<AttemptReport>,
     demand: Demand,
@@ -90,6 +92,7 @@ impl Recorder {
             ssd_follow_ups: GroupStatistics::default(),
             by_deadline: Vec::new(),
             by_second: Vec::new(),
+            by_period: PeriodRecorder::new(&plan),
             missed_targets: BTreeMap::new(),
             attempts: (plan.retry_policy.max_retries > 0).then(AttemptReport::default),
             demand: Demand::default(),
@@ -114,6 +117,9 @@ impl Recorder {
         if record.is_completed() {
             self.useful_prefill_tokens +=
                 u64::from(record.prompt_tokens.saturating_sub(record.cached_tokens));
+        }
+        if let Some(periods) = &mut self.by_period {
+            periods.add_record(record, missed_target, &self.plan);
         }
         if let Some(flex) = &mut self.flex {
             if is_good
@@ -287,6 +293,7 @@ impl Recorder {
             figures: BTreeMap::new(),
             by_deadline: self.by_deadline,
             by_second: self.by_second,
+            by_period: (self.by_period).map_or_else(Vec::new, PeriodRecorder::create_reports),
             check: self.checker.finish_check(
                 &observations.prefilled_requests,
                 observations.state.as_ref(),

@@ -47,6 +47,9 @@ pub struct UsageWindow {
     /// Decode throughput, as a share of that with full batches that share no block.
     pub decode_busy_share: f64,
     pub max_link_utilization: f64,
+    /// The rate of SSD writes, as a mean over the fleet's workers.
+    #[serde(default)]
+    pub drive_writes_per_day: f64,
     /// The sampled workers of each role.
     #[serde(default)]
     pub prefill_workers: u32,
@@ -223,6 +226,9 @@ impl UsageMeter {
             .window
             .max_link_utilization
             .max(utilization.unwrap_or(0.0));
+        let written_bytes = get_increase(|counters| counters.ssd_written_bytes);
+        self.window.drive_writes_per_day += self.convert_to_drive_writes(written_bytes, seconds)
+            / f64::from(self.fleet.get_worker_count());
         if !self.scored_time.contains(&since) {
             return;
         }
@@ -234,7 +240,6 @@ impl UsageMeter {
         totals.received_bytes += get_increase(|counters| counters.received_bytes);
         totals.sent_bytes += get_increase(|counters| counters.sent_bytes);
         totals.ssd_read_bytes += get_increase(|counters| counters.ssd_read_bytes);
-        let written_bytes = get_increase(|counters| counters.ssd_written_bytes);
         totals.ssd_written_bytes += written_bytes;
         let (worker_seconds, worker_bytes) = self.ssd_writes.entry(worker_index).or_default();
         *worker_seconds += seconds;
@@ -272,10 +277,14 @@ impl UsageMeter {
         }
     }
 
+    /// Returns the drive writes a day of a worker that writes `byte_count` in `seconds`.
+    fn convert_to_drive_writes(&self, byte_count: u64, seconds: f64) -> f64 {
+        byte_count as f64 / self.profile.ssd_bytes.max(1) as f64 * self.day.as_secs_f64() / seconds
+    }
+
     fn compute_drive_writes_per_day(&self) -> Option<DriveWritesPerDay> {
-        let rates = self.ssd_writes.values().map(|&(seconds, byte_count)| {
-            byte_count as f64 / self.profile.ssd_bytes as f64 * self.day.as_secs_f64() / seconds
-        });
+        let rates = (self.ssd_writes.values())
+            .map(|&(seconds, byte_count)| self.convert_to_drive_writes(byte_count, seconds));
         (self.profile.ssd_bytes > 0 && !self.ssd_writes.is_empty()).then(|| DriveWritesPerDay {
             mean: rates.clone().sum::<f64>() / rates.len() as f64,
             max: rates.fold(0.0, f64::max),

@@ -218,6 +218,9 @@ pub struct RunPlan {
     /// The part of `scored_time` to which `daily` limits the figures about requests.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub peak_hour: Option<Range<Duration>>,
+    /// Present for `daily`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub day: Option<Duration>,
     /// When hot-prefix traffic arrives.
     pub hot_time: Option<Range<Duration>>,
     /// Never empty.
@@ -242,7 +245,7 @@ impl RunPlan {
 
     /// Returns the length of a day, which a short run divides as it does the SSDs.
     pub fn get_day(&self) -> Duration {
-        options::scale_time(options::DAY, self.is_short_run)
+        (self.day).unwrap_or(options::scale_time(options::DAY, self.is_short_run))
     }
 }
 
@@ -465,7 +468,16 @@ fn create_plan(
             "{flag} is {time:?}, but the limit is {MAX_RUN_DURATION:?}"
         );
     }
-    let hot_time = (options.workload == WorkloadName::HotPrefix).then(|| {
+    let day = (options.workload == WorkloadName::Daily).then(|| options.get_day());
+    ensure!(
+        day.is_some() || options.day.is_none(),
+        "--day needs --workload daily"
+    );
+    let has_hot_prefix = match options.workload {
+        WorkloadName::Returning | WorkloadName::Daily => options.hot_start.is_some(),
+        workload => workload == WorkloadName::HotPrefix,
+    };
+    let hot_time = has_hot_prefix.then(|| {
         options.hot_start.unwrap_or(warm_up + duration / 4)
             ..options.hot_end.unwrap_or(warm_up + duration * 3 / 4)
     });
@@ -501,8 +513,8 @@ fn create_plan(
         seed: options.seed,
         is_short_run: options.short_run,
         load: options.trace.is_none().then_some(load),
-        peak_hour: returning::find_peak_hour(&scored_time, options.scale_time(options::DAY))
-            .filter(|_| options.workload == WorkloadName::Daily),
+        peak_hour: day.and_then(|day| returning::find_peak_hour(&scored_time, day)),
+        day,
         scored_time,
         hot_time,
         tenants,

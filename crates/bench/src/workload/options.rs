@@ -139,6 +139,14 @@ fn parse_retry_interval(text: &str) -> Result<Duration, String> {
         .ok_or_else(|| format!("{text:?} is not a time from 1ms to 2m"))
 }
 
+fn parse_day(text: &str) -> Result<Duration, String> {
+    let day = parse_duration(text).map_err(|error| error.to_string())?;
+    (Duration::from_secs(10)..=DAY)
+        .contains(&day)
+        .then_some(day)
+        .ok_or_else(|| format!("{text:?} is not a time from 10s to 24h"))
+}
+
 /// Times are from the start of the run, warm-up included.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
 #[command(next_help_heading = "Workload")]
@@ -180,11 +188,15 @@ pub struct WorkloadOptions {
     /// The period of shifting-mix [default: 30m, or 3m for a short run]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub mix_period: Option<Duration>,
+    /// Shorten the day of daily to this time. The gaps before returns, the SSDs and their wear
+    /// period shrink with it [default: 24h, or 144m for a short run]
+    #[arg(long, value_name = "TIME", value_parser = parse_day)]
+    pub day: Option<Duration>,
     /// Scored time, after the warm-up [default: 60s, the whole trace, one period of shifting-mix,
-    /// 1h for returning, 24h for daily, or from the seed of random]
+    /// 1h for returning, a day for daily, or from the seed of random]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub duration: Option<Duration>,
-    /// Unscored time at the start [default: 2h for returning, 24h for daily, from the seed of
+    /// Unscored time at the start [default: 2h for returning, a day for daily, from the seed of
     /// random, 270s for another short run, otherwise 0s]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub warm_up: Option<Duration>,
@@ -220,7 +232,8 @@ pub struct WorkloadOptions {
     #[arg(long, requires = "short_deadlines")]
     #[serde(default)]
     pub natural_lengths: bool,
-    /// When hot-prefix traffic starts [default: after a quarter of the scored time]
+    /// When hot-prefix traffic starts. It also adds such traffic to returning and daily
+    /// [default: after a quarter of the scored time of hot-prefix]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub hot_start: Option<Duration>,
     /// When hot-prefix traffic ends [default: after three quarters of the scored time]
@@ -258,13 +271,15 @@ impl WorkloadOptions {
     /// Applies what the workload implies for the cluster. Call it once, before starting the
     /// cluster and before [`super::Workload::new`].
     pub fn adjust_config(&self, config: &mut Config) {
+        let hardware = &mut config.hardware;
         if self.short_run {
-            let hardware = &mut config.hardware;
-            hardware.ssd_wear_period /= SHORT_RUN_DIVISOR;
-            for capacity in [&mut hardware.dram_capacity, &mut hardware.ssd_capacity] {
-                *capacity = ByteSize(capacity.as_u64() / u64::from(SHORT_RUN_DIVISOR));
-            }
+            hardware.dram_capacity.0 /= u64::from(SHORT_RUN_DIVISOR);
         }
+        // The SSDs shrink with the day, so a write rate means the same drive writes a day.
+        hardware.ssd_wear_period = self.scale_to_day(hardware.ssd_wear_period);
+        let ssd_bytes = u128::from(hardware.ssd_capacity.as_u64());
+        hardware.ssd_capacity =
+            ByteSize((ssd_bytes * self.get_day().as_nanos() / DAY.as_nanos()) as u64);
         if matches!(
             self.workload,
             WorkloadName::DecodeBound | WorkloadName::ParallelQuestions
@@ -289,6 +304,15 @@ impl WorkloadOptions {
         scale_time(time, self.short_run)
     }
 
+    pub(super) fn get_day(&self) -> Duration {
+        self.day.unwrap_or(self.scale_time(DAY))
+    }
+
+    /// Returns the time that has the same share of the run's day as `time` has of 24 hours.
+    pub(super) fn scale_to_day(&self, time: Duration) -> Duration {
+        self.get_day().mul_f64(time.div_duration_f64(DAY))
+    }
+
     pub(super) fn get_mix_period(&self) -> Duration {
         (self.mix_period).unwrap_or(self.scale_time(HOUR / 2))
     }
@@ -298,7 +322,7 @@ impl WorkloadOptions {
             .unwrap_or_else(|| match self.get_random_workload() {
                 Some(random) => random.get_warm_up(),
                 None if self.workload == WorkloadName::Returning => self.scale_time(2 * HOUR),
-                None if self.workload == WorkloadName::Daily => self.scale_time(DAY),
+                None if self.workload == WorkloadName::Daily => self.get_day(),
                 None if self.short_run => Duration::from_secs(270),
                 None => Duration::ZERO,
             })
@@ -311,7 +335,7 @@ impl WorkloadOptions {
                 Some(random) => random.scored_duration,
                 None if self.workload == WorkloadName::ShiftingMix => self.get_mix_period(),
                 None if self.workload == WorkloadName::Returning => self.scale_time(HOUR),
-                None if self.workload == WorkloadName::Daily => self.scale_time(DAY),
+                None if self.workload == WorkloadName::Daily => self.get_day(),
                 None => Duration::from_secs(60),
             })
     }

@@ -18,7 +18,8 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use super::options::HOUR;
 use super::schedule::{ArrivalClock, RateCycle};
 use super::synthetic::{
-    FOLLOW_UP_SHARE, QUESTION_TOKENS, create_arrival, get_rate_at_full_load, sample_document_tokens,
+    FOLLOW_UP_SHARE, HOT_SHARE, QUESTION_TOKENS, create_arrival, get_hot_segment,
+    get_rate_at_full_load, sample_document_tokens,
 };
 use super::{
     ContentKind, RequestClass, RunPlan, ScheduledRequest, WorkloadName, WorkloadOptions,
@@ -109,6 +110,7 @@ pub(super) struct ReturningTraffic {
     next_session_at: Option<Duration>,
     /// Present for `daily`.
     day: Option<Duration>,
+    hot_time: Range<Duration>,
     tenant_distribution: WeightedIndex<f64>,
     continuation_distribution: Beta<f64>,
     median_think_time: LogNormalTime,
@@ -122,7 +124,7 @@ pub(super) struct ReturningTraffic {
 
 impl ReturningTraffic {
     pub fn new(options: &WorkloadOptions, plan: &RunPlan) -> anyhow::Result<Self> {
-        let day = (options.workload == WorkloadName::Daily).then(|| plan.get_day());
+        let day = plan.day;
         let (return_hours, return_sigma) = if day.is_some() { (4, 1.3) } else { (1, 0.8) };
         let mut traffic = Self {
             workload: options.workload,
@@ -136,6 +138,7 @@ impl ReturningTraffic {
             ),
             next_session_at: None,
             day,
+            hot_time: plan.hot_time.clone().unwrap_or_default(),
             tenant_distribution: WeightedIndex::new(
                 plan.tenants.iter().map(|tenant| tenant.share),
             )?,
@@ -145,7 +148,7 @@ impl ReturningTraffic {
                 sigma: THINK_SIGMA_BETWEEN_SESSIONS,
             },
             return_gap: LogNormalTime {
-                median: options.scale_time(return_hours * HOUR),
+                median: options.scale_to_day(return_hours * HOUR),
                 sigma: return_sigma,
             },
             document_count: 0,
@@ -196,13 +199,44 @@ impl ReturningTraffic {
             return;
         }
         if self.random.random_bool(session.continuation_probability) {
-            let at = now + session.think_time.sample_time(&mut self.random);
-            self.open_sessions
-                .insert((at, session.document.number), session);
+            self.schedule_follow_up(now, session);
         } else if self.random.random_bool(RETURN_SHARE / SESSION_START_SHARE) {
             let at = self.sample_return_time(now);
             self.pending_returns.push(Reverse((at, session.document)));
         }
+    }
+
+    /// Returns a question about the hot prefix, which replaces the request of `session`. A postponed
+    /// follow-up adds a request and a cancelled session removes some, so the total rate stays.
+    fn replace_with_hot_request(
+        &mut self,
+        now: Duration,
+        class: RequestClass,
+        session: Session,
+    ) -> ScheduledRequest {
+        match class {
+            RequestClass::FollowUp => self.schedule_follow_up(now, session),
+            RequestClass::Return => self.pending_returns.push(Reverse((now, session.document))),
+            _ => {}
+        }
+        self.document_count += 1;
+        let (prefix, number) = (get_hot_segment(self.seed), self.document_count);
+        let question = create_segment(self.seed, ContentKind::Session, number, QUESTION_TOKENS);
+        let prompt = [prefix, question].into_iter().collect();
+        create_arrival(
+            self.workload,
+            now,
+            RequestClass::HotPrefix,
+            0,
+            prompt,
+            prefix.token_count,
+        )
+    }
+
+    fn schedule_follow_up(&mut self, now: Duration, session: Session) {
+        let at = now + session.think_time.sample_time(&mut self.random);
+        self.open_sessions
+            .insert((at, session.document.number), session);
     }
 
     /// For `daily`, rejection sampling weights the density of the gap by the curve.
@@ -237,6 +271,10 @@ impl Iterator for ReturningTraffic {
             tenant_index,
             prompt_tokens,
         } = session.document;
+        // The seeding request has cached the hot prefix only for the first tenant.
+        if tenant_index == 0 && self.hot_time.contains(&at) && self.random.random_bool(HOT_SHARE) {
+            return Some(self.replace_with_hot_request(at, class, session));
+        }
         self.schedule_next_request(at, session);
         let segment = create_segment(self.seed, ContentKind::Session, number, prompt_tokens);
         let shared_tokens = match class {

@@ -25,7 +25,7 @@ const MEDIAN_THINK_TIME: Duration = Duration::from_secs(120);
 const MEDIAN_DOCUMENT_TOKENS: f64 = 45_594.8;
 const DOCUMENT_SIGMA: f64 = 0.8;
 pub(super) const QUESTION_TOKENS: u32 = 500;
-const HOT_SHARE: f64 = 0.25;
+pub(super) const HOT_SHARE: f64 = 0.25;
 const HOT_PREFIX_TOKENS: u32 = 80_000;
 /// The seeding request precedes the hot traffic by this much, so that it has finished prefill
 /// and its blocks are still in DRAM.
