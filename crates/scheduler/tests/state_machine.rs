@@ -8,8 +8,8 @@ use common::harness::{GATEWAY, Harness, REPORT_INTERVAL, get_node_id};
 use common::{create_stored_event, extend_chain};
 use kvfleet_protocol::{
     AttemptUpdate, BlockKey, ExtentEvent, HandoverMessage, HandoverOffer, HandoverReply,
-    HandoverResult, Location, Message, NetworkCommand, NetworkEvent, NodeInfo, RefusalReason, Role,
-    RoleStatus, Tier, WorkerReport,
+    HandoverResult, Location, Message, NetworkCommand, NetworkEvent, NodeInfo, Precedence,
+    RefusalReason, Role, RoleStatus, Tier, WorkerReport,
 };
 use kvfleet_scheduler::Scheduler;
 use kvfleet_scheduler::index::IndexSize;
@@ -532,4 +532,27 @@ fn a_joining_worker_preconnects_only_within_its_domain() {
             .get_messages_to(4)
             .any(|message| *message == expected)
     );
+}
+
+#[test]
+fn only_first_attempts_count_as_demand_for_the_wear_budget() {
+    let has_demand = |precedence| {
+        let mut harness = Harness::new();
+        harness.config.hardware.ssd_drive_writes_per_day = Some(3.0);
+        harness.scheduler = Scheduler::new(&harness.config, 1, harness.now, None);
+        harness.connect(GATEWAY, Role::Gateway, 0);
+        harness.start_worker(PREFILL[0], Role::Prefill);
+        harness.start_worker(DECODE[0], Role::Decode);
+        harness.advance_time(Duration::from_millis(300));
+        let mut request = harness.create_request(&extend_chain(&[], 1, 20));
+        let fields = std::sync::Arc::make_mut(&mut request);
+        (fields.precedence, fields.attempt.number) = (precedence, 1);
+        harness.last_attempt.number = 1;
+        harness.plan_request(request).unwrap();
+        harness.advance_time(Duration::from_secs(2));
+        (harness.get_messages_to(PREFILL[0]))
+            .any(|message| matches!(message, Message::FleetDemand(_)))
+    };
+    assert!(has_demand(Precedence::FirstAttempt));
+    assert!(!has_demand(Precedence::Retry));
 }

@@ -253,7 +253,7 @@ impl Scheduler {
         if let Some(prices) = &decision.prices
             && self.config.hardware.ssd_drive_writes_per_day.is_some()
             && request.attempt.number == 1
-            && request.precedence != Precedence::Flex
+            && request.precedence == Precedence::FirstAttempt
         {
             let settings = &mut self.stream_settings;
             let byte_count = request.chain.len() as u64 * prices.block_bytes as u64;
