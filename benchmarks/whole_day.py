@@ -68,7 +68,7 @@ def build_command(args: argparse.Namespace, name: str) -> list[str]:
     flags = f"""
         --workload daily --short-run --day {args.day_seconds}s --seed {args.seed}
         --warm-up {format_time(0)} --duration {format_hours(args.end_hour)}
-        --prefill {args.prefill} --zones 3 --domain-size 20 --retries {RETRY_COUNT}
+        --zones 3 --domain-size 20 --retries {RETRY_COUNT}
         --load {args.load + args.flex_load:g}
         --tenants chat:{args.load},batch:{args.flex_load}:flex
         --set hardware.ssd_drive_writes_per_day={args.drive_writes_per_day}
@@ -77,6 +77,10 @@ def build_command(args: argparse.Namespace, name: str) -> list[str]:
         --hot-end {format_time(HOT_PREFIX_HOURS[1])}
         --fault {format_time(LOST_ZONE_HOURS[0])}:power-loss:zone-0:{format_duration(LOST_ZONE_HOURS)}
     """
+    if name == "kvfleet" and args.elastic:
+        flags += f" --workers {args.prefill * 5 // 2}"
+    else:
+        flags += f" --prefill {args.prefill}"
     if name == "mooncake":
         flags += " --policy mooncake --set policy.balancing_threshold=1.5"
         flags += " --independent-domains least-tokens"
@@ -261,6 +265,7 @@ def main() -> None:
     add("--real", action="store_true", help="run kvfleet alone, on real processes")
     add("--runs", nargs="+", choices=list(RUN_LABELS), default=list(RUN_LABELS))
     add("--prefill", type=int, default=48, help="with 1.5 decode workers for each")
+    add("--elastic", action="store_true", help="let kvfleet's workers change roles")
     add("--load", type=float, default=0.6, help="at the peak, without flex requests")
     add("--flex-load", type=float, default=0.1, help="at the peak")
     add("--refuse-flex", action="store_true", help="in kvfleet's run too")
