@@ -17,7 +17,7 @@ def test_both_runs_of_the_day_have_every_event(tmp_path):
     for name in ("kvfleet", "mooncake"):
         assert f"| lost zone | {name} |" in table
         report = json.loads((tmp_path / f"{name}.json").read_text())
-        assert "hot-prefix" in [group["name"] for group in report["by_class"]]
+        assert report["plan"]["hot_time"]["start"]["secs"] == 44
         assert report["figures"]["new_sessions_kvfleet-sim@next"] > 0
         assert report["recovery"]["affected"]["offered"] > 0
         assert 0 < report["drive_writes_per_day"] <= 3
