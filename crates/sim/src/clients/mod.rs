@@ -1,19 +1,20 @@
 //! Simulated clients. Each resumes on another gateway with the real client's [`CompletionState`]
 //! and [`ResumePacer`], and retries with the load generator's [`kvfleet_bench::RetryPolicy`].
 
+mod attempts;
+mod checks;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_bench::{Outcome, RequestRecord, RunPlan, ScheduledRequest, ViolationKind, Violations};
 use kvfleet_client::{CompletionError, CompletionState, ResumePacer};
-use kvfleet_gateway::requests::{
-    Failure, GrantedLifetime, PromptVersion, RequestEvent, Submission,
-};
-use kvfleet_model::{extend_prompt, mix};
+use kvfleet_gateway::requests::{Failure, PromptVersion, RequestEvent};
+use kvfleet_model::mix;
 use kvfleet_protocol::{
-    AttachCondition, BlockKey, CacheScope, DeploymentId, FinishReason, LeaseTerms, NodeId,
-    OutputLimits, Plan, RequestId, Reservation, Role, StreamPosition, Timestamp, TokenBatch,
+    BlockKey, DeploymentId, LeaseTerms, NodeId, OutputLimits, Plan, RequestId, Role, Timestamp,
+    TokenBatch,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -24,7 +25,7 @@ use crate::cache_hints::HintChecker;
 use crate::cache_policies::CachePolicies;
 use crate::domain_router::DomainRouter;
 use crate::event::ClientInput;
-use crate::pipeline::{AnswerChecker, Arrivals, EndedRequest};
+use crate::pipeline::{AnswerChecker, Arrivals};
 use crate::rate_limits::RateChecker;
 use crate::streams::Streams;
 use crate::topology::NodeIndex;
@@ -408,137 +409,11 @@ impl Clients {
         !matches!(event, RequestEvent::Tokens([]))
     }
 
-    #[inline]
-    pub fn check_rate_limits(
-        &mut self,
-        now: Timestamp,
-        id: RequestId,
-        event: &RequestEvent,
-        output_tokens: usize,
-    ) {
-        if let Some(checker) = &mut self.rate_checker
-            && self.request_ids[get_slot(id)] == Some(id)
-        {
-            let prompt_tokens = self.clients[get_slot(id)].record.prompt_tokens;
-            let token_counts = [prompt_tokens.into(), output_tokens as u64];
-            checker.record_event(now - self.origin, id, event, token_counts);
-        }
-    }
-
-    pub fn check_start(&mut self, id: RequestId, deployment: DeploymentId) {
-        // The workers abort such an attempt, so no answer would show the gateway's defect.
-        if self.request_ids[get_slot(id)] == Some(id)
-            && self.clients[get_slot(id)].reserved_deployment != deployment
-        {
-            self.violations
-                .add_violation(ViolationKind::WrongToken, || {
-                    format!(
-                        "request {id} started on workers of another deployment than {deployment}"
-                    )
-                });
-        }
-        let stream = match self.request_ids[get_slot(id)] == Some(id) {
-            true => self.clients[get_slot(id)]
-                .lease
-                .as_ref()
-                .map(|terms| terms.stream),
-            false => self.streams.find_detached_stream(id),
-        };
-        if stream.is_some_and(|stream| self.streams.is_superseded(stream, id)) {
-            let describe = || {
-                format!("request {id} started an attempt after another had attached to its answer")
-            };
-            self.violations
-                .add_violation(ViolationKind::DuplicateOutcome, describe);
-        }
-    }
-
-    /// `tokens` are the last of the completed request `id`.
-    fn check_hints(
-        &mut self,
-        now: Timestamp,
-        id: RequestId,
-        tokens: &[u32],
-        cached_tokens: u32,
-        mut lifetime: Option<GrantedLifetime>,
-    ) {
-        let Client {
-            versions,
-            opened_at,
-            ..
-        } = &self.clients[get_slot(id)];
-        let version = &versions[0];
-        let (times, hints) = (*opened_at..now, version.prompt.cache_hints);
-        if self.scenario.planted_bug == Some(PlantedBug::DropLifetime) {
-            lifetime = hints.lifetime.map(|lifetime| GrantedLifetime {
-                tokens: lifetime.block_count * version.block_tokens,
-                seconds: lifetime.duration.as_secs() as u32,
-            });
-        }
-        let promised_tokens = self.cache_hints.count_promised_tokens(&times, version);
-        if (self.scenario.requires_granted_hits && cached_tokens < promised_tokens)
-            || !(self.cache_hints).record_grant(&times, version, lifetime.unwrap_or_default())
-            || lifetime.is_some() != hints.lifetime.is_some()
-            || (hints.is_prewarm && !tokens.is_empty())
-        {
-            self.violations.add_violation(ViolationKind::Leak, || {
-                format!(
-                    "request {id} with {hints:?} hit {cached_tokens} of {promised_tokens} promised tokens, \
-                     was granted {lifetime:?} and ended with {tokens:?}"
-                )
-            });
-        }
-    }
-
     /// Overlaps the cache misses that the events of `batch` would take one after another.
     pub fn preload_request_ids(&self, batch: &TokenBatch) {
         for run in &batch.runs {
             std::hint::black_box(self.request_ids[get_slot(run.attempt.request)].is_some());
         }
-    }
-
-    pub fn record_plan(&mut self, reservation: &Reservation) {
-        let id = reservation.attempt.request;
-        if self.request_ids[get_slot(id)] == Some(id) {
-            let Client {
-                record,
-                plan,
-                reserved_deployment,
-                versions,
-                ..
-            } = &mut self.clients[get_slot(id)];
-            for version in versions
-                .iter()
-                .filter(|version| version.deployment == reservation.deployment)
-            {
-                (self.cache_policies).record_attempt(
-                    version.prompt.cache_policy,
-                    &reservation.prompt.chain,
-                    version.block_tokens,
-                );
-            }
-            // A later plan is a migration, which admission did not promise.
-            let call = record.get_last_call();
-            if !call.is_admitted() || record.predicted_first_token_at.is_none() {
-                let predicted_seconds = reservation.plan.predicted_first_token_after.as_secs_f64();
-                record.predicted_first_token_at = Some(call.get_start() + predicted_seconds);
-            }
-            *plan = Some(reservation.plan.clone());
-            *reserved_deployment = reservation.deployment;
-        }
-    }
-
-    /// `request_ids` had prefill work since the last call. The audit concerns only refusals, so
-    /// completed requests are dropped, and memory does not grow with them.
-    pub fn record_prefills(&mut self, request_ids: Vec<RequestId>) {
-        self.prefilled_requests.extend(request_ids);
-        for id in self.completed_requests.drain(..) {
-            self.prefilled_requests.remove(&id);
-        }
-    }
-
-    pub fn record_ssd_hit(&mut self, last_key: BlockKey) {
-        self.ssd_hits.insert(last_key);
     }
 
     /// Returns the open requests whose latest plan includes `worker`.
@@ -657,256 +532,5 @@ impl Clients {
             slot,
             serial_number,
         }
-    }
-
-    fn start_attempt(&mut self, now: Timestamp, slot: usize) {
-        let client = &mut self.clients[slot];
-        let attempt = client.state.start_attempt(now, |index| {
-            self.gateway_statuses[index] == GatewayStatus::Healthy
-        });
-        if !attempt.is_attaching {
-            self.close_stream(slot);
-            self.clients[slot].lease = self
-                .scenario
-                .has_stream_leases
-                .then(|| self.streams.open_stream());
-        }
-        let client = &mut self.clients[slot];
-        client.gateway_index = attempt.gateway_index;
-        client
-            .record
-            .record_attempt(now - self.origin, attempt.gateway_index);
-        if matches!(
-            self.gateway_statuses[attempt.gateway_index],
-            GatewayStatus::Closed | GatewayStatus::Unreachable
-        ) {
-            return self.interrupt_client(now, slot);
-        }
-        self.serial_number += 1;
-        let id = RequestId(self.serial_number << SLOT_BITS | slot as u64);
-        (self.request_ids[slot], client.plan, client.pending_prompt) = (Some(id), None, None);
-        if let Some(checker) = &mut self.rate_checker
-            && client.record.tenant_index == 0
-        {
-            if attempt.is_attaching {
-                checker.record_attachment(id, client.first_id);
-            } else {
-                client.first_id = id;
-                checker.record_submission(id);
-            }
-        }
-        client.state.handle_sent(now);
-        client.record.record_sent(now - self.origin);
-        let (continued_tokens, replayed_tokens) =
-            client.state.get_tokens().split_at(attempt.continued_count);
-        client.replayed_count = replayed_tokens.len();
-        let is_pinned = attempt.is_attaching || !continued_tokens.is_empty();
-        let has_version_bug =
-            self.scenario.planted_bug == Some(PlantedBug::ResumeOnOtherVersion) && is_pinned;
-        let version = &client.versions[usize::from(has_version_bug) % client.versions.len()];
-        let mut prompt = match continued_tokens {
-            [] => version.prompt.clone(),
-            tokens => Arc::new(extend_prompt(&version.prompt, tokens, version.block_tokens)),
-        };
-        if self.scenario.planted_bug == Some(PlantedBug::DropCachePolicy) {
-            Arc::make_mut(&mut prompt).cache_policy = Default::default();
-        }
-        if self.scenario.planted_bug == Some(PlantedBug::DropLifetime) {
-            Arc::make_mut(&mut prompt).cache_hints.lifetime = None;
-        }
-        let tenant = &self.plan.tenants[usize::from(client.record.tenant_index)];
-        let submission = Box::new(Submission {
-            id,
-            choice_index: 0,
-            arrived_at: now,
-            deployment: version.deployment,
-            block_tokens: version.block_tokens,
-            other_versions: if is_pinned {
-                Vec::new()
-            } else {
-                client.versions[1..].to_vec()
-            },
-            prompt,
-            limits: attempt.limits,
-            scope: CacheScope::new(&tenant.name, None),
-            priority: tenant.priority.into(),
-            service_tier: tenant.service_tier,
-
-            timeout: attempt.timeout,
-            has_stop_condition: false,
-            is_streaming: true,
-            resumption: None,
-            lease: client.lease.clone(),
-            retry_count: match client.state.get_resumed_after(now) {
-                Some(_) => Some(0),
-                None => (self.plan.retry_policy).get_announced_count(client.record.count_retries()),
-            },
-        });
-        let mut send = |delay, input| {
-            self.actions.push_back(ClientAction::Send(
-                self.first_gateway + attempt.gateway_index,
-                delay,
-                input,
-            ));
-        };
-        if attempt.is_attaching {
-            // The client of a background response cannot name its tokens.
-            let position = match client.lease.as_ref().is_some_and(LeaseTerms::is_background) {
-                true => StreamPosition::default(),
-                false => StreamPosition::from_tokens(replayed_tokens),
-            };
-            send(
-                Duration::ZERO,
-                ClientInput::Attach(submission, AttachCondition::HasPrefix(position)),
-            );
-        } else if self.random.random_bool(self.scenario.estimate_share) {
-            let prompt = ClientInput::ProvidePrompt(
-                id,
-                submission.prompt.clone(),
-                submission.limits,
-                submission.timeout,
-            );
-            send(
-                Duration::ZERO,
-                ClientInput::SubmitEstimate(submission, client.record.prompt_tokens),
-            );
-            let delay = MAX_TOKENIZING_TIME.mul_f64(self.random.random::<f64>().powi(3));
-            match is_pinned || client.versions.len() == 1 {
-                true => send(delay, prompt),
-                false => client.pending_prompt = Some((delay, attempt.limits, attempt.timeout)),
-            }
-        } else {
-            send(Duration::ZERO, ClientInput::Submit(submission));
-        }
-    }
-
-    fn interrupt_client(&mut self, now: Timestamp, slot: usize) {
-        self.close_connection(slot);
-        let client = &mut self.clients[slot];
-        client.record.record_interruption();
-        let retry = ClientEvent::Retry(ClientKey {
-            slot,
-            serial_number: client.serial_number,
-        });
-        let pacer_index = slot % self.resume_pacers.len();
-        let cause = "the gateway is down or silent";
-        match self.resume_pacers[pacer_index].schedule_retry(now, &mut client.state, cause) {
-            Ok(at) => self.actions.push_back(ClientAction::Schedule(at, retry)),
-            Err(error) => self.handle_error(now, slot, error, false),
-        }
-    }
-
-    fn close_connection(&mut self, slot: usize) {
-        let client = &mut self.clients[slot];
-        if let Some(id) = self.request_ids[slot].take() {
-            self.abandoned_requests.insert(id);
-            let gateway = self.first_gateway + client.gateway_index;
-            if let Some(terms) = &client.lease
-                && self.streams.detach_request(terms.stream, gateway, id)
-            {
-                return;
-            }
-            self.actions.push_back(ClientAction::Send(
-                gateway,
-                Duration::ZERO,
-                ClientInput::Cancel(id),
-            ));
-        }
-    }
-
-    /// Cancels the requests that have outlived the client's connections.
-    fn close_stream(&mut self, slot: usize) {
-        let Some(terms) = self.clients[slot].lease.take() else {
-            return;
-        };
-        for (gateway, id) in self.streams.close_stream(terms.stream) {
-            self.actions.push_back(ClientAction::Send(
-                gateway,
-                Duration::ZERO,
-                ClientInput::Cancel(id),
-            ));
-        }
-    }
-
-    /// Retries the request, or ends it with `error`.
-    fn handle_error(
-        &mut self,
-        now: Timestamp,
-        slot: usize,
-        error: CompletionError,
-        is_retry_forbidden: bool,
-    ) {
-        let client = &mut self.clients[slot];
-        if client.is_scored && !matches!(error, CompletionError::Refused { .. }) {
-            tracing::debug!(time = ?now - self.origin, request_id = ?self.request_ids[slot], %error);
-            client.record.message = Some(error.to_string());
-        }
-        let is_repeatable =
-            client.is_scored && client.state.get_tokens().is_empty() && !is_retry_forbidden;
-        let (retry_count, outcome) = (client.record.count_retries(), Outcome::from(&error));
-        let Some(delay) = self.plan.retry_policy.draw_delay(
-            retry_count,
-            &error,
-            is_repeatable,
-            &mut self.retry_random,
-        ) else {
-            return self.finish_client(now, slot, outcome, None);
-        };
-        client
-            .record
-            .record_retried_error(now - self.origin, outcome);
-        client.state = CompletionState::new(
-            now + delay,
-            client.limits,
-            Duration::from_secs_f64(client.record.timeout),
-            client.gateway_index + 1,
-            self.gateway_statuses.len(),
-        );
-        // A new serial number cancels the timer of the previous deadline.
-        self.serial_number += 1;
-        (client.serial_number, self.request_ids[slot]) = (self.serial_number, None);
-        let retry = ClientEvent::Retry(ClientKey {
-            slot,
-            serial_number: self.serial_number,
-        });
-        self.actions
-            .push_back(ClientAction::Schedule(now + delay, retry));
-    }
-
-    fn finish_client(
-        &mut self,
-        now: Timestamp,
-        slot: usize,
-        outcome: Outcome,
-        finish_reason: Option<FinishReason>,
-    ) {
-        self.close_stream(slot);
-        let Client {
-            mut record,
-            mut versions,
-            session_id,
-            limits,
-            is_scored,
-            ..
-        } = self.clients.remove(slot);
-        self.request_ids[slot] = None;
-        let request = is_scored.then(|| {
-            let version = versions.swap_remove(0);
-            record.is_served_from_ssd = version
-                .prompt
-                .chain
-                .last()
-                .is_some_and(|key| self.ssd_hits.remove(key));
-            EndedRequest {
-                record,
-                version,
-                session_id,
-                limits,
-                outcome,
-                ended_at: now - self.origin,
-                finish_reason,
-            }
-        });
-        self.checker.add_end(slot, request);
     }
 }
