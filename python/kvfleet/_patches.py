@@ -109,6 +109,11 @@ class Patch(enum.Enum):
         "A dead engine gives every request the same error, and only its rank knows the step that raised.",
         "vllm.v1.worker.worker_base.WorkerWrapperBase.execute_model",
     )
+    VLLM_SAMPLER_FAILURES = (
+        _VLLM,
+        "A step's logits processors and grammars run in a second call, which can raise too.",
+        "vllm.v1.worker.gpu_worker.Worker.sample_tokens",
+    )
     VLLM_SEEDED_DRAFTS = (
         _VLLM,
         "Another engine cannot repeat the random draws that verify drafts, so seeded requests get none.",

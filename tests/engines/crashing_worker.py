@@ -5,6 +5,11 @@ from vllm.v1.worker.cpu_worker import CPUWorker
 FATAL_TOKEN = 7777
 # Its exception is like that of a faulty device.
 DEVICE_FAULT_TOKEN = 7778
+SAMPLER_FAULT_TOKEN = 7779
+
+
+def raise_sampler_error(_):
+    raise ValueError(f"the prompt has the token {SAMPLER_FAULT_TOKEN}")
 
 
 class CrashingWorker(CPUWorker):
@@ -14,4 +19,6 @@ class CrashingWorker(CPUWorker):
                 raise ValueError(f"the prompt has the token {FATAL_TOKEN}")
             if DEVICE_FAULT_TOKEN in request.prompt_token_ids:
                 raise RuntimeError("device-side assert triggered")
+            if SAMPLER_FAULT_TOKEN in request.prompt_token_ids:
+                self.model_runner.sample_tokens = raise_sampler_error
         return super().execute_model(scheduler_output)

@@ -7,7 +7,7 @@ from typing import Any
 
 import openai
 import pytest
-from crashing_worker import DEVICE_FAULT_TOKEN, FATAL_TOKEN
+from crashing_worker import DEVICE_FAULT_TOKEN, FATAL_TOKEN, SAMPLER_FAULT_TOKEN
 from harness import (
     MODEL,
     is_healthy,
@@ -31,7 +31,7 @@ def crash_outcomes(
         patch.setenv("PYTHONPATH", str(Path(__file__).parent), prepend=os.pathsep)
         with start_vllm_cluster(
             directory,
-            *(f"--{role}", 4, *CLUSTER_FLAGS),
+            *(f"--{role}", 5, *CLUSTER_FLAGS),
             cache_blocks=4,
             engine_flags=["--worker-cls", "crashing_worker.CrashingWorker"],
             model=create_model(directory),
@@ -39,7 +39,7 @@ def crash_outcomes(
             # The client keeps its default retries, which would crash further engines.
             client = openai.OpenAI(base_url=f"{cluster.get_url()}/v1", api_key="unused")
             engines, outcomes = cluster.read_manifest()["engines"], {}
-            for token in (FATAL_TOKEN, DEVICE_FAULT_TOKEN):
+            for token in (FATAL_TOKEN, SAMPLER_FAULT_TOKEN, DEVICE_FAULT_TOKEN):
                 engines = [engine for engine in engines if is_healthy(engine["url"])]
                 # Only the decode engine gets the tokens after the last full block.
                 prompt = [token, *PROMPT] if role == "prefill" else [*PROMPT, token]
@@ -70,3 +70,4 @@ def test_a_request_that_raises_an_input_error_crashes_one_engine(
     crash_outcomes,
 ) -> None:
     assert crash_outcomes[FATAL_TOKEN] == ("engine_failed", 1, 1)
+    assert crash_outcomes[SAMPLER_FAULT_TOKEN] == ("engine_failed", 1, 1)

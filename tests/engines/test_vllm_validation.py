@@ -76,3 +76,24 @@ def test_slow_validations_run_one_at_a_time_and_end_with_their_requests(
         await asyncio.wait_for(asyncio.gather(*calls), 60)
 
     asyncio.run(run_calls())
+
+
+def test_a_request_does_not_end_the_process_that_validates_it() -> None:
+    async def run_calls() -> set[int]:
+        validate = GrammarValidator(validate_mock, "valid").validate_constraint
+        return {await validate("valid") for _ in range(20_000)}
+
+    assert len(asyncio.run(run_calls())) == 1
+
+
+@pytest.mark.xfail(raises=ConnectionError, strict=True, reason="docs/known-issues.md")
+def test_validation_continues_after_its_fork_server_is_killed() -> None:
+    async def run_calls() -> None:
+        validate = GrammarValidator(validate_mock, "valid").validate_constraint
+        process = psutil.Process(await validate("valid"))
+        for target in (process.parent(), process):
+            target.kill()
+        await asyncio.sleep(1)
+        assert await validate("valid") != process.pid
+
+    asyncio.run(run_calls())

@@ -5,7 +5,7 @@ from contextlib import suppress
 from typing import Any
 
 from vllm.sampling_params import SamplingParams
-from vllm.v1.core.sched.output import SchedulerOutput
+from vllm.v1.core.sched.output import NewRequestData, SchedulerOutput
 
 from kvfleet._patches import Patch
 
@@ -27,20 +27,26 @@ def observe_crashes(report_cause: Callable[[SamplingParams], None]) -> None:
     The other requests of that step have passed an earlier one. With several new requests, or none,
     the cause is unknown.
     """
+    new_requests: list[NewRequestData] = []
 
-    def execute_step(
-        original: Any, rank: Any, scheduler_output: SchedulerOutput
-    ) -> Any:
+    def call_step(original: Any, *args: Any, **kwargs: Any) -> Any:
         try:
-            return original(rank, scheduler_output)
+            return original(*args, **kwargs)
         except _INPUT_ERRORS:
-            match scheduler_output.scheduled_new_reqs:
+            match new_requests:
                 case [request] if request.sampling_params is not None:
                     with suppress(OSError):
                         report_cause(request.sampling_params)
             raise
 
+    def execute_step(
+        original: Any, rank: Any, scheduler_output: SchedulerOutput
+    ) -> Any:
+        new_requests[:] = scheduler_output.scheduled_new_reqs
+        return call_step(original, rank, scheduler_output)
+
     Patch.VLLM_STEP_FAILURES.install(execute_step)
+    Patch.VLLM_SAMPLER_FAILURES.install(call_step)
 
 
 def allow_top_k_without_drafts() -> None:

@@ -15,6 +15,7 @@ import socket
 import struct
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import dataclass
 from typing import Any
 
 # Each validation first runs as one of these. One that lasts longer continues as the only slow one,
@@ -27,6 +28,18 @@ _LENGTH = struct.Struct("<Q")
 Validate = Callable[[Any], Any]
 
 
+@dataclass
+class _ValidationProcess:
+    reader: asyncio.StreamReader
+    writer: asyncio.StreamWriter
+    # Its closure ends the process. It carries no data, whose arrival would raise the same signal.
+    termination_socket: socket.socket
+
+    def terminate(self) -> None:
+        self.writer.transport.abort()
+        self.termination_socket.close()
+
+
 class GrammarValidator:
     """Create it before the server has requests, whose threads may hold locks during the fork.
 
@@ -36,7 +49,7 @@ class GrammarValidator:
     def __init__(self, validate: Validate, sample_constraint: Any) -> None:
         self._quick_slots = asyncio.Semaphore(_QUICK_VALIDATION_COUNT)
         self._slow_slot = asyncio.Lock()
-        self._idle_streams: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
+        self._idle_processes: list[_ValidationProcess] = []
         self._fork_server, server_socket = socket.socketpair()
         with server_socket:
             # The second fork leaves this process no child to reap.
@@ -59,32 +72,35 @@ class GrammarValidator:
             return await (self._call_process(constraint) if must_restart else call)
 
     async def _call_process(self, constraint: Any) -> Any:
-        reader, writer = await self._take_stream()
+        process = await self._take_process()
         try:
-            writer.write(_encode_message(constraint))
-            (length,) = _LENGTH.unpack(await reader.readexactly(_LENGTH.size))
-            result = pickle.loads(await reader.readexactly(length))
+            process.writer.write(_encode_message(constraint))
+            (length,) = _LENGTH.unpack(await process.reader.readexactly(_LENGTH.size))
+            result = pickle.loads(await process.reader.readexactly(length))
         except (EOFError, ConnectionError) as error:
-            writer.transport.abort()
+            process.terminate()
             raise ValueError("the grammar has crashed its validation") from error
         except BaseException:
-            writer.transport.abort()
+            process.terminate()
             raise
-        self._idle_streams.append((reader, writer))
+        self._idle_processes.append(process)
         if isinstance(result, Exception):
             raise result
         return result
 
-    async def _take_stream(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
-        while self._idle_streams:
-            reader, writer = self._idle_streams.pop()
-            if not reader.at_eof():
-                return reader, writer
-            writer.close()
-        own_socket, other_socket = socket.socketpair()
-        with other_socket:
-            socket.send_fds(self._fork_server, [b"\0"], [other_socket.fileno()])
-        return await asyncio.open_unix_connection(sock=own_socket)
+    async def _take_process(self) -> _ValidationProcess:
+        while self._idle_processes:
+            process = self._idle_processes.pop()
+            if not process.reader.at_eof():
+                return process
+            process.terminate()
+        connection, remote_connection = socket.socketpair()
+        termination_socket, remote_socket = socket.socketpair()
+        with remote_connection, remote_socket:
+            descriptors = [remote_connection.fileno(), remote_socket.fileno()]
+            socket.send_fds(self._fork_server, [b"\0"], descriptors)
+        reader, writer = await asyncio.open_unix_connection(sock=connection)
+        return _ValidationProcess(reader, writer, termination_socket)
 
 
 def _encode_message(value: object) -> bytes:
@@ -116,26 +132,31 @@ def _serve_forks(
     # The back ends import their libraries at their first use.
     with suppress(Exception):
         validate(sample_constraint)
-    while descriptors := socket.recv_fds(server_socket, 1, 1)[1]:
-        with socket.socket(fileno=descriptors[0]) as connection:
-            _fork(_serve_validations, connection, validate)
+    while descriptors := socket.recv_fds(server_socket, 1, 2)[1]:
+        # A fork that fails for lack of memory ends only its own validation.
+        with (
+            socket.socket(fileno=descriptors[0]) as connection,
+            socket.socket(fileno=descriptors[1]) as termination_socket,
+            suppress(OSError),
+        ):
+            _fork(_serve_validations, connection, termination_socket, validate)
 
 
-def _serve_validations(connection: socket.socket, validate: Validate) -> None:
-    flags = fcntl.fcntl(connection, fcntl.F_GETFL)
-    fcntl.fcntl(connection, fcntl.F_SETOWN, os.getpid())
+def _serve_validations(
+    connection: socket.socket, termination_socket: socket.socket, validate: Validate
+) -> None:
+    # Its closure now raises SIGIO, which ends this process even in native code.
+    fcntl.fcntl(termination_socket, fcntl.F_SETOWN, os.getpid())
+    fcntl.fcntl(termination_socket, fcntl.F_SETFL, os.O_ASYNC)
+    poller = select.poll()
+    poller.register(termination_socket, select.POLLIN)
+    if poller.poll(0):
+        return
     reader = connection.makefile("rb")
     while header := reader.read(_LENGTH.size):
         constraint = pickle.loads(reader.read(*_LENGTH.unpack(header)))
-        # The socket's closure now raises SIGIO, which ends this process even in native code.
-        fcntl.fcntl(connection, fcntl.F_SETFL, flags | os.O_ASYNC)
-        poller = select.poll()
-        poller.register(connection, select.POLLIN)
-        if poller.poll(0):
-            return
         try:
             result = validate(constraint)
         except Exception as error:  # noqa: BLE001 (the caller raises it)
             result = error
-        fcntl.fcntl(connection, fcntl.F_SETFL, flags)
         connection.sendall(_encode_message(result))
