@@ -1,7 +1,7 @@
 //! Threads for CPU work, shared equally among the tenants that have any. A tenant's backlog delays
 //! and refuses only its own requests.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -54,6 +54,8 @@ impl TenantQueue {
 struct Queues {
     /// The tenants that have sent a request. API keys bound their number.
     tenants: BTreeMap<TenantId, TenantQueue>,
+    /// Those of them with a waiting job or remaining bytes. An idle tenant costs no other any time.
+    busy_tenants: BTreeSet<TenantId>,
     /// The highest `used_time` at which a step has started. An idle tenant saves no time below it.
     virtual_time: Duration,
     waiting_count: usize,
@@ -64,7 +66,7 @@ struct Queues {
 
 impl Queues {
     fn take_job(&mut self) -> Option<(TenantId, Box<dyn Job>)> {
-        let candidates = self.tenants.iter_mut().filter_map(|(&tenant, queue)| {
+        let candidates = self.list_busy_queues().filter_map(|(tenant, queue)| {
             let can_start_long = self.free_long_step_count > 0 && !queue.has_long_step;
             let index = (queue.jobs.iter()).position(|job| can_start_long || !job.is_long())?;
             Some((tenant, queue, index))
@@ -72,7 +74,19 @@ impl Queues {
         let (tenant, queue, index) = candidates.min_by_key(|(_, queue, _)| queue.used_time)?;
         self.virtual_time = self.virtual_time.max(queue.used_time);
         self.waiting_count -= 1;
-        Some((tenant, queue.jobs.remove(index)?))
+        Some((tenant, self.get_queue(tenant).jobs.remove(index)?))
+    }
+
+    fn list_busy_queues(&self) -> impl Iterator<Item = (TenantId, &TenantQueue)> {
+        (self.busy_tenants.iter()).map(|tenant| (*tenant, &self.tenants[tenant]))
+    }
+
+    fn update_busy_tenants(&mut self, tenant: TenantId) {
+        let queue = self.get_queue(tenant);
+        match queue.jobs.is_empty() && queue.remaining_bytes == 0 {
+            true => self.busy_tenants.remove(&tenant),
+            false => self.busy_tenants.insert(tenant),
+        };
     }
 
     fn get_queue(&mut self, tenant: TenantId) -> &mut TenantQueue {
@@ -131,7 +145,11 @@ impl CpuPool {
     pub fn check_backlog(&self, tenant: TenantId) -> Result<(), Backlog> {
         let mut queues = self.shared.queues.lock();
         let own_seconds = queues.get_queue(tenant).predict_seconds();
-        let backlogs = || queues.tenants.values().map(TenantQueue::predict_seconds);
+        let backlogs = || {
+            queues
+                .list_busy_queues()
+                .map(|(_, queue)| queue.predict_seconds())
+        };
         if backlogs()
             .map(|seconds| seconds.min(own_seconds))
             .sum::<f64>()
@@ -159,6 +177,7 @@ impl CpuPool {
             false => queue.jobs.len(),
         };
         queue.jobs.insert(index, job);
+        queues.update_busy_tenants(tenant);
         self.shared.has_work.notify_one();
     }
 }
@@ -197,6 +216,7 @@ impl Shared {
                 let index = queue.jobs.iter().take_while(|job| job.is_urgent()).count();
                 queue.jobs.insert(index, job);
             }
+            queues.update_busy_tenants(tenant);
             if is_long {
                 self.has_work.notify_one();
             }

@@ -1,16 +1,17 @@
 //! The HTTPS certificate and the API keys of a gateway, which a reload replaces.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use anyhow::Result;
-use kvfleet_config::{ApiKey, Config, Reloader, SecurityConfig};
-use kvfleet_transport::{authenticate_key, load_https_config};
+use kvfleet_config::{Config, Reloader, SecurityConfig};
+use kvfleet_transport::{ApiKeyIndex, list_tenants, load_https_config};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 pub(crate) struct Credentials {
     pub tls_acceptor: Option<TlsAcceptor>,
-    pub api_keys: Vec<ApiKey>,
+    pub api_keys: ApiKeyIndex,
 }
 
 pub(crate) type CurrentCredentials = watch::Receiver<Credentials>;
@@ -27,7 +28,7 @@ impl Credentials {
             });
         Ok(Self {
             tls_acceptor,
-            api_keys: security.api_keys.clone(),
+            api_keys: ApiKeyIndex::new(&security.api_keys),
         })
     }
 }
@@ -46,10 +47,9 @@ pub(crate) fn watch_credentials(
 
 /// It is no error, since that would reject the reload that revokes a tenant's last key.
 pub(crate) fn warn_of_unknown_tenants(config: &Config) {
-    let api_keys = &config.security.api_keys;
-    let keyless_tenant = authenticate_key(api_keys, None).map(|(tenant, _)| tenant);
+    let known_tenants: HashSet<&str> = list_tenants(&config.security.api_keys).collect();
     for tenant in config.tenants.keys() {
-        if keyless_tenant != Some(tenant) && !api_keys.iter().any(|key| key.tenant == *tenant) {
+        if !known_tenants.contains(tenant.as_str()) {
             tracing::warn!(tenant, "[tenants] names a tenant that has no API key");
         }
     }

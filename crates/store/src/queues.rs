@@ -170,24 +170,10 @@ impl TenantQueues {
         let old_bytes = std::mem::replace(&mut positions.bookkeeping_bytes, bytes);
         self.bookkeeping_bytes = self.bookkeeping_bytes + bytes - old_bytes;
     }
-
-    fn move_entry(
-        &mut self,
-        queue: Queue,
-        id: ExtentId,
-        positions: &mut QueuePositions,
-        time: Timestamp,
-    ) {
-        let entries = &mut self.entries[queue as usize];
-        let old_time = std::mem::replace(&mut positions.times[queue as usize], time);
-        if old_time != NOT_QUEUED {
-            entries.remove(&(old_time, positions.rank, id));
-        }
-        if time != NOT_QUEUED {
-            entries.insert((time, positions.rank, id));
-        }
-    }
 }
+
+/// The time and rank of an entry, the index of its tenant, and its extent.
+type Front = (Timestamp, u32, u32, ExtentId);
 
 /// The span at the front of a queue.
 pub(crate) struct Candidate {
@@ -216,6 +202,8 @@ pub(crate) struct Queues {
     options: StoreOptions,
     tenants: Slab<TenantQueues>,
     index_by_tenant: FxHashMap<Option<TenantId>, u32>,
+    /// Each tenant's first entry in each queue.
+    fronts: [BTreeSet<Front>; QUEUES.len()],
     charged_bytes: u64,
     /// The sum of the squares of the tenants' `charged_bytes`.
     squared_charged_bytes: u128,
@@ -228,6 +216,7 @@ impl Queues {
             max_retention_time: Duration::ZERO,
             tenants: Slab::new(),
             index_by_tenant: FxHashMap::default(),
+            fronts: Default::default(),
             charged_bytes: 0,
             squared_charged_bytes: 0,
         }
@@ -270,7 +259,7 @@ impl Queues {
             let time = extent.spans.iter().map(get_time).min();
             let positions = &mut extent.queue_positions;
             if let Some(time) = time.filter(|&time| time < positions.times[queue as usize]) {
-                self.tenants[tenant_index as usize].move_entry(queue, id, positions, time);
+                self.move_entry(tenant_index, queue, id, positions, time);
             }
         }
     }
@@ -280,10 +269,10 @@ impl Queues {
             return;
         };
         self.set_charged_bytes(tenant_index, positions, 0);
-        let queues = &mut self.tenants[tenant_index as usize];
         for queue in QUEUES {
-            queues.move_entry(queue, id, positions, NOT_QUEUED);
+            self.move_entry(tenant_index, queue, id, positions, NOT_QUEUED);
         }
+        let queues = &mut self.tenants[tenant_index as usize];
         queues.set_held_bytes(positions, 0);
         queues.set_lifetime_bytes(positions, 0);
         queues.set_bookkeeping_bytes(positions, 0);
@@ -296,17 +285,8 @@ impl Queues {
 
     /// Among an extent's equally old spans, evictions take the last and demotions the first.
     pub fn peek<P>(&mut self, table: &mut ExtentTable<P>, queue: Queue) -> Option<Candidate> {
-        let loses_blocks = matches!(queue, Queue::DirtyHome | Queue::Ssd | Queue::SsdOnlyValue);
-        let get_protection = self.create_protection_rule(queue);
         loop {
-            let fronts = self.tenants.iter().filter_map(|(tenant_index, queues)| {
-                let entry = *queues.entries[queue as usize].first()?;
-                Some((entry, tenant_index, get_protection(queues)))
-            });
-            let ((queued_time, _, id), tenant_index, protection) =
-                fronts.min_by_key(|&((time, rank, _), _, protection)| {
-                    (time + protection * u32::from(loses_blocks), rank)
-                })?;
+            let ((queued_time, _, tenant_index, id), protection) = self.select_front(queue)?;
             let extent = table.get_mut(id);
             let (time, blocks, &span) = extent
                 .iter_spans()
@@ -328,7 +308,58 @@ impl Queues {
                     span,
                 });
             }
-            self.tenants[tenant_index].move_entry(queue, id, &mut extent.queue_positions, time);
+            self.move_entry(tenant_index, queue, id, &mut extent.queue_positions, time);
+        }
+    }
+
+    /// Returns the front that goes first, and its tenant's protection.
+    fn select_front(&self, queue: Queue) -> Option<(Front, Duration)> {
+        let mut fronts = self.fronts[queue as usize].iter();
+        let earliest = *fronts.next()?;
+        let protection_rule = self.create_protection_rule(queue);
+        let get_protection = |front: &Front| protection_rule(&self.tenants[front.2 as usize]);
+        let protection = get_protection(&earliest);
+        let loses_blocks = matches!(queue, Queue::DirtyHome | Queue::Ssd | Queue::SsdOnlyValue);
+        if !loses_blocks || protection.is_zero() {
+            return Some((earliest, protection));
+        }
+        // All protected tenants have the same protection, so only an unprotected one can go earlier.
+        let mut protected = earliest;
+        protected.0 = earliest.0 + protection;
+        let unprotected = fronts
+            .take_while(|front| **front < protected)
+            .find(|front| get_protection(front).is_zero());
+        Some(unprotected.map_or((earliest, protection), |front| (*front, Duration::ZERO)))
+    }
+
+    fn move_entry(
+        &mut self,
+        tenant_index: u32,
+        queue: Queue,
+        id: ExtentId,
+        positions: &mut QueuePositions,
+        time: Timestamp,
+    ) {
+        let old_time = std::mem::replace(&mut positions.times[queue as usize], time);
+        if old_time == time {
+            return;
+        }
+        let entries = &mut self.tenants[tenant_index as usize].entries[queue as usize];
+        let to_front = |&(time, rank, id): &_| (time, rank, tenant_index, id);
+        let old_front = entries.first().map(to_front);
+        if old_time != NOT_QUEUED {
+            entries.remove(&(old_time, positions.rank, id));
+        }
+        if time != NOT_QUEUED {
+            entries.insert((time, positions.rank, id));
+        }
+        let new_front = entries.first().map(to_front);
+        if new_front != old_front {
+            let fronts = &mut self.fronts[queue as usize];
+            if let Some(front) = old_front {
+                fronts.remove(&front);
+            }
+            fronts.extend(new_front);
         }
     }
 

@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 
 use crate::connection::Connection;
-use crate::credentials::{Credentials, CurrentCredentials, PoolGrant, authenticate_key};
+use crate::credentials::{Credentials, CurrentCredentials, PoolGrant};
 use crate::model_identity::ModelIdentity;
 use crate::quota::TenantQuota;
 use crate::record_socket::RecordSocket;
@@ -306,7 +306,7 @@ impl Acceptor {
                 Err("pool access beyond loopback requires security.api_keys".to_owned())
             }
             HandshakeRequest::Pool { api_key } => {
-                match authenticate_key(api_keys, api_key.as_deref()) {
+                match api_keys.authenticate_key(api_key.as_deref()) {
                     Some((tenant, KeyAccess::Full)) => Ok(Peer::Pool {
                         tenant: tenant.to_owned(),
                     }),

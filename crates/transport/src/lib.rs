@@ -53,7 +53,7 @@ pub use buffer::{Buffer, BufferPool, MIN_SLOT_BYTES};
 pub use certificates::write_certificates;
 pub use cipher::PlaintextReader;
 pub use connection::Connection;
-pub use credentials::authenticate_key;
+pub use credentials::{ApiKeyIndex, list_tenants};
 pub use data_client::DataClient;
 pub use endpoint::Endpoint;
 pub use fetch::FetchStream;

@@ -13,7 +13,7 @@ use http_body_util::Either;
 use hyper::body::Body;
 use kvfleet_config::{Config, KeyAccess, Reloader};
 use kvfleet_protocol::{RequestId, TenantId};
-use kvfleet_transport::{QuotaCharge, TenantQuota, authenticate_key};
+use kvfleet_transport::{QuotaCharge, TenantQuota};
 use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
 
@@ -101,7 +101,7 @@ impl Router {
 
     /// Without API keys, the tenant of a connection is known before its first request.
     pub(super) fn charge_new_connection(&self, connection: &ConnectionState) {
-        if let Some((tenant, _)) = authenticate_key(&self.credentials.borrow().api_keys, None) {
+        if let Some((tenant, _)) = self.credentials.borrow().api_keys.authenticate_key(None) {
             let _ = connection.acquire_permit(&self.connection_quota, tenant);
         }
     }
@@ -383,7 +383,7 @@ impl Router {
         let credentials = self.credentials.borrow();
         [key, anthropic_key]
             .into_iter()
-            .find_map(|key| authenticate_key(&credentials.api_keys, key))
+            .find_map(|key| credentials.api_keys.authenticate_key(key))
             .map(|(tenant, access)| (tenant.to_owned(), access))
             .ok_or_else(|| {
                 let message = "a valid API key must follow `Authorization: Bearer` or `x-api-key:`";

@@ -42,9 +42,7 @@ pub(super) fn register_metrics(
 }
 
 fn collect_tenant_names(config: &Config) -> BTreeMap<TenantId, String> {
-    let api_keys = &config.security.api_keys;
-    (api_keys.iter().map(|entry| entry.tenant.as_str()))
-        .chain(kvfleet_transport::authenticate_key(api_keys, None).map(|(tenant, _)| tenant))
+    kvfleet_transport::list_tenants(&config.security.api_keys)
         .map(|name| (TenantId::from_name(name), name.to_owned()))
         .collect()
 }
