@@ -4,7 +4,9 @@ use anyhow::Result;
 use bytes::Bytes;
 use object_store::{ObjectStoreExt, PutPayload};
 
-use super::records::{EVENTS, INPUT, PENDING, RESPONSE, Records, TURN, encode_turn, get_path};
+use super::records::{
+    EVENTS, INPUT, PENDING, RESPONSE, Records, TURN, Turn, encode_turn, get_path,
+};
 use super::{ResponseId, StoredInput};
 use crate::requests::Claim;
 
@@ -73,10 +75,13 @@ impl Records {
     }
 
     pub async fn read_input(&self, tenant: &str, id: ResponseId) -> Result<Option<StoredInput>> {
-        let turn = self.read_turn(&get_path(tenant, id, INPUT)).await?;
-        Ok(turn.map(|turn| StoredInput {
+        let Some(content) = self.read_object(&get_path(tenant, id, INPUT)).await? else {
+            return Ok(None);
+        };
+        let turn = Turn::decode(content)?;
+        Ok(Some(StoredInput {
             salt: turn.salt,
-            ancestors: turn.ancestors,
+            ancestors: turn.parse_ancestors()?,
             history_bytes: 0,
             items: turn.items,
         }))

@@ -25,6 +25,7 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use tokio::task::spawn_blocking;
 
 use super::ResponseId;
 
@@ -33,6 +34,8 @@ const FORMAT_VERSION: u32 = 1;
 pub(super) const MAX_LISTED_ANCESTORS: usize = 64;
 /// Bounds the connections or files that are open for the store.
 const MAX_CONCURRENT_OPERATIONS: usize = 128;
+/// Waking a thread costs more than reading a cached file, but a network file system needs concurrent reads.
+const FILES_PER_TASK: usize = 8;
 /// A response can be written for this long after it or its parent has expired.
 pub(super) const LATE_WRITE_SECONDS: u64 = 3600;
 pub(super) const SECONDS_PER_HOUR: u64 = 3600;
@@ -120,8 +123,30 @@ struct TurnHeader {
 
 pub(super) struct Turn {
     pub salt: u64,
-    pub ancestors: Vec<ResponseId>,
+    ancestors: Vec<String>,
     pub items: Bytes,
+}
+
+impl Turn {
+    pub fn decode(mut items: Bytes) -> Result<Self> {
+        let header_end = memchr::memchr(b'\n', &items).context("a turn has no header")?;
+        let header: TurnHeader = serde_json::from_slice(&items.split_to(header_end + 1))?;
+        ensure!(
+            header.version == FORMAT_VERSION,
+            "a turn has format {}, but this release reads format {FORMAT_VERSION}",
+            header.version
+        );
+        Ok(Self {
+            salt: header.salt,
+            ancestors: header.ancestors,
+            items,
+        })
+    }
+
+    pub fn parse_ancestors(&self) -> Result<Vec<ResponseId>> {
+        Option::from_iter(self.ancestors.iter().map(|id| ResponseId::parse(id)))
+            .context("a turn has an invalid ancestor")
+    }
 }
 
 pub(super) struct Records {
@@ -240,19 +265,17 @@ impl Records {
     async fn read_turns(&self, tenant: &str, id: ResponseId) -> Result<Option<History>> {
         let (mut history, mut next_ids) = (History::default(), vec![id]);
         while !next_ids.is_empty() {
-            let turns = try_join_all(
-                next_ids
-                    .iter()
-                    .map(|&id| async move { self.read_turn(&get_path(tenant, id, TURN)).await }),
-            )
-            .await?;
+            let paths = Vec::from_iter(next_ids.iter().map(|&id| get_path(tenant, id, TURN)));
             history.recent_ids.append(&mut next_ids);
-            for turn in turns {
-                let Some(turn) = turn else {
+            let mut contents = self.read_objects(&paths).await?.into_iter();
+            while let Some(content) = contents.next() {
+                let Some(turn) = content.map(Turn::decode).transpose()? else {
                     return Ok(None);
                 };
+                if contents.len() == 0 {
+                    (history.salt, next_ids) = (turn.salt, turn.parse_ancestors()?);
+                }
                 history.turns.push(turn.items);
-                (history.salt, next_ids) = (turn.salt, turn.ancestors);
             }
         }
         history.recent_ids.truncate(MAX_LISTED_ANCESTORS);
@@ -321,23 +344,21 @@ impl Records {
         ignore_not_found(self.objects.delete(path).await).map(drop)
     }
 
-    pub async fn read_turn(&self, path: &Path) -> Result<Option<Turn>> {
-        let Some(mut items) = self.read_object(path).await? else {
-            return Ok(None);
+    /// The result of [`Self::read_object`] for each of `paths`.
+    async fn read_objects(&self, paths: &[Path]) -> Result<Vec<Option<Bytes>>> {
+        let Some(directory) = &self.directory else {
+            return try_join_all(paths.iter().map(|path| self.read_object(path))).await;
         };
-        let header_end = memchr::memchr(b'\n', &items).context("a turn has no header")?;
-        let header: TurnHeader = serde_json::from_slice(&items.split_to(header_end + 1))?;
-        ensure!(
-            header.version == FORMAT_VERSION,
-            "a turn has format {}, but this release reads format {FORMAT_VERSION}",
-            header.version
-        );
-        let ancestors = Option::from_iter(header.ancestors.iter().map(|id| ResponseId::parse(id)));
-        Ok(Some(Turn {
-            salt: header.salt,
-            ancestors: ancestors.context("a turn has an invalid ancestor")?,
-            items,
-        }))
+        let read_file = |path| match std::fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            result => result.map(|bytes| (!bytes.is_empty()).then(|| bytes.into())),
+        };
+        let tasks = paths.chunks(FILES_PER_TASK).map(|paths| {
+            let paths = Vec::from_iter(paths.iter().map(|path| directory.join(path.as_ref())));
+            spawn_blocking(move || std::io::Result::from_iter(paths.into_iter().map(read_file)))
+        });
+        let chunks = std::io::Result::<Vec<Vec<_>>>::from_iter(try_join_all(tasks).await?)?;
+        Ok(chunks.concat())
     }
 
     /// Returns `None` for a deleted object too.
