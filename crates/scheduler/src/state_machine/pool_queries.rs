@@ -1,6 +1,6 @@
 //! Answers to pool clients: where blocks are, and where new ones go.
 
-use kvfleet_protocol::{FetchStep, NodeId, PoolAnswer, PoolQuery};
+use kvfleet_protocol::{BlockRange, FetchStep, NodeId, PoolAnswer, PoolQuery};
 use smallvec::SmallVec;
 
 use super::tracker::FleetTracker;
@@ -11,6 +11,9 @@ use crate::topology::AreaIndex;
 use crate::workers::WorkerTable;
 
 type Sources = SmallVec<[NodeId; 2]>;
+
+/// The stripes between any index of a long chain and twice that index.
+const STRIPES_PER_DOUBLING: u32 = 16;
 
 /// Ignores the blocks of the workers for which `is_holder` is false. `seed` must differ between queries.
 pub(super) fn answer_pool_query(
@@ -52,15 +55,24 @@ pub(super) fn answer_pool_query(
             (holding.is_home && !workers[holding.worker].is_draining).then_some(holding.worker)
         });
         while !subrange.is_empty() {
-            let stripe_start = subrange.start - subrange.start % stripe_blocks;
-            let end = subrange.end.min(stripe_start.saturating_add(stripe_blocks));
-            let worker = home.or_else(|| pool.select_home(chain[stripe_start as usize], &areas));
+            let stripe = find_stripe(subrange.start, stripe_blocks);
+            let end = subrange.end.min(stripe.end);
+            let worker = home.or_else(|| pool.select_home(chain[stripe.start as usize], &areas));
             let sources = Sources::from_iter(worker.and_then(|home| workers.get_active_id(home)));
             let blocks = std::mem::replace(&mut subrange.start, end)..end;
             append_fetch_step(&mut steps, FetchStep { blocks, sources });
         }
     });
     (steps.iter().all(|step| !step.sources.is_empty())).then_some(steps)
+}
+
+/// A client's request for a stripe carries all earlier keys, so stripes of equal length would make
+/// the cost of a call quadratic in the length of its chain.
+fn find_stripe(block_index: u32, stripe_blocks: u32) -> BlockRange {
+    let factor = (block_index / stripe_blocks / STRIPES_PER_DOUBLING).max(1);
+    let length = stripe_blocks << factor.ilog2();
+    let start = block_index - block_index % length;
+    start..start.saturating_add(length)
 }
 
 /// Prefers the client's `areas`, and then DRAM. Successive queries start at different replicas.
@@ -97,6 +109,19 @@ mod tests {
     use kvfleet_protocol::{Location, Role, Tier};
 
     use super::*;
+
+    #[test]
+    fn the_keys_that_requests_for_all_stripes_carry_are_linear_in_the_chain_length() {
+        let (mut block_count, mut key_count) = (0, 0);
+        while block_count < kvfleet_protocol::MAX_POOL_KEYS as u32 {
+            let stripe = find_stripe(block_count, 24);
+            assert_eq!(stripe.start, block_count);
+            assert_eq!(find_stripe(stripe.end - 1, 24), stripe);
+            assert!(stripe.len() as u32 <= 24.max(block_count / 16));
+            (block_count, key_count) = (stripe.end, key_count + stripe.end);
+            assert!(key_count <= 32 * block_count);
+        }
+    }
 
     #[test]
     fn a_client_reads_from_its_domain_and_then_from_its_zone() {
