@@ -5,8 +5,8 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 use super::{
-    AdaptedRequest, Role, SourceConversation, Turn, deserialize_list, deserialize_value,
-    parse_object, wrap_function,
+    AdaptedRequest, Role, SourceConversation, ToolSchemas, Turn, deserialize_list,
+    deserialize_value, parse_object, wrap_function,
 };
 use crate::error::ApiError;
 use crate::parsing::cache_options::{BREAKPOINT_KEY, find_marked_lifetime};
@@ -26,7 +26,9 @@ const UNSUPPORTED_FIELDS: FieldTable = &[
 
 #[derive(Deserialize)]
 struct Request {
-    messages: Vec<Value>,
+    /// Only checks the field's type. Its elements are taken before.
+    #[serde(rename = "messages")]
+    _messages: Vec<Value>,
     #[serde(default)]
     system: Value,
     stop_sequences: Option<Vec<String>>,
@@ -171,8 +173,11 @@ pub(in crate::parsing) fn adapt_request(
         )));
     }
     let marked_lifetime = find_marked_lifetime(&mut std::iter::once(&body))?;
+    let messages = body.get_mut("messages").and_then(Value::as_array_mut);
+    let messages = messages.map(std::mem::take).unwrap_or_default();
+    let tool_schemas = ToolSchemas::take_from_body(&mut body, "input_schema");
     let request: Request = deserialize_value("", body)?;
-    if request.messages.is_empty() {
+    if messages.is_empty() {
         return Err(reject_empty("messages"));
     }
     let mut fields: Fields = deserialize_value("", request.other_fields)?;
@@ -198,9 +203,10 @@ pub(in crate::parsing) fn adapt_request(
         request.tool_choice,
         &mut fields,
     )?;
+    tool_schemas.move_into_fields(&mut fields);
     let conversation = SourceConversation::Messages {
         system: request.system,
-        messages: request.messages.into(),
+        messages: messages.into(),
     };
     Ok(AdaptedRequest {
         conversation: Some(conversation),

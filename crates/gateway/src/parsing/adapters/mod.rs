@@ -9,6 +9,7 @@ pub(super) mod responses;
 mod tests;
 
 use std::fmt::Display;
+use std::mem::take;
 
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value, json};
@@ -70,6 +71,28 @@ fn parse_object(structure: &[u8]) -> Result<Map<String, Value>, ApiError> {
         "other values need /v1/chat/completions",
     )?;
     Ok(body)
+}
+
+/// The parameter schema of each tool. [`deserialize_value`] rebuilds all that it reads, and a request
+/// is refused if its options take too long, so the schemas bypass it.
+struct ToolSchemas(Vec<Option<Map<String, Value>>>);
+
+impl ToolSchemas {
+    /// Leaves an empty object at `key` of each tool that has an object there.
+    fn take_from_body(body: &mut Map<String, Value>, key: &str) -> Self {
+        let tools = body.get_mut("tools").and_then(Value::as_array_mut);
+        let take_schema = |tool: &mut Value| tool.get_mut(key)?.as_object_mut().map(take);
+        Self(tools.into_iter().flatten().map(take_schema).collect())
+    }
+
+    /// `fields` must have the same tools, in the form of a chat.
+    fn move_into_fields(self, fields: &mut Fields) {
+        for (tool, schema) in fields.tools.iter_mut().flatten().zip(self.0) {
+            if let Some(schema) = schema {
+                tool["function"]["parameters"] = schema.into();
+            }
+        }
+    }
 }
 
 /// An error names the field, starting with `parent_path` unless that is empty.

@@ -5,8 +5,8 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 use super::{
-    AdaptedRequest, Role, SourceConversation, Turn, deserialize_list, deserialize_value,
-    parse_object, wrap_function,
+    AdaptedRequest, Role, SourceConversation, ToolSchemas, Turn, deserialize_list,
+    deserialize_value, parse_object, wrap_function,
 };
 use crate::error::ApiError;
 use crate::parsing::cache_options::{BREAKPOINT_KEY, validate_breakpoint};
@@ -26,8 +26,6 @@ const LOGPROBS_INCLUDE: &str = "message.output_text.logprobs";
 
 #[derive(Deserialize)]
 struct Request {
-    #[serde(default)]
-    input: Value,
     instructions: Option<String>,
     max_output_tokens: Option<u32>,
     previous_response_id: Option<String>,
@@ -126,9 +124,11 @@ pub(in crate::parsing) fn adapt_request(
     structure: &[u8],
     config: &GatewayConfig,
 ) -> Result<AdaptedRequest, ApiError> {
-    let body = parse_object(structure)?;
+    let mut body = parse_object(structure)?;
     reject_fields(&body, UNSUPPORTED_FIELDS, UNSUPPORTED_CAUSE)?;
     let echoed_fields = Some(select_echoed_fields(&body));
+    let input = body.shift_remove("input").unwrap_or_default();
+    let tool_schemas = ToolSchemas::take_from_body(&mut body, "parameters");
     let request: Request = deserialize_value("", body)?;
     if (request.include.iter().flatten()).any(|name| name == LOGPROBS_INCLUDE) {
         return Err(ApiError::reject_unsupported(format!(
@@ -145,6 +145,7 @@ pub(in crate::parsing) fn adapt_request(
     fields.max_tokens = request.max_output_tokens.or(fields.max_tokens);
     fields.tools = (request.tools.filter(|tools| !tools.is_empty()))
         .map(|tools| tools.into_iter().map(Tool::into_chat_tool).collect());
+    tool_schemas.move_into_fields(&mut fields);
     if let Some(choice @ Value::Object(_)) = fields.other_fields.get_mut("tool_choice") {
         *choice = deserialize_value::<Tool>("tool_choice", choice.take())?.into_chat_tool();
     }
@@ -157,7 +158,7 @@ pub(in crate::parsing) fn adapt_request(
         fields.set_other_field("verbosity", text.verbosity);
         fields.set_other_field("response_format", text.format.map(convert_format));
     }
-    let mut input = match request.input {
+    let mut input = match input {
         text @ Value::String(_) => json!([{"role": "user", "content": text}]),
         Value::Array(items) if !items.is_empty() => items.into(),
         Value::Array(_) | Value::Null => return Err(reject_empty("input")),
