@@ -72,6 +72,7 @@ constants of their mechanism at one commit. Single bugs are in [bugs/](bugs).
 - [gateway-withdrawal](gateway-withdrawal.md): A slow gateway should fail its health check, but only a third of them may at a time.
 - [gateway-cpu-and-memory](gateway-cpu-and-memory.md): Nearly half of a gateway's time was the kernel's write of each chunk.
 - [request-parsing](request-parsing.md): Escapes and token ids dominate parsing, and another JSON library does not help.
+- [interface-costs](interface-costs.md): Loops over all tenants and a quadratic pool call stayed hidden until inputs were a thousand times larger.
 - [stream-leases](stream-leases.md): A decode worker keeps each answer, so that another gateway can attach to it.
 - [stored-responses](stored-responses.md): Conversations live in an object store, and an id carries what admission needs.
 - [api-adapters](api-adapters.md): Four APIs become one request and one event stream, and several choices are admitted as estimates.
