@@ -93,7 +93,7 @@ Drains are long only where the version lacks room, because a long drain idles mo
 workers for all new sessions, while the other lost the decode workers that its sessions needed. With prefill first again it is 99.2%.
 Wrong guess: giving the rolled-back version new sessions before the other refuses them. That gave 88.0% in the first order, and 96.8% in the second.
 
-**Results** are in [the performance page](../docs/performance.md#rollouts). 400+600 workers were not measured.
+**Results** are in [the performance page](../docs/performance.md#rollouts).
 
 | Run | Result |
 | --- | --- |
@@ -101,9 +101,46 @@ Wrong guess: giving the rolled-back version new sessions before the other refuse
 | `chaos --load 0.4 --duration 90s --rollout 12s:55s`, seeds 7 to 9 | No violation. 99.1, 98.0 and 98.3% completed, and 6, 19 and 14 failed. |
 | Seeds 1000000 to 1001399 | No wrong answer. 1000728 (`local-cache`) and 1001251 (three zones, elastic) recover too slowly; the causes are not known. |
 | 100 elastic workers, short run of 180 s, seed 13 | 96.6% good, and 24 failed. A role switch keeps its 10 s there. |
-| 30 elastic workers, full size | The worst minute, 91.5%, is halfway. The cause was not examined. |
 
 Not built: a worker that goes on serving after SIGTERM until its version can spare it. It would pace any orchestrator, but would also delay every eviction.
+
+## The bound of an even rollout
+
+The fluid model above tried three routings, and counted tokens. The target counts requests, and admission sheds long prompts first, so a better
+routing might still have met it. `benchmarks/rollout_bound.py` is a linear program over all routings of `rated` at load 0.9: it knows the future,
+has no queues, and chooses what to refuse. These are its highest admitted shares of the worst minute:
+
+| Order | Pools may be busy for | Refusing any length | Refusing the longest first |
+| --- | --- | --- | --- |
+| Even, 30 minutes | 100% | 95.3% | 98.7% |
+| | 95% | 90.5% | 97.2% |
+| Even, 45 minutes | 95% | 99.9% | 100% |
+| | 90% | 94.7% | 98.5% |
+| Even, 60 minutes | 90% | 99.8% | 100% |
+| Prefill first, 30 minutes | 95% | 100% | 100% |
+
+So no router reaches 99% in 30 minutes, and ours is near the bound of pools that are 95% busy. The limit is the new version's prefill pool: every
+session needs one full prefill there, and the old version's idle prefill workers cannot help, since their blocks are of other weights.
+Only more time, another order or elastic roles remove it. A worker that outlasts its SIGTERM would only add time.
+
+## Elastic roles oscillated
+
+The log of the run with a worst minute of 91.5% (30 workers, seed 14) showed a feedback loop. When the old version's decode pool was full, every new
+session went to the other version. Within 10 s the forecast took that for a step of the mix ("prefill needs 0.8 and has 5"), and moved four prefill
+workers to decode. The new sessions then returned, to one prefill worker.
+
+While loads divide a model's new sessions, a version's forecast now fits only its longest window. One run each, with full-size caches:
+
+| Forecast | Seed 14: worst 60 s, refused, switches | Seed 2 |
+| --- | --- | --- |
+| Follows steps | 91.5%, 475, 50 | 98.3%, 144, 31 |
+| **Window of 180 s** | 98.6%, 109, 27 | 97.9%, 85, 19 |
+| Window of 80 s | 98.9%, 112, 21 | |
+| 180 s, and one switch at a time | 98.2%, 110, 20 | |
+
+The window of 80 s is no clear gain, and would be another constant. The remaining misses are in the last three minutes, when the old version has two to four
+workers. Each is a thirtieth of the fleet, and the drain of a pool's only worker is an outage of that version. The cost is that a real step
+of the mix takes up to 3 minutes to follow during a rollout. A canary with a fixed share does not have that effect.
 
 ## Bugs
 

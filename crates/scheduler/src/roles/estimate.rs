@@ -26,6 +26,8 @@ pub struct Observation {
     pub queued_workers: f64,
     /// No request showed which workers the gateways reach.
     pub is_idle: bool,
+    /// Another version gets the new sessions while it is less loaded, so the mix follows the roles.
+    pub is_routed_by_load: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

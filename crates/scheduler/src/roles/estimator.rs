@@ -71,6 +71,10 @@ impl DemandEstimator {
                 + pool_sizes[pool] as f64 * counts.refused_by_pool[pool] / request_count
                 + queues[pool]
         });
-        self.forecast.add_sample(sample, pool_sizes.iter().sum())
+        self.forecast.add_sample(
+            sample,
+            pool_sizes.iter().sum(),
+            observation.is_routed_by_load,
+        )
     }
 }

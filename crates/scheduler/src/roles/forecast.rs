@@ -128,7 +128,15 @@ impl Forecast {
     }
 
     /// Takes the demand of one second. Returns `None` while the history is too short or has no demand.
-    pub fn add_sample(&mut self, sample: PerPool, worker_count: usize) -> Option<DemandEstimate> {
+    ///
+    /// If `is_routed_by_load`, only the longest window is fitted. A step of the mix is then the routing's
+    /// reaction to a full pool, and a switch that followed it would reverse it. See journal/rollouts.md.
+    pub fn add_sample(
+        &mut self,
+        sample: PerPool,
+        worker_count: usize,
+        is_routed_by_load: bool,
+    ) -> Option<DemandEstimate> {
         self.history.truncate(HISTORY_LENGTH - 1);
         self.history.push_front(sample);
         // The idle time before the first request is no evidence of its mix.
@@ -150,7 +158,8 @@ impl Forecast {
         let fit = (lengths.iter().enumerate().rev()).find_map(|(index, &length)| {
             let fit = MixFit::new(&samples[..length], noise);
             let is_consistent = |&length: &usize| fit.is_consistent(&samples[..length]);
-            (fit.mean_total > 0.0 && lengths[..index].iter().all(is_consistent)).then_some(fit)
+            let is_usable = is_routed_by_load || lengths[..index].iter().all(is_consistent);
+            (fit.mean_total > 0.0 && is_usable).then_some(fit)
         })?;
         // The highest mean of any window, less its noise, rises with a burst and outlasts a lull.
         let totals = lengths.iter().map(|&length| {

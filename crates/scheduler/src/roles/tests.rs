@@ -28,6 +28,7 @@ struct TestFleet {
     sequence_count: usize,
     /// Consecutive workers share a zone, and half as many share a domain.
     zone_size: u32,
+    is_routed_by_load: bool,
     second: u64,
     switch_count: usize,
     last_proposal: Option<RoleProposal>,
@@ -86,6 +87,7 @@ impl TestFleet {
             shared_plan_count: 0.0,
             sequence_count: 0,
             zone_size: u32::MAX,
+            is_routed_by_load: false,
             second: 0,
             switch_count: 0,
             last_proposal: None,
@@ -126,6 +128,7 @@ impl TestFleet {
             let observation = Observation {
                 offered_workers: [demand[0], demand[1] * self.decode_overestimate],
                 busy_workers,
+                is_routed_by_load: self.is_routed_by_load,
                 ..Observation::default()
             };
             let occupancy = create_occupancy(self.sequence_count / counts[1].max(1));
@@ -690,5 +693,22 @@ fn zones_with_opposite_surpluses_exchange_roles() {
     assert_eq!(
         (fleet.count_prefill_by_area(20), fleet.switch_count),
         (vec![8, 8], 8)
+    );
+}
+
+#[test]
+fn a_version_follows_a_lasting_change_of_its_mix_but_not_the_routing_of_new_sessions() {
+    let mut fleet = TestFleet::create_elastic(RoleControllerName::Forecast);
+    fleet.is_routed_by_load = true;
+    fleet.run_seconds(200, |_| [32.0, 48.0]);
+    // The other version takes every new session for 20 s.
+    fleet.run_seconds(20, |_| [4.0, 56.0]);
+    fleet.run_seconds(60, |_| [32.0, 48.0]);
+    assert_eq!(fleet.switch_count, 0);
+    fleet.run_seconds(200, |_| [16.0, 64.0]);
+    assert!(
+        fleet.count_serving()[1] >= 70,
+        "{:?}",
+        fleet.count_serving()
     );
 }

@@ -12,7 +12,8 @@ use crate::DeploymentIndex;
 use crate::status::DeploymentStatus;
 use crate::telemetry::TrafficHistory;
 use crate::versions::{
-    ShrinkDetector, VersionInput, VersionShare, compute_shares, select_drain_timeout,
+    ShrinkDetector, VersionInput, VersionShare, compute_shares, is_routed_by_load,
+    select_drain_timeout,
 };
 use crate::workers::WorkerState;
 
@@ -161,6 +162,8 @@ impl Scheduler {
                 available.take(2).count()
             };
             if let Some(control) = self.controls.get_mut(&entry.id) {
+                control.roles.is_routed_by_load = (models.get(&*entry.deployment.name))
+                    .is_some_and(|(_, inputs)| is_routed_by_load(inputs));
                 control.min_drain_timeout = match has_successor {
                     true => select_drain_timeout(
                         planner.get_usage(now, index),

@@ -23,6 +23,8 @@ const WORKERS_PER_TICK: WorkerIndex = 256;
 pub(super) struct RoleObserver {
     pub deployment: DeploymentIndex,
     pub manager: RoleManager,
+    /// See [`Observation::is_routed_by_load`].
+    pub is_routed_by_load: bool,
     demand_meter: DemandMeter,
     /// What a prefill worker computes within the first-token target.
     target_tokens: f64,
@@ -35,6 +37,7 @@ impl RoleObserver {
         Self {
             deployment,
             manager: RoleManager::new(config, now),
+            is_routed_by_load: false,
             demand_meter: DemandMeter::default(),
             target_tokens: config.hardware.prefill_tokens_per_second
                 * config.requests.first_token_target.as_secs_f64(),
@@ -122,6 +125,7 @@ impl RoleObserver {
         let exclusions = fleet.get_gateway_exclusions();
         let mut observation = Observation {
             is_idle: !exclusions.has_requests(now - elapsed),
+            is_routed_by_load: self.is_routed_by_load,
             ..Observation::default()
         };
         let mut members = Vec::with_capacity(fleet.get_workers().get_count());

@@ -21,7 +21,7 @@ use crate::planner::{Decision, LocatedRequest, Planner};
 pub use estimates::EstimateHistory;
 use prefixes::PrefixTable;
 pub use retirement::{ShrinkDetector, select_drain_timeout};
-pub use shares::{VersionInput, VersionShare, compute_shares};
+pub use shares::{VersionInput, VersionShare, compute_shares, is_routed_by_load};
 
 /// A version with a lower load takes its share whatever the others' loads are.
 const MAX_UNCONTENDED_LOAD: f64 = 0.7;

@@ -104,3 +104,10 @@ pub fn compute_shares(
             }),
     }))
 }
+
+/// Returns whether the loads divide the new sessions of a busy model, as in a rollout or a rollback.
+pub fn is_routed_by_load(versions: &[VersionInput]) -> bool {
+    let has_no_limit =
+        |version: &&VersionInput| version.fixed_share.is_none_or(|share| share == 0.0);
+    versions.iter().filter(has_no_limit).count() > 1
+}
