@@ -228,8 +228,10 @@ impl Bookings {
         }
     }
 
-    /// Leaves the workers' booked jobs and sequences, which `reconcile_report` removes.
-    pub fn remove_expired(&mut self, now: f64) {
+    /// Also removes the bookings that satisfy `is_lost`, and returns those. Leaves the workers' booked jobs
+    /// and sequences, which `reconcile_report` removes.
+    pub fn remove_expired(&mut self, now: f64, is_lost: impl Fn(&Booking) -> bool) -> Vec<Booking> {
+        let mut lost_bookings = Vec::new();
         self.first_readers.retain(|_, keys| {
             keys.retain(|&key| self.entries.contains_key(key));
             !keys.is_empty()
@@ -239,11 +241,15 @@ impl Bookings {
                 Some(booking) if !booking.is_admitted || booking.expiry_time <= now => {
                     drop(self.remove(booking.attempt))
                 }
+                Some(booking) if is_lost(booking) => {
+                    lost_bookings.extend(self.remove(booking.attempt))
+                }
                 Some(_) => self
                     .checks
                     .push_back((now + PLAN_TIMEOUT.as_secs_f64(), key)),
                 None => {}
             }
         }
+        lost_bookings
     }
 }

@@ -386,8 +386,18 @@ impl Planner {
     }
 
     pub fn handle_tick(&mut self, now: Timestamp) {
-        self.bookings.remove_expired(now.as_secs_f64());
-        self.flex_bookings.remove_expired(now.as_secs_f64());
+        // No report ends an attempt that its decode worker does not have, as after a restart. Its
+        // expiry follows its prediction, which a slow link can put hours ahead.
+        let is_lost = |booking: &Booking| {
+            let decode = booking.participants.last();
+            (decode.and_then(|entry| self.fleet.get_worker(entry.worker)))
+                .is_none_or(|view| !view.decode.has_sequence(booking.attempt))
+        };
+        for booking in self.bookings.remove_expired(now.as_secs_f64(), is_lost) {
+            self.cancel_transfers(&booking);
+        }
+        self.flex_bookings
+            .remove_expired(now.as_secs_f64(), |_| false);
         self.links.handle_tick(now.as_secs_f64());
     }
 

@@ -389,6 +389,12 @@ impl DecodeLoad {
         self.sequences.contains_key(&attempt)
     }
 
+    /// Returns whether `attempt` is reported or booked.
+    pub fn has_sequence(&self, attempt: AttemptId) -> bool {
+        let mut unreported = self.unreported_sequences.iter();
+        self.is_reported(attempt) || unreported.any(|entry| entry.1 == attempt)
+    }
+
     pub fn book_sequence(
         &mut self,
         now: f64,
@@ -576,8 +582,7 @@ impl DecodeLoad {
 
     /// An attempt that is booked again while it is reported has two sequences, and one chain.
     fn remove_unused_chain(&mut self, attempt: AttemptId) {
-        let mut unreported = self.unreported_sequences.iter();
-        if !self.is_reported(attempt) && unreported.all(|entry| entry.1 != attempt) {
+        if !self.has_sequence(attempt) {
             self.prefixes.remove(attempt);
         }
     }

@@ -406,3 +406,16 @@ fn blocks_are_recomputed_while_their_holder_reports_a_slow_ssd_or_link() {
         );
     }
 }
+
+#[test]
+fn a_booking_ends_when_its_decode_worker_lacks_the_attempt_however_late_its_prediction_is() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let mut request = harness.create_request(1, 1_000_000);
+    (request.is_admitted, request.is_credited) = (true, true);
+    harness.plan(&request).unwrap();
+    harness.advance_time(crate::PLAN_TIMEOUT);
+    assert_eq!(harness.planner.get_booking_count(), 1);
+    harness.send_report(1, Duration::ZERO, &WorkerReport::default());
+    harness.advance_time(crate::PLAN_TIMEOUT);
+    assert_eq!(harness.planner.get_booking_count(), 0);
+}
