@@ -12,6 +12,8 @@ pub struct RequestCounts {
     pub refused: f64,
     /// Of `refused`, those whose reason names a pool.
     pub refused_by_pool: PerPool,
+    /// The plans for interrupted answers, which `decided` excludes.
+    pub resumed: f64,
     /// The plans of other schedulers.
     pub shared: f64,
 }
@@ -23,6 +25,8 @@ pub struct DemandEstimator {
     pub counts: RequestCounts,
     /// This scheduler's recent decisions less the other schedulers' recent plans, per observation.
     own_plan_margin: f64,
+    /// The share of interrupted answers among the recent plans. It decays, because the work follows the plans.
+    resumed_share: f64,
 }
 
 impl DemandEstimator {
@@ -33,6 +37,7 @@ impl DemandEstimator {
                 && config.policy.name == PolicyName::Kvfleet,
             counts: RequestCounts::default(),
             own_plan_margin: 0.0,
+            resumed_share: 0.0,
         }
     }
 
@@ -57,6 +62,12 @@ impl DemandEstimator {
         let is_predicted = self.uses_predicted_costs && !self.is_standby();
         let request_count = counts.decided.max(1.0);
         let shed_count = counts.refused - counts.refused_by_pool.iter().sum::<f64>();
+        let plan_count = counts.resumed + counts.decided - counts.refused + counts.shared;
+        self.resumed_share =
+            (self.resumed_share * (1.0 - RECENT_WEIGHT)).max(counts.resumed / plan_count.max(1.0));
+        // Interrupted answers repeat their prefill once, and leave the decode pool idle meanwhile. A switch
+        // for that demand would interrupt more answers.
+        let recurring_shares = [1.0 - self.resumed_share, 1.0];
         let queues = [
             observation.queued_workers / self.forecast.min_window as f64,
             0.0,
@@ -67,9 +78,10 @@ impl DemandEstimator {
                 return observation.offered_workers[pool] * (1.0 + counts.shared / request_count);
             }
             // A pool that refuses requests lacks workers, even if deadlines keep its utilization low.
-            observation.busy_workers[pool] * (1.0 + shed_count / request_count)
+            let workers = observation.busy_workers[pool] * (1.0 + shed_count / request_count)
                 + pool_sizes[pool] as f64 * counts.refused_by_pool[pool] / request_count
-                + queues[pool]
+                + queues[pool];
+            workers * recurring_shares[pool]
         });
         self.forecast.add_sample(
             sample,

@@ -107,11 +107,12 @@ impl RoleManager {
 
     pub fn record_decision(&mut self, request: &PlanRequest, refusal: Option<RefusalReason>) {
         use RefusalReason::{DecodeOverload, OverFairShare, PrefillOverload};
+        let counts = &mut self.estimator.counts;
         // A resumed request asks again until it is placed, and is no recurring demand.
         if request.is_resumed() {
+            counts.resumed += f64::from(refusal.is_none());
             return;
         }
-        let counts = &mut self.estimator.counts;
         counts.decided += 1.0;
         match refusal {
             Some(PrefillOverload) => {

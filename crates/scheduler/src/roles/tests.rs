@@ -229,6 +229,17 @@ fn a_saturated_pool_gives_no_worker_to_an_idle_one() {
 }
 
 #[test]
+fn the_prefill_of_interrupted_answers_takes_no_decode_worker() {
+    let mut fleet = TestFleet::create_elastic(RoleControllerName::Feedback);
+    fleet.run_seconds(60, |_| [20.0, 30.0]);
+    for _ in 0..30 {
+        fleet.manager.estimator.counts.resumed = 100.0;
+        fleet.run_seconds(1, |_| [42.0, 30.0]);
+    }
+    assert_eq!(fleet.switch_count, 0);
+}
+
+#[test]
 fn new_workers_are_assigned_without_a_switch() {
     let mut fleet = TestFleet::new(RoleControllerName::Forecast, &[(10, Role::Auto, true)]);
     fleet.run_seconds(1, |_| [0.0; 2]);
