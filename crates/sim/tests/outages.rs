@@ -22,33 +22,6 @@ fn check_histories(seed: u64, variant_count: u64) {
     }
 }
 
-/// Like [`check_histories`], for a scenario that still fails.
-///
-/// Panics with "known refusals" only after all variants have run. A variant that fails in another way,
-/// or completes fewer than `min_completed_count` requests after healing, panics with another message.
-fn check_known_refusals(seed: u64, variant_count: u64, min_completed_count: u64) {
-    let mut known_errors = Vec::new();
-    for variant in 0..variant_count {
-        let mut scenario = load_scenario(seed);
-        scenario.network.latency += std::time::Duration::from_micros(variant);
-        let report = run_scenario(&scenario);
-        if let Err(error) = check_fault_run(&scenario, &report) {
-            let message = format!("variant {variant}: {error:#}");
-            assert!(
-                message.contains("requests completed and 0 failed, against"),
-                "{message}"
-            );
-            known_errors.push(message);
-        }
-        let completed_count = report.recovery.unwrap().healed.counts.completed;
-        assert!(
-            completed_count >= min_completed_count,
-            "variant {variant}: {completed_count} requests completed, expected at least {min_completed_count}"
-        );
-    }
-    assert!(known_errors.is_empty(), "known refusals: {known_errors:#?}");
-}
-
 /// One seed for each cause: a pause of the whole fleet, a backlog of stalled streams, an empty pool, a
 /// restarted scheduler's estimate of output lengths, a slow link, a queue at the deadline, and
 /// (the last three) a prefill pool that cold prompts saturate.
@@ -162,18 +135,26 @@ fn an_elastic_fleet_regains_its_prefill_workers_after_a_partition() {
     check_seed(9_505_044);
 }
 
-/// Known issue: after overload and faults, a fleet with tight deadlines can keep refusing requests.
+/// Interrupted answers that will time out must not take the prefill time of new requests.
 #[test]
-#[should_panic(expected = "known refusals")]
 fn a_fleet_of_four_fixed_workers_recovers_with_tight_deadlines() {
-    check_known_refusals(8_119_152, 13, 27);
+    check_histories(8_119_152, 13);
 }
 
-/// Known issue: after a refill in overload, a small fleet with tight deadlines can keep refusing requests.
+/// The prefill of interrupted answers must not keep a worker in the prefill pool.
 #[test]
-#[should_panic(expected = "known refusals")]
 fn a_small_fleet_recovers_from_a_refill_with_tight_deadlines() {
-    check_known_refusals(9_320_012, 1, 35);
+    check_histories(9_320_012, 4);
+}
+
+/// Known issue: a baseline reserves no DRAM, so its workers abort admitted requests in overload.
+#[test]
+#[should_panic(expected = "admitted requests failed after healing")]
+fn a_baseline_with_small_dram_fails_no_request_after_healing() {
+    let report = run_scenario(&kvfleet_sim::generate_scenario(1_000_728));
+    report.require_no_violations().unwrap();
+    let count = report.recovery.unwrap().healed.counts.get_failed_count();
+    assert_eq!(count, 0, "admitted requests failed after healing");
 }
 
 #[test]
@@ -181,7 +162,7 @@ fn an_elastic_fleet_recovers_from_deletions_in_overload() {
     check_histories(8_118_821, 12);
 }
 
-/// Passes without a fix. It had failed in one of 16 histories.
+/// Interrupted answers must not take the idle time between refusals.
 #[test]
 fn a_baseline_with_one_prefill_worker_recovers_from_faults_in_overload() {
     check_histories(12_107_892, 8);

@@ -26,3 +26,11 @@ fn six_elastic_workers_in_two_zones_recover_from_faults() {
 fn five_workers_in_two_zones_recover_from_a_role_switch() {
     check_seed(110);
 }
+
+/// A decode worker's backlog from another zone must not keep its own zone's requests away.
+#[test]
+fn small_zones_recover_beside_the_backlog_of_a_saturated_link() {
+    for seed in [22_001_293, 22_007_127, 22_009_659] {
+        check_seed(seed);
+    }
+}

@@ -49,6 +49,8 @@ pub struct CacheAwarePolicy {
     deduplicate_ssd_writes: bool,
     /// The share of the prefill pool that resumed requests have recently taken.
     resumed_share: DecayingRate,
+    /// Until this time, an idle prefill worker is no spare capacity, because a new request was refused.
+    contention_end_time: f64,
 }
 
 /// The shortest prefill queue, with no cache awareness and no admission control.
@@ -112,6 +114,7 @@ impl CacheAwarePolicy {
             balancing_threshold,
             deduplicate_ssd_writes,
             resumed_share: DecayingRate::new(RESUMED_WINDOW_SECONDS),
+            contention_end_time: 0.0,
         }
     }
 
@@ -136,6 +139,7 @@ impl CacheAwarePolicy {
         let has_queue = queue_seconds > target * RESUMED_QUEUE_TARGET_SHARE;
         let is_deferred = if slack_seconds > MIN_DEFERRAL_SLACK_SECONDS {
             has_queue
+                || now < self.contention_end_time
                 || fleet.totals.decode_committed_tokens
                     > fleet.totals.decode_capacity_tokens * RESUMED_MEMORY_SHARE
         } else if share > URGENT_SHARE {
@@ -260,6 +264,7 @@ impl Policy for CacheAwarePolicy {
             request.first_token_budget.as_secs_f64() + f64::from(is_long) * compute_seconds;
         explanation.first_token_budget_seconds = budget as f32;
         if predicted_seconds > budget {
+            self.contention_end_time = context.now + context.first_token_target;
             return Err(RefusalReason::PrefillOverload);
         }
 

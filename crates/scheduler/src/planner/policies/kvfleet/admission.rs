@@ -109,6 +109,8 @@ pub struct RequestDemand {
     /// The predicted length of the answer.
     pub output_tokens: f64,
     pub has_extended_budget: bool,
+    /// An answer of that length would miss its deadline even on an idle decode worker.
+    pub is_predicted_late: bool,
     /// The length of the shortest prefill queue.
     pub wait_seconds: f64,
 }
@@ -419,10 +421,14 @@ impl Admission {
     ) -> Result<(), RefusalReason> {
         self.stalled_budget.observe_fleet(context);
         let is_long = demand.cost[Resource::PrefillTime as usize] > context.delays.hop_seconds;
+        // Workers have rejected its last plan, and each further one is less likely to end in time.
+        let is_futile = demand.is_predicted_late
+            && (self.stalled_budget).has_recent_plan(context.request.attempt.request);
         match is_long
-            && !self
-                .stalled_budget
-                .check_exemption(context, demand.output_tokens)
+            && (is_futile
+                || !self
+                    .stalled_budget
+                    .check_exemption(context, demand.output_tokens))
             && self
                 .stalled_budget
                 .is_contended(context, demand.wait_seconds)
@@ -480,17 +486,7 @@ impl Admission {
             self.excess[resource as usize].record_request(now, self.target, cost_seconds);
         }
         let window_seconds = self.compute_demand_window();
-        (self.demand).record_request(
-            now,
-            window_seconds,
-            request.tenant,
-            class,
-            cost,
-            request.prompt_tokens,
-        );
-        self.demand
-            .weights
-            .set_configured(request.tenant, request.tenant_weight);
+        (self.demand).record_request(now, window_seconds, request, class, cost);
     }
 
     /// Returns the seconds over which demand is averaged.

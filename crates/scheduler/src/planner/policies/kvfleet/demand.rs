@@ -1,6 +1,6 @@
 //! The offered demand for each resource, by tenant and class of request.
 
-use kvfleet_protocol::TenantId;
+use kvfleet_protocol::{PlanRequest, TenantId};
 use rustc_hash::FxHashMap;
 
 use super::weights::TenantWeights;
@@ -144,11 +144,11 @@ impl DemandTable {
         &mut self,
         now: f64,
         window_seconds: f64,
-        tenant: TenantId,
+        request: &PlanRequest,
         class: Class,
         cost: PerResource,
-        prompt_tokens: u32,
     ) {
+        let (tenant, prompt_tokens) = (request.tenant, request.prompt_tokens);
         self.window_seconds = window_seconds;
         let interval = (self.tenants.len() as f64 * REFRESH_SECONDS_PER_TENANT)
             .max(window_seconds / REFRESHES_PER_WINDOW);
@@ -181,6 +181,7 @@ impl DemandTable {
         for (sum, cost) in demand.cost_since_refresh.iter_mut().zip(cost) {
             *sum += cost;
         }
+        self.weights.set_configured(tenant, request.tenant_weight);
     }
 
     /// `draw`, uniform in `0..1`, places the request within its class.
@@ -353,15 +354,12 @@ mod tests {
         let mut table = DemandTable::default();
         for second in 1..20 {
             for &(tenant, priority, workers) in demands {
-                let (tenant, class) = (TenantId(tenant.into()), create_class(priority));
-                table.record_request(
-                    second.into(),
-                    1.0,
-                    tenant,
-                    class,
-                    Resource::ALL.map(|_| workers),
-                    1,
-                );
+                let request = PlanRequest {
+                    tenant: TenantId(tenant.into()),
+                    ..PlanRequest::default()
+                };
+                let cost = Resource::ALL.map(|_| workers);
+                table.record_request(second.into(), 1.0, &request, create_class(priority), cost);
             }
         }
         let (tenant, priority, _) = demands[demands.len() - 1];

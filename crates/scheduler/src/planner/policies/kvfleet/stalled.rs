@@ -157,6 +157,10 @@ impl StalledBudget {
             .is_none_or(|time| now - time >= self.first_token_target)
     }
 
+    pub fn has_recent_plan(&self, request: RequestId) -> bool {
+        self.plan_times.contains_key(&request)
+    }
+
     pub fn has_balance(&self, now: f64) -> bool {
         self.get_used_share(now) < BURST_SHARE
             && (self.is_degraded || self.get_spent_seconds(now) < BURST_SECONDS)

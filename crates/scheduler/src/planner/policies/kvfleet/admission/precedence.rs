@@ -135,12 +135,10 @@ impl Admission {
         self.attempt_demand.record_request(
             context.now,
             window_seconds,
-            request.tenant,
+            request,
             class,
             demand.cost,
-            request.prompt_tokens,
         );
-        (self.attempt_demand.weights).set_configured(request.tenant, request.tenant_weight);
     }
 
     /// Returns the seconds after which a shed request should be retried.

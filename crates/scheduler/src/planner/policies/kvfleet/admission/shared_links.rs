@@ -81,17 +81,7 @@ impl LinkAdmission {
                 .clamp(-MAX_COST_CLASS, MAX_COST_CLASS),
         };
         let cost = Resource::ALL.map(|_| bottleneck.own_seconds);
-        (self.demand).record_request(
-            now,
-            target,
-            request.tenant,
-            class,
-            cost,
-            request.prompt_tokens,
-        );
-        self.demand
-            .weights
-            .set_configured(request.tenant, request.tenant_weight);
+        (self.demand).record_request(now, target, request, class, cost);
         // Later transfers will share the link too. They may take as long as the booked ones, and
         // further ones arrive during the plan's own.
         let utilization = context.links[bottleneck.link]
