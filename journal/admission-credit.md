@@ -53,6 +53,15 @@ With a step from load 0.5 to 3, 99.04% of admitted requests were good without st
 34 of them on credit. With the planner of [one cost model](cost-model.md) it is 99.84% and 99.91%. In
 sustained overload the only tenant is over its share and has no credit, so a stall refuses as before.
 
+## Credit broke admitted deadlines
+
+Six answers needed 21 s of their 24.5 s, and the scheduler refused further load for them. Six long prompts that arrived in a 300 ms pause were admitted on
+credit, which counted free memory, and their plans skipped every check. All six answers failed.
+
+Credit now counts a worker's memory only up to the batch that its deadlines allow. A grant can be overdrawn or out of date, so a credited
+request also follows the rule for interrupted answers: it waits for a deadline within 30 s, if its own leaves the time. Deferring it for any deadline would
+only move the failure to the credited request.
+
 ## Late first tokens while schedulers stall in overload
 
 In that step to load 3, 22 admitted requests over six seeds had their first token after 2.0 to 2.2 s. The guess was too much

@@ -89,6 +89,17 @@ for each request of those 55 s. The full run was not done.
 three clusters on the same machine agree with the simulator. [The performance page](../docs/performance.md#recovery-and-deadlines) has those runs.
 A `chaos` run with gateway faults had been 98.53% good after healing on a busy machine. Its schedule was not kept. Three idle runs of the `gateways` scenario are 100% good.
 
+## Retries between tenants
+
+Retries were no demand, so a tenant that sent mostly retries looked light. It took the memory reserve, and another tenant's first attempts were refused in 13 to 15
+of 32 cases. That tenant's own retries waited 45 s behind the backlog.
+
+| Option | Verdict |
+| --- | --- |
+| Every retry leaves the reserve | Not built. The reserve is up to 10% of the memory and the spare capacity at rated load is 13%, so a backlog of several tenants would hardly drain |
+| Retries count in the one table of demand | Not built: they would shed first attempts again |
+| A second table with all attempts, which judges only retries (chosen) | The reserve and the promotion of a light tenant's retries apply unchanged, and one tenant sees no difference |
+
 ## Fault seeds
 
 A quarter of the seeds retry: twice, 40 times, or 40 times at 100 ms. Seeds 0 to 399 passed, on a build that also had the

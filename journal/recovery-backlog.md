@@ -145,6 +145,25 @@ Only the shorter exemption passes on average on all three. It does so by failing
 
 Of the new seeds 21000000..21004000, two more miss the check: 21001483 under `mooncake`, and 21002988, which passes on a later build. 21005187 does under `local-cache`. Of 21010000..21011000, 21010866 does, and 21010600 has no scored arrival after healing. None was traced.
 
+### Two of them had other causes
+
+Counting each second's plans by kind, with the pools' sizes, showed that capacity was not the whole story.
+
+| Seed | Cause | Change | Completed after healing: least, mean |
+| --- | --- | --- | --- |
+| 9320012; needs 52 | The fleet stayed at 3+1 workers for 22 s. Measured utilization counted the repeated prefill of interrupted answers as demand | The prefill sample excludes their share of the plans | From 40, 46.3 to 63, 64.9 |
+| 22007833; needs 104 | The same under a baseline, where each switch interrupted more answers, down to 16+2 | The same | From 91, 118 to 105, 116 |
+| 8119152; needs 36 | Workers rejected a few long prompts for DRAM at every plan, and each rejection renewed the exemption until 3 s before the deadline | No renewal once an answer of the mean length would be late | From 36, 40.8 to 41, 43.3. Failed requests went from 6.6 to 6.7 |
+| 12107892; needs 16 | Under a baseline, the backlog took every idle moment between refusals | Idle time is free only if nothing was refused for one target, as under `kvfleet` | From 15, 17.1 to 17, 17.8 |
+
+The rows have 6 to 40 histories each. Two changes were dropped:
+
+- No exemption at all for an answer that is predicted to be late gave the same 41 and 43.1. But it defers a first plan, although the answer may be short.
+- Not extrapolating a trend that is shorter than the forecast's lead took 22007833 to 121 and 125. It cost `shifting-mix` on 30 workers 1.2 points (96.3% to 95.1% good, seeds 101 to 108).
+
+Seed 7300926 completes 26 in each of 24 histories, and needs 25. Its one prefill worker is offered more cold prompts than it can compute.
+Seed 1000728 stays an expected failure: under `local-cache`, workers abort 3,600 attempts for a lack of DRAM, which that baseline does not reserve.
+
 ## A backlog that pins the DRAM
 
 Seed 8118821 failed in about one history of 24, so any change of the planner could fail its test. With 16 GB of DRAM, the handoffs of a few resumed prompts pinned all of it,

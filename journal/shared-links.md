@@ -184,6 +184,27 @@ scenario was run with workload seeds 0..30:
 
 The last one matters in a planner test: beside resumed requests at four times an uplink's rate, none of 50 new ones was admitted without it.
 
+### A reader's backlog blocked its own zone
+
+Seven of the ten seeds that later missed the recovery check, and seed 1 in a fifth of its histories, had small zones with links at 1%. A log of the plans showed idle
+prefill workers beside refusals. Change B under "Starved imports" had booked a reader's remote backlog on the calendar of its own link. So a handoff within the
+zone was predicted to take 6 s, and the request was refused, or sent across the saturated link to another decode worker, which then had such a backlog too.
+
+The backlog now delays only blocks from other domains, and blocks that are already on their way. These are the 142 `kvfleet` seeds of 23000000..23004000 that have such links:
+
+| Change | Miss the check | Not completed, of 13,345 after healing | Good in all |
+| --- | --- | --- | --- |
+| None | 7 | 394 | 37,337 |
+| The backlog delays only remote sources | 0 | 101 | 38,783 |
+| That, and imports in flight (chosen) | 0 | 84 | 38,943 |
+| The first, and a link is priced at the whole prior oversubscription until it has carried more | 0 | 105 | 39,242 |
+| The first, and a credited request waits while its own transfer exceeds the target | 1 | 146 | 38,817 |
+| That, and an interrupted answer does too | 0 | 116 | 38,874 |
+
+The price was my first guess, because a zone of three workers has a prior of 50 times its rate, and splits cross it for a gain of 100 ms. It was not kept for 1%.
+
+In seed 22004647 such a backlog put a plan's first token 94 minutes ahead, and a booking that no report ends expired only after twice that. A booking now also ends when its decode worker lacks the attempt.
+
 ## Reachability
 
 Four modules and the role observer each inferred who reaches whom. `health/reachability` now has one `Boundary` test, which serves the
