@@ -55,13 +55,35 @@ say whether flex sequences are what it lacks memory for.
 arrived. With weights 9:1, the light tenant got 62 and 73% of the tokens. The queue now keeps an idle tenant's virtual time until its own has
 caught up, or until a request starts while none waits.
 
-**Weights apply only within a gateway (open).** Tenants with weights 9:1 at different gateways gave the light one 53 and 57% of the tokens, against 12% at one gateway.
+**Workers ordered flex work by deadline (fixed).** A plan's due time was its request's deadline, so a worker let every later plan with an earlier
+deadline overtake it. A second tenant's request waited 17 s for the first one's whole backlog, whatever its weight, and starved with a timeout of an hour.
+Every flex assignment is now due a day after its reservation. A short constant would give the same order, but overdue work is aborted as starved
+and replaces its sources, and flex work is often overdue by design.
 
-**A rollout fails the waiting requests (open).** When the old version's last workers stopped, 101 and 103 of 120 admitted requests got 502.
-Admission fixes the version, although no token exists yet. The HTTP handler then selects that version's tokenizer, limits and
-`system_fingerprint`, and submits further choices for it, so changing the version in the queue alone would mislabel the answer. A fix must
-either submit the request again from the handler, or make draining workers wait for the gateways' queues.
-`a_waiting_request_can_start_on_another_version` is the expected failure.
+**Weights applied only within a gateway (fixed).** Tenants with weights 9:1 at different gateways gave the light one 53 and 57% of the tokens.
+The scheduler now keeps a virtual time for each flex tenant too. Refusing a tenant that is ahead would idle the fleet whenever the one behind it
+has a prompt that does not fit. So a tenant that leads by more than the workers' flex queues needs twice the spare room, which exists only if the
+others leave it. Its refusal has a reason of its own, upon which its gateway asks for the next tenant. Otherwise it would block the tenants that
+share its gateway. Where only a shared link is scarce, gateways still compete equally.
+
+**A rollout failed the waiting requests (fixed).** When the old version's last workers stopped, 101 and 103 of 120 admitted requests got 502.
+
+| Option | Result |
+| --- | --- |
+| Keep all versions' prompts until the first start | Not built: it misses a version that appears during the wait, which is every one in a small fleet |
+| Draining workers wait for the gateways' queues | Not built: the last two workers would serve minutes of the whole version's backlog within their drain timeout |
+| Keep the body, and prepare it again for another version (chosen) | It also covers another tokenizer, template or block size |
+
+The request keeps its arrival, its deadline and its fencing token, and cannot be refused again. A background response keeps its id and replaces its
+pending record, but only if no attempt has started, because an old lease could otherwise continue with other tokens under the same fencing token.
+
+**A backlog used one version (fixed).** A waiting request got the version with the largest share: 159 against 5 completions at equal capacities.
+It now draws one by the shares. Joining the shortest queue would ignore a traffic rule for a canary.
+
+**Stored responses filled the body memory (fixed).** Flex requests could take exactly the half at which a tenant's other requests are refused. They now have
+a quota of their own, which also replaces the queue's limit on token ids and is shared among tenants.
+
+**A deleted response still ran (fixed).** Its fence on the workers lasted 10 s, and it could wait for minutes. The fence now lasts until its deadline.
 
 ## Measurements
 
@@ -81,12 +103,34 @@ On 8+12 real processes (`bench --warm-up 15s --duration 45s --seed 4803`, four c
 
 In the last run, one second 20 s after the step was 88% good. The run without flex had other arrivals and no refusal, so the cause is open.
 
+The wrong guess for the 85% was the busy machine: the simulator gives 87% for the same short run. While DRAM is not full, flex requests hit the cache for 77% of
+their tokens, so decode is the scarcest resource, and two rules left its memory unused. `--cases load-0.2 --seeds 1 2`, with cumulative changes:
+
+| Change | Fleet's ceiling | Wasted prefill |
+| --- | --- | --- |
+| None | 87.0, 86.3% | 0 |
+| Flex sequences on a worker count their common prefixes once, as the engine does | 89.9, 90.5% | 0 |
+| A sequence counts half until its prefill ends, since others end meanwhile (chosen) | 92.9, 92.2% | 0.02% |
+| The free margin is 2.5% instead of 5% (not kept: more preemptions) | 93.4, 93.2% | 0.05% |
+
 ## Weights
 
 Weighted max-min shares of each resource gave `a:1,b:1 --load 3` with weights 3:1 uncached tokens of 3.14:1, but prompt tokens of 4.0:1.
 The lighter tenant's sessions are refused more often, so its hit ratio was 61% against 70%. An integral correction of the weights by the
-admitted tokens gave 3.10:1, and 2.95:1 on 40+60. It takes several averaging windows: a minute on 8+12 real processes gave 4.5:1. It is off while no weight is configured, because equal tokens would give a tenant with costly
+admitted tokens gave 3.10:1, and 2.95:1 on 40+60. It is off while no weight is configured, because equal tokens would give a tenant with costly
 prompts more of the fleet than it had.
+
+With a gain of 0.5 for each averaging window, the first minute gave 4.5:1, on real processes and simulated alike. A further share first buys
+uncached uploads, whose follow-ups come a minute later, so the token rate moves much less than the weight.
+`benchmarks/flex_targets.py BINARY simulate --cases weights --seeds 1 2 3`:
+
+| Gain | Token rates averaged over | Ratios |
+| --- | --- | --- |
+| 0.5 | A window | 4.76, 4.45, 4.38 |
+| 1.5 | A window | 3.86, 3.82, 3.81 |
+| 3 | A window | 3.23, 3.38, 3.39 |
+| 3, with corrections up to 3 | Half of it | 3.25, 3.26, 3.24 |
+| 6 (chosen) | A third | 3.06, 2.99, 2.97 |
 
 ## Priority in prefill queues
 

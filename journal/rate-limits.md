@@ -16,11 +16,11 @@ A token bucket of one minute would admit twice the limit in the first minute, an
 times. A sliding window of entries for each gateway and second has neither problem.
 
 A fixed report interval would let a burst take the limit once at each gateway. A gateway therefore reports at once when it has charged
-1/32 of what remains. A tenant far below its limit costs four messages a second.
+a small part of what remains. A tenant far below its limit costs four messages a second.
 
 The wrong guess was that this suffices. A batch of 400 requests reaches 4 gateways within one network delay. So an urgent charge, and every
 charge for 30 ms after it, asks the plan's scheduler for the tenant's totals. The receipt travels beside the reservations, and admission
-waits for it for at most a reply timeout. Waiting before the reservations would have added a third round trip to the 30 ms.
+waits for it until the refusal cutoff. Waiting before the reservations would have added a third round trip to the 30 ms.
 `benchmarks/rate_limit_burst.py`, limit 100, the whole cluster on 3 cores of a saturated machine, alternating:
 
 | | Bursts | Median served | Within 5% | Most served |
@@ -68,10 +68,26 @@ A gateway refunds the prediction when its client disconnects, but the gateway th
 reconnected once got 20,000 tokens with a limit of 2,000. The attaching gateway now charges from the client's position, and a superseded one refunds.
 The lease's length would not do, since a client could wait until the answer is complete. After a kill, the rest of an answer is charged twice.
 
-## Open bugs
+## Bugs of waiting flex requests
 
-A queued flex request is admitted before its plan, so holding it to the cached-token limit needs a queue that can skip a tenant. An update has only
-its remaining time, so a node that reads it after a pause cannot tell its age without a shared clock. Both have expected-failure tests.
+A request was charged at its admission and again, in a new entry, at its plan. It now keeps the first entry for itself and its uncached tokens.
+Its cached tokens are known only at the plan, and were never checked: 379,000 started in 10 s with a limit of 100,000. They are now charged then, and
+the tenant's queue pauses until they fit. Sending only that request into a backoff would plan and cancel the whole backlog once a second.
+
+## Bug: a pause extended the window
+
+An update has its remaining time, so a node that reads it after a pause keeps it too long. Estimating each writer's clock offset needs a
+sample from before the pause and a bound on drift. Instead the writer announces each expiry, in one message a second.
+
+## Bug: refused prompts were demand
+
+Ten prompts a second above a tenant's whole limit raised `needed_workers` from 2 to 11. Only a plan says what is cached, so the gateway must ask.
+It now withdraws a planned request that a limit refuses, with the table that replaces the costs of estimates.
+
+## Bug: bursts exceeded a limit with prompt schedulers
+
+A charge of under 1/32 of the remainder needed no receipt. With a limit of 100, each of three gateways could so admit 3 requests after the fourth had
+used it up. The fraction is now 1/256. The wait for a receipt also ended after 11 ms, although the request had 30; it now lasts until the cutoff.
 
 ## Checks
 

@@ -1,8 +1,13 @@
 """`service_tier: "flex"` with the official SDKs, against `kvfleet up`."""
 
+import os
+import signal
+import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
 
 import anthropic
 import openai
@@ -111,3 +116,76 @@ def test_a_waiting_background_response_can_be_streamed(cluster: Cluster) -> None
                 events.result(timeout=2.5)
             other.close()
             assert events.result()[-1].response.usage.output_tokens > 0
+
+
+def test_a_deleted_response_leaves_the_queue(cluster: Cluster) -> None:
+    responses = cluster.client.with_options(max_retries=0, timeout=20).responses
+    with open_stream(cluster, 6, 9_000, IGNORE_EOS) as other:
+        next(other)
+        stream = responses.create(
+            model=MODEL,
+            input=" ".join(map(str, range(3_000))),
+            background=True,
+            stream=True,
+            service_tier="flex",
+        )
+        responses.delete(next(stream).response.id)
+        with pytest.raises(openai.APIError, match="cancelled or deleted"):
+            list(stream)
+
+
+def start_new_version(
+    cluster: Cluster, role: str, directory: Path
+) -> subprocess.Popen[bytes]:
+    argv = next(
+        node["argv"] for node in cluster.processes if node["name"] == f"{role}-0"
+    )
+    schedulers = argv[argv.index("--schedulers") + 1]
+    return subprocess.Popen(
+        [
+            *(argv[0], "worker", f"--role={role}", f"--name=new-{role}"),
+            *(f"--schedulers={schedulers}", f"--data-dir={directory / role}"),
+            *("--listen=127.0.0.1:0", "--admin-listen=127.0.0.1:0"),
+            *("--set=model.version=v2", "--set=model.block_tokens=256"),
+            *("--dram-capacity=64GB", "--ssd-capacity=128GB"),
+        ]
+    )
+
+
+def test_waiting_requests_move_to_a_new_version(tmp_path: Path) -> None:
+    text = " ".join(map(str, range(3_000)))
+    with (
+        ThreadPoolExecutor(2) as senders,
+        start_cluster(tmp_path, MEMORY_FLAG, "--set=model.version=v1") as cluster,
+        ExitStack() as stack,
+    ):
+        client = cluster.client.with_options(max_retries=0, timeout=60)
+        other = stack.enter_context(open_stream(cluster, 1, 9_000, IGNORE_EOS))
+        next(other)
+        request = {"model": MODEL, "prompt": text, "max_tokens": 8, "n": 2}
+        completion = senders.submit(
+            client.completions.create, **request, extra_body=FLEX
+        )
+        response_request = {"model": MODEL, "input": text, "max_output_tokens": 8}
+        response = client.responses.create(
+            **response_request, background=True, service_tier="flex"
+        )
+        events = senders.submit(
+            lambda: list(client.responses.retrieve(response.id, stream=True))
+        )
+        with pytest.raises(TimeoutError):
+            completion.result(timeout=1)
+        for role in ("prefill", "decode"):
+            worker = stack.enter_context(start_new_version(cluster, role, tmp_path))
+            stack.callback(worker.kill)
+            os.kill(cluster.process_ids[f"{role}-0"], signal.SIGTERM)
+        time.sleep(1)
+        other.close()
+        assert completion.result().system_fingerprint == "v2"
+        assert (
+            completion.result().choices
+            == client.completions.create(**request, extra_body=IGNORE_EOS).choices
+        )
+        expected_text = client.responses.create(**response_request).output_text
+        assert events.result()[-1].response.output_text == expected_text
+        assert client.responses.retrieve(response.id).output_text == expected_text

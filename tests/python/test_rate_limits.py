@@ -155,3 +155,19 @@ def test_headers_refusals_and_a_reload(tmp_path):
         wait_until(is_admitted)
         with pytest.raises(anthropic.RateLimitError, match="requests_per_minute"):
             send_message()
+
+
+def test_tokens_after_a_stop_string_are_not_charged(tmp_path):
+    flags = ["--set=tenants.acme.output_tokens_per_minute=10000"]
+    with start_cluster(tmp_path, *flags, create_key_setting("acme")):
+        completions = connect_clients(tmp_path, "acme", 5)[0].completions
+        request = {"model": MODEL, "prompt": "Hello", "extra_body": IGNORE_EOS}
+        text = completions.create(**request, max_tokens=2).choices[0].text
+        token_count = 2
+        # The stop is in the last chunk of the first answer, and ends the second early.
+        for max_tokens in (4, 400):
+            response = completions.create(**request, max_tokens=max_tokens, stop=text)
+            token_count += response.usage.completion_tokens
+        headers = completions.with_raw_response.create(**request, max_tokens=1).headers
+        remaining_count = int(headers["x-ratelimit-remaining-output-tokens"])
+        assert remaining_count == 10000 - token_count - 1

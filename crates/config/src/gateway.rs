@@ -22,7 +22,7 @@ pub struct GatewayConfig {
     #[serde(serialize_with = "kvfleet_model::serialize_exact_size")]
     pub max_body_size: ByteSize,
     /// Memory for all request bodies that one gateway holds at a time. Beyond it, requests get
-    /// status 429.
+    /// status 429. Admitted flex requests can take twice as much besides.
     #[serde(serialize_with = "kvfleet_model::serialize_exact_size")]
     pub body_memory_limit: ByteSize,
     /// The most client connections of one gateway, and the most requests in progress on them.

@@ -55,6 +55,8 @@ pub(crate) struct Progress {
     pub token_count: u32,
     pub tokens: Vec<u32>,
     pub outcome: Option<Outcome>,
+    /// The outcome is [`Failure::NeverStarted`].
+    pub has_never_started: bool,
     is_streaming: bool,
     is_finished: bool,
     waker: Option<Waker>,
@@ -381,7 +383,12 @@ impl RequestContext {
                 &[][..],
                 Some(Err(ApiError::refuse_with_delay(refusal, retry_after))),
             ),
-            RequestEvent::Failed(failure) => (&[][..], Some(Err(failure.into()))),
+            RequestEvent::Failed(failure) => {
+                if let Destination::Progress(progress) = &self.destination {
+                    progress.lock().has_never_started = failure == Failure::NeverStarted;
+                }
+                (&[][..], Some(Err(failure.into())))
+            }
         };
         if (self.deltas.as_ref()).is_some_and(|deltas| !deltas.record_tokens(tokens.len())) {
             if outcome.is_some() {
@@ -734,11 +741,18 @@ impl Driver {
                             progress.cached_tokens = cached_tokens.or(progress.cached_tokens);
                         }
                     }
-                    if event.is_terminal() {
+                    let is_terminal = event.is_terminal();
+                    if is_terminal {
                         self.spans.end_request(id);
                     }
                     if context.deliver_event(now, id, event, received_tokens, cached_tokens) {
                         self.manager.complete_early(now, id);
+                    } else if is_terminal
+                        && let Some(filter) = &context.stop_filter
+                        && filter.text.get_stop_reason().is_some()
+                    {
+                        let token_count = filter.checked_count as u32;
+                        self.manager.refund_discarded_tokens(now, token_count);
                     }
                 }
             }

@@ -149,7 +149,7 @@ impl From<Failure> for ApiError {
                 StatusCode::GATEWAY_TIMEOUT,
                 "the answer cannot end before the deadline",
             ),
-            Failure::RetriesExhausted => (
+            Failure::RetriesExhausted | Failure::NeverStarted => (
                 StatusCode::BAD_GATEWAY,
                 "its schedulers or workers were lost and no others could continue it",
             ),

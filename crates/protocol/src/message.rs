@@ -9,8 +9,8 @@ use crate::{
     AbortReason, AdmissionCredit, AnswerDeltas, AttemptId, DeletionMessage, DeploymentId,
     DeploymentState, DescriptionPart, FetchTrace, GatewayReport, HandoverMessage, LeaseMessage,
     LookupMessage, MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest, PoolOrder, RateAmounts,
-    RateUpdate, RejectionReason, Reservation, RoleAuthority, RoleProposal, SchedulerHeartbeat,
-    TenantId, TokenBatch, TrafficRules, TrafficSummary, WorkerReport,
+    RateUpdate, RejectionReason, RequestId, Reservation, RoleAuthority, RoleProposal,
+    SchedulerHeartbeat, TenantId, TokenBatch, TrafficRules, TrafficSummary, WorkerReport,
 };
 
 /// The blocks of a snapshot that the first report of a stream carries.
@@ -27,6 +27,8 @@ pub enum Message {
     PlanShared(Arc<PlanRequest>, Arc<Plan>),
     /// The attempt lost a hedge, was rejected or was abandoned before its first token.
     PlanCancelled(AttemptId),
+    /// A rate limit has refused the planned request, so it is no demand. `PlanCancelled` follows.
+    DemandWithdrawn(RequestId),
     /// To every scheduler, once a second.
     TrafficSummary(Box<TrafficSummary>),
     GatewayReport(Box<GatewayReport>),

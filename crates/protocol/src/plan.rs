@@ -16,6 +16,9 @@ use crate::{
 pub const MAX_PREFILL_SEGMENTS: usize = 8;
 /// The longest retry delay that the OpenAI and Anthropic SDKs obey.
 pub const MAX_RETRY_AFTER: Duration = Duration::from_secs(60);
+/// The `due_after` of every flex assignment. Workers serve the earliest due time first, so equal values keep
+/// the order of the gateways' queues. It is so long that no rule for overdue work applies.
+pub const FLEX_DUE_AFTER: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// A request's `service_tier`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -241,7 +244,8 @@ pub enum RefusalReason {
     /// tries the next scheduler.
     Unavailable,
     DecodeOverload,
-    /// The tenant, priority or prompt length is over its share of an overloaded fleet.
+    /// The tenant, priority or prompt length is over its share of an overloaded fleet. For a flex request,
+    /// another tenant may find spare capacity.
     OverFairShare,
     /// The answer cannot end before the deadline.
     DeadlineTooShort,

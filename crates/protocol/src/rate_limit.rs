@@ -59,6 +59,14 @@ pub struct RateEntryKey(pub u64, pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RateUpdate(TenantId, RateEntryKey, u32, RateAmounts, u16);
 
+impl RateUpdate {
+    /// The last update of an entry. A node that has read earlier ones late, as after a pause, would
+    /// otherwise keep the entry for as much longer.
+    pub fn create_expiry(tenant: TenantId, key: RateEntryKey) -> Self {
+        Self(tenant, key, u32::MAX, RateAmounts::default(), 0)
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 struct Entry {
     version: u32,
@@ -177,7 +185,7 @@ impl RateLedger {
         }
     }
 
-    /// Returns the updates that were new.
+    /// Returns the updates to relay: those that were new, and every expiry.
     pub fn merge_updates(&mut self, now: Timestamp, updates: &[RateUpdate]) -> Vec<RateUpdate> {
         let merge_update = |&RateUpdate(tenant, key, version, amounts, remaining_ms): &_| {
             let old = self.get_window(now, tenant).entries.get(&key).copied();
@@ -193,7 +201,7 @@ impl RateLedger {
                 };
                 self.get_window(now, tenant).replace_entry(key, entry);
             }
-            is_new
+            is_new || remaining_ms == 0
         };
         updates.iter().copied().filter(merge_update).collect()
     }

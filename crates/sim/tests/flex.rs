@@ -88,6 +88,26 @@ fn tenants_get_tokens_in_proportion_to_their_weights() {
 }
 
 #[test]
+fn weights_hold_in_the_first_minute_of_an_overload() {
+    let mut scenario = create_tenant_scenario(8, 40, 3.0, &["heavy:1", "light:1"]);
+    let tenants = &mut scenario.config.tenants;
+    tenants.entry("heavy".into()).or_default().weight = NonZeroU16::new(3);
+    let report = run_checked(&scenario);
+    let [heavy, light] =
+        [0, 1].map(|index| report.by_tenant[index].report.counts.good_input_tokens as f64);
+    assert!((2.7..3.3).contains(&(heavy / light)), "{}", heavy / light);
+}
+
+#[test]
+fn flex_sequences_with_shared_prefixes_exceed_the_throughput_of_unshared_batches() {
+    let mut scenario = create_tenant_scenario(4, 10, 2.0, &["chat:1", "batch:9:flex"]);
+    scenario.config.hardware.prefill_tokens_per_second *= 2.0;
+    let windows = run_checked(&scenario).usage.unwrap().windows;
+    let peak_share = (windows.iter().map(|window| window.decode_busy_share)).fold(0.0, f64::max);
+    assert!(peak_share > 1.05, "{peak_share}");
+}
+
+#[test]
 fn an_urgent_priority_overtakes_in_overload() {
     let report = run_checked(&create_tenant_scenario(
         8,

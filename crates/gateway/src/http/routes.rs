@@ -92,7 +92,7 @@ impl Router {
         self.connection_quota.add_reload_hook(reloader)?;
         self.request_quota.add_reload_hook(reloader)?;
         self.completions.submitter.add_reload_hook(reloader)?;
-        self.completions.body_memory.quota.add_reload_hook(reloader)
+        self.completions.body_memory.add_reload_hooks(reloader)
     }
 
     pub(super) fn create_request_id(&self) -> RequestId {

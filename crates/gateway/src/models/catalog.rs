@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use http::StatusCode;
-use kvfleet_model::EngineKind;
 use kvfleet_protocol::DeploymentId;
 use smallvec::SmallVec;
 
@@ -121,11 +120,7 @@ impl ModelCatalog {
         let mut scanner = BodyScanner::new(&first.config.model, expected_bytes)
             .with_decoder(&first.tokenizer.decoder);
         for other in &self.models[1..] {
-            let model = &other.config.model;
-            let needs_ids = model.engine != EngineKind::Simulated
-                || model.block_tokens != first.config.model.block_tokens
-                || !Arc::ptr_eq(&other.tokenizer, &first.tokenizer);
-            scanner.add_model(model.context_limit, needs_ids);
+            scanner.add_model(other.config.model.context_limit, !other.scans_like(first));
         }
         scanner
     }

@@ -8,6 +8,7 @@ mod tokenizers;
 use std::sync::Arc;
 
 use kvfleet_config::Config;
+use kvfleet_model::EngineKind;
 use kvfleet_protocol::DeploymentId;
 
 pub(crate) use self::catalog::{ModelCatalog, Versions};
@@ -25,6 +26,15 @@ pub(crate) struct ServedModel {
     pub tokenizer: Arc<Tokenizer>,
     /// The name of the base model, if this is an adapter.
     pub parent: Option<String>,
+}
+
+impl ServedModel {
+    /// Returns whether the hashes of token ids that were scanned for `other` suffice for this model.
+    pub fn scans_like(&self, other: &Self) -> bool {
+        self.config.model.engine == EngineKind::Simulated
+            && self.config.model.block_tokens == other.config.model.block_tokens
+            && Arc::ptr_eq(&self.tokenizer, &other.tokenizer)
+    }
 }
 
 /// Returns the base model of `config`, followed by its adapters.

@@ -91,6 +91,23 @@ impl ScannedBody {
         String::deserialize(&mut serde_json::Deserializer::from_slice(json)).ok()
     }
 
+    /// A test before parsing. It misses only a `service_tier` that is written with escapes.
+    pub fn may_be_flex(&self) -> bool {
+        memchr::memmem::find(&self.structure, br#""flex""#).is_some()
+    }
+
+    /// Returns false if it has only the hashes of a prompt of token ids.
+    pub fn has_all_token_ids(&self) -> bool {
+        (self.token_ids.as_ref()).is_none_or(|token_ids| token_ids.keeps_ids)
+    }
+
+    /// Returns the memory of a clone.
+    pub fn count_clone_bytes(&self) -> usize {
+        let id_bytes =
+            (self.token_ids.as_ref()).map_or(0, |token_ids| size_of_val(&token_ids.ids[..]));
+        self.get_total_bytes() + id_bytes
+    }
+
     pub fn get_structure_bytes(&self) -> usize {
         self.structure.len() + self.taken_bytes
     }

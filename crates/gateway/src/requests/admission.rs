@@ -8,7 +8,7 @@ use kvfleet_protocol::{RefusalReason, Timestamp};
 use super::request::{Admission, Phase, PromptState, Request};
 use super::round_trip::MIN_PLACEMENT_TIME;
 use super::table::QueuedEvent;
-use super::{REFUSAL_CUTOFF, Refusal, RequestManager, Submission};
+use super::{REFUSAL_CUTOFF, Refusal, RequestManager, Resumption, Submission};
 
 /// An estimate is planned again after this time. Workers and schedulers drop an attempt that has not
 /// started after 1 s.
@@ -41,7 +41,13 @@ impl<C> RequestManager<C> {
         let slot = self.requests.insert(request);
         self.assign_epoch(slot);
         self.retry_budget.record_new_request();
-        if is_deadline_too_short {
+        if let Some(Resumption::Resubmitted(_)) = self.requests[slot].submission.resumption {
+            let deployment = self.select_default_version(slot);
+            self.requests[slot].submission.select_version(deployment);
+            self.admit_request(now, slot, 0);
+            self.requests[slot].history.unplaced_since = now;
+            self.request_plan(now, slot);
+        } else if is_deadline_too_short {
             self.refuse_request(
                 now,
                 slot,
@@ -84,7 +90,9 @@ impl<C> RequestManager<C> {
             false => self.charge_credit(now, slot),
         };
         self.admit_request(now, slot, charged_tokens);
-        if self.requests[slot].has_obsolete_estimate() {
+        if self.end_rate_receipt_wait(now, slot) {
+            return;
+        } else if self.requests[slot].has_obsolete_estimate() {
             return self.replace_estimate(now, slot);
         }
         let timeout_at = match phase {

@@ -9,6 +9,9 @@ use std::sync::Arc;
 use kvfleet_protocol::{
     DeploymentId, DeploymentState, LatencyTargets, Message, NetworkCommand, TrafficRules,
 };
+use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::request::Phase;
 use super::{RequestManager, Submission};
@@ -80,6 +83,7 @@ impl<C> RequestManager<C> {
     }
 
     /// Returns the version that the request gets on credit: that of its plan, or else that with the largest share.
+    /// A flex request draws one by the shares, and waits in its queue.
     pub(super) fn select_default_version(&self, slot: usize) -> DeploymentId {
         let submission = &self.requests[slot].submission;
         if self.requests[slot].phase == Phase::Reserving {
@@ -101,6 +105,14 @@ impl<C> RequestManager<C> {
             .other_versions
             .iter()
             .map(|other| other.deployment);
+        if submission.service_tier.is_flex() && !submission.other_versions.is_empty() {
+            // The seed and the order make every call for one request agree.
+            let mut ids = Vec::from_iter(others.chain([submission.deployment]));
+            ids.sort_unstable();
+            let mut random = Xoshiro256PlusPlus::seed_from_u64(submission.id.0);
+            let drawn_id = ids.choose_weighted(&mut random, |&id| get_share(id));
+            return drawn_id.map_or(submission.deployment, |&id| id);
+        }
         others.fold(submission.deployment, |best, id| {
             if get_share(id) > get_share(best) {
                 id

@@ -1,10 +1,12 @@
 //! A flex request without workers: its admission to a [`super::flex_queue::FlexQueue`], and its turns.
 
-use kvfleet_protocol::{RefusalReason, Timestamp};
+use std::time::Duration;
+
+use kvfleet_protocol::{RefusalReason, StreamKey, Timestamp};
 
 use super::flex_queue::{QueueEntry, QueueKey};
 use super::request::{Phase, Request};
-use super::{Refusal, RequestManager};
+use super::{Failure, Refusal, RequestManager};
 
 /// A request is admitted if it is predicted to wait for at most this part of its timeout. It fails if it has
 /// not started when only this part is left, so the spare capacity can fall to a third without a failure.
@@ -40,8 +42,6 @@ impl<C> RequestManager<C> {
                 .map_or(1, |weight| weight.get())
                 .into(),
             tokens: submission.count_prompt_tokens().into(),
-            byte_count: (submission.prompt.engine_input.as_ref())
-                .map_or(0, |input| size_of_val(&input.token_ids[..]) as u64),
             prefix: (chain.len().checked_ilog2())
                 .map(|bits| chain[(1 << bits) - 1].to_head_fingerprint()),
         }
@@ -92,6 +92,25 @@ impl<C> RequestManager<C> {
         (self.requests).enter_phase(now, slot, Phase::Deferred, latest_start_at);
     }
 
+    /// Returns an admitted flex request to its queue, where its tenant gets no turn for `duration`.
+    pub(super) fn pause_flex_tenant(&mut self, now: Timestamp, slot: usize, duration: Duration) {
+        let refusal = Refusal::Scheduler(RefusalReason::NoSpareCapacity);
+        self.defer_flex_request(now, slot, refusal);
+        let submission = &self.requests[slot].submission;
+        let queue = self.flex_queues.entry(submission.deployment).or_default();
+        queue.pause_tenant(now, submission.scope.tenant, duration);
+    }
+
+    /// Fails the waiting request of `stream`, if this gateway has it. It has no lease that a fence could end.
+    pub(super) fn revoke_waiting_request(&mut self, now: Timestamp, stream: StreamKey) {
+        let slot = (self.flex_queues.values().flat_map(|queue| queue.iter_ids()))
+            .filter_map(|id| self.requests.find_slot(id))
+            .find(|&slot| self.requests[slot].get_stream() == Some(stream));
+        if let Some(slot) = slot {
+            self.fail_request(now, slot, Failure::Revoked);
+        }
+    }
+
     pub(super) fn count_waiting_flex_requests(&self) -> usize {
         self.flex_queues
             .values()
@@ -108,12 +127,6 @@ impl<C> RequestManager<C> {
         let prior_rate =
             2.0 * credit_tokens as f64 / self.get_targets(slot).first_token.as_secs_f64();
         now < request.get_failure_time() - submission.timeout / TIMEOUT_DIVISOR
-            && self
-                .flex_queues
-                .values()
-                .map(|queue| queue.byte_count)
-                .sum::<u64>()
-                < self.max_waiting_flex_bytes
             && self.count_waiting_flex_requests() < self.max_waiting_flex_requests
             && (self.flex_queues.get(&submission.deployment)).is_none_or(|queue| {
                 queue.has_room(
@@ -148,6 +161,9 @@ impl<C> RequestManager<C> {
             match refusal_reason {
                 None => queue.record_plan(now, entry, request.get_queue_key()),
                 Some(RefusalReason::NoSpareCapacity) => queue.record_refusal(now, entry.tokens),
+                Some(RefusalReason::OverFairShare) => {
+                    queue.pause_tenant(now, entry.tenant, Duration::ZERO)
+                }
                 Some(_) => {}
             }
         }

@@ -35,8 +35,6 @@ pub(super) struct QueueEntry {
     pub weight: f64,
     /// Those of the prompt.
     pub tokens: u64,
-    /// The gateway's memory for the token ids that a real engine needs.
-    pub byte_count: u64,
     /// Requests with the same one share over half of their blocks.
     pub prefix: Option<u64>,
 }
@@ -99,6 +97,8 @@ pub(super) struct FlexQueue {
     virtual_time: f64,
     /// Those of the tenants without a waiting request, while they exceed `virtual_time`.
     idle_virtual_times: BTreeMap<TenantId, f64>,
+    /// Until when tenants get no turn.
+    pause_end_times: BTreeMap<TenantId, Timestamp>,
     blocked_head: Option<BlockedHead>,
     /// Until the next poll, only prompts of at most this length get a turn.
     max_turn_tokens: Option<u64>,
@@ -108,15 +108,17 @@ pub(super) struct FlexQueue {
     /// Decaying sums of the time for which requests have waited, and of the tokens that started in it.
     backlog_seconds: f64,
     started_tokens: f64,
-    /// The sum over its entries.
-    pub byte_count: u64,
-    /// When a scheduler last planned or deferred a request.
+    /// When a scheduler last planned or deferred a request, or the last pause of a tenant ends.
     pub decided_at: Timestamp,
 }
 
 impl FlexQueue {
     pub fn is_empty(&self) -> bool {
         self.tenants.is_empty()
+    }
+
+    pub fn iter_ids(&self) -> impl Iterator<Item = RequestId> {
+        (self.tenants.values()).flat_map(|queue| queue.requests.keys().map(|key| key.id))
     }
 
     pub fn count_requests(&self) -> usize {
@@ -169,7 +171,6 @@ impl FlexQueue {
         (queue.weight, queue.virtual_time) =
             (entry.weight, queue.virtual_time.max(self.virtual_time));
         queue.requests.insert(key, entry);
-        self.byte_count += entry.byte_count;
         if let Some(prefix) = entry.prefix {
             queue.keys_by_prefix.entry(prefix).or_default().insert(key);
         }
@@ -180,13 +181,7 @@ impl FlexQueue {
         let Some(queue) = self.tenants.get_mut(&tenant) else {
             return;
         };
-        let Some(QueueEntry {
-            tokens,
-            prefix,
-            byte_count,
-            ..
-        }) = queue.requests.remove(&key)
-        else {
+        let Some(QueueEntry { tokens, prefix, .. }) = queue.requests.remove(&key) else {
             return;
         };
         if let Some((prefix, keys)) =
@@ -200,7 +195,6 @@ impl FlexQueue {
             Some(sum) if *sum > tokens => *sum -= tokens,
             _ => _ = queue.tokens_by_priority.remove(&key.priority),
         }
-        self.byte_count -= byte_count;
         if queue.requests.is_empty() {
             if queue.virtual_time > self.virtual_time {
                 self.idle_virtual_times.insert(tenant, queue.virtual_time);
@@ -263,21 +257,34 @@ impl FlexQueue {
         }
     }
 
+    /// Passes the turns of `tenant` to the others, for `duration` and at least until the next poll.
+    pub fn pause_tenant(&mut self, now: Timestamp, tenant: TenantId, duration: Duration) {
+        self.pause_end_times.insert(tenant, now + duration);
+        self.decided_at = now + duration;
+        self.turn_count = self.turn_count.max(1);
+    }
+
     /// Returns the request that may ask for a plan now. The caller removes it.
     pub fn take_turn(&mut self, now: Timestamp) -> Option<RequestId> {
         if self.poll_timeout()? <= now {
-            self.backlog_seconds += self.decay_sums(now);
+            self.pause_end_times.retain(|_, end| now < *end);
+            let has_demand =
+                (self.tenants.keys()).any(|tenant| !self.pause_end_times.contains_key(tenant));
+            self.backlog_seconds += self.decay_sums(now) * f64::from(has_demand);
             self.turn_count = self.turn_count.max(1);
             self.max_turn_tokens = None;
             (self.idle_virtual_times).retain(|_, time| *time > self.virtual_time);
         }
         self.turn_count = self.turn_count.checked_sub(1)?;
-        let is_eligible = |queue: &&TenantQueue| {
-            self.max_turn_tokens.is_none_or(|max_tokens| {
-                (queue.select_request()).is_some_and(|key| queue.requests[key].tokens <= max_tokens)
-            })
+        let is_eligible = |(tenant, queue): &(&TenantId, &TenantQueue)| {
+            !self.pause_end_times.contains_key(tenant)
+                && self.max_turn_tokens.is_none_or(|max_tokens| {
+                    (queue.select_request())
+                        .is_some_and(|key| queue.requests[key].tokens <= max_tokens)
+                })
         };
-        let Some(queue) = (self.tenants.values().filter(is_eligible))
+        let Some(queue) = (self.tenants.iter().filter(is_eligible))
+            .map(|(_, queue)| queue)
             .min_by(|first, second| first.virtual_time.total_cmp(&second.virtual_time))
         else {
             self.turn_count = 0;

@@ -100,6 +100,8 @@ pub struct CachedPrefix {
 pub enum Resumption {
     /// [`super::RequestManager::get_fencing_token`] at that attempt.
     WithToken(Option<u64>),
+    /// The same for a flex request that this gateway has admitted for a version that has stopped. It is never refused.
+    Resubmitted(Option<u64>),
     /// The attempt began `elapsed` ago.
     WithoutResponse { elapsed: Duration },
 }
@@ -154,6 +156,8 @@ pub enum Failure {
     DeadlineExceeded,
     /// Its workers or every scheduler failed, and the bounded retries found no others (HTTP 502).
     RetriesExhausted,
+    /// The same for a flex request of which no attempt has started. Clients see no difference.
+    NeverStarted,
     /// Engines failed repeatedly while they ran it, so it may be the cause (HTTP 502).
     EngineFailed,
     /// An engine found it invalid, for the given cause (HTTP 400).
@@ -173,7 +177,7 @@ impl Failure {
     pub fn as_str(&self) -> &'static str {
         match self {
             Self::DeadlineExceeded => "deadline_exceeded",
-            Self::RetriesExhausted => "retries_exhausted",
+            Self::RetriesExhausted | Self::NeverStarted => "retries_exhausted",
             Self::EngineFailed => "engine_failed",
             Self::EngineRejected(_) => "engine_rejected",
             Self::StreamLost => "stream_lost",

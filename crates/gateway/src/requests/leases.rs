@@ -105,6 +105,7 @@ impl<C> RequestManager<C> {
             duration,
         });
         self.send_lease_batch(now);
+        self.revoke_waiting_request(now, stream);
     }
 
     /// Has `worker` drop an answer whose outcome is stored.

@@ -109,7 +109,6 @@ pub struct RequestManager<C> {
     client_retries: ClientRetries,
     flex_queues: BTreeMap<DeploymentId, FlexQueue>,
     max_waiting_flex_requests: usize,
-    max_waiting_flex_bytes: u64,
     tenant_weights: BTreeMap<TenantId, NonZeroU16>,
     /// When a scheduler last said that a worker is switching to an empty pool.
     last_refill_notice_at: Timestamp,
@@ -147,7 +146,6 @@ impl<C> RequestManager<C> {
             client_retries: ClientRetries::new(!seed),
             tenant_weights: list_weights(&config.tenants),
             flex_queues: BTreeMap::new(),
-            max_waiting_flex_bytes: config.gateway.body_memory_limit.as_u64(),
             max_waiting_flex_requests: config
                 .gateway
                 .max_connections

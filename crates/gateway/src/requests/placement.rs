@@ -224,10 +224,10 @@ impl<C> RequestManager<C> {
                     return self.retry_placement(now, slot);
                 }
                 self.settle_credit(slot);
-                if is_flex {
-                    self.record_flex_decision(now, slot, None);
-                }
                 if self.charge_rate_limits(now, slot, Some(plan.cached_blocks)) {
+                    if is_flex {
+                        self.record_flex_decision(now, slot, None);
+                    }
                     self.reserve_workers(now, slot, plan);
                 }
             }
@@ -307,9 +307,6 @@ impl<C> RequestManager<C> {
     }
 
     pub(super) fn handle_reservation_timeout(&mut self, now: Timestamp, slot: usize) {
-        if self.end_rate_receipt_wait(now, slot) {
-            return;
-        }
         let request = &self.requests[slot];
         if self.workers.is_fleet_silent(request.attempt.asked_at) {
             // Other workers would reply no sooner, and excluding them all would refuse every request.

@@ -22,9 +22,9 @@ use super::{Failure, REFUSAL_CUTOFF, Refusal, RequestManager, Submission};
 
 /// The longest time until the other gateways learn of a charge, and between two predictions.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
-/// A gateway reports at once when it has charged this fraction of what remains. So this many gateways
-/// together cannot exceed a limit by charges that they hold back.
-const UNREPORTED_DIVISOR: u64 = 32;
+/// A gateway reports at once, and asks for a receipt, when it has charged this fraction of what remains. In a
+/// burst, each gateway can admit that much after the others have used the limit up, so 13 stay within 5%.
+const UNREPORTED_DIVISOR: u64 = 256;
 /// The prediction of an answer's length is repeated after this many tokens.
 const PREDICTION_STEP_TOKENS: u32 = 16;
 /// The fraction of an output limit that is kept for the answers that outgrow their predictions.
@@ -34,6 +34,7 @@ const PROMPT_REFUSAL_LIFETIME: Duration = Duration::from_secs(1);
 /// After this many within that time, the tenant's other prompts are assumed to need as much as the last.
 /// That can refuse one that fits, but bounds what a flood adds to the schedulers' demand.
 const MAX_REFUSED_PROMPTS: usize = 8;
+const CACHED: usize = RateKind::CachedTokens as usize;
 const OUTPUT: usize = RateKind::OutputTokens as usize;
 
 /// One limit of a tenant.
@@ -66,6 +67,8 @@ struct TenantState {
     tokens_per_second: Option<f64>,
     /// The last `MAX_REFUSED_PROMPTS`, the newest first.
     refused_prompts: VecDeque<RefusedPrompt>,
+    /// Until then its waiting flex requests lack cached tokens, and new ones are refused.
+    flex_paused_until: Timestamp,
 }
 
 impl TenantState {
@@ -122,7 +125,7 @@ impl TenantState {
 
 /// What an open request has been charged.
 #[derive(Clone, Copy)]
-struct Charge {
+pub(super) struct Charge {
     key: RateEntryKey,
     charged_at: Timestamp,
     /// What it has added to the entry `key`.
@@ -131,6 +134,9 @@ struct Charge {
     paid_tokens: u32,
     /// The output tokens that the tenant's `answer_lengths` includes.
     counted_tokens: u32,
+    /// Of a flex request that has waited: the entry of its admission, and what that has of the request and
+    /// its uncached tokens. `amounts` then lacks these.
+    admission: Option<(RateEntryKey, RateAmounts)>,
 }
 
 /// The check of an attempt's charge that a scheduler's receipt will repeat.
@@ -153,6 +159,8 @@ pub(super) struct RateLimiter {
     charges: BTreeMap<(TenantId, RequestId), Charge>,
     receipts: BTreeMap<RequestId, AwaitedReceipt>,
     unreported_entries: BTreeSet<(TenantId, RateEntryKey)>,
+    /// This gateway's entries whose expiry it has yet to announce, the oldest first.
+    own_entries: BTreeSet<(RateEntryKey, TenantId)>,
     is_report_urgent: bool,
     /// Present while there are charges or unreported entries.
     next_report_at: Option<Timestamp>,
@@ -196,7 +204,17 @@ impl RateLimiter {
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        self.next_report_at
+        (self
+            .next_report_at
+            .into_iter()
+            .chain(self.find_next_expiry()))
+        .min()
+    }
+
+    /// An entry takes charges for one second, and lasts for a window after the last.
+    fn find_next_expiry(&self) -> Option<Timestamp> {
+        let &(RateEntryKey(_, second), _) = self.own_entries.first()?;
+        Some(Timestamp::ZERO + Duration::from_secs(u64::from(second) + 1) + RATE_WINDOW)
     }
 
     /// Returns the limit that keeps `amounts` waiting longest, and that wait.
@@ -230,9 +248,25 @@ impl RateLimiter {
         waits.max_by_key(|&(_, wait)| wait)
     }
 
+    /// Returns how long a waiting flex request must stay in its queue, if its plan has more `cached_tokens` than
+    /// remain. Its admission has checked the other limits. A prompt above the whole limit waits for all of that.
+    fn delay_flex_start(
+        &mut self,
+        now: Timestamp,
+        tenant: TenantId,
+        cached_tokens: u64,
+    ) -> Option<Duration> {
+        let limit = self.tenants.get(&tenant)?.limits[CACHED]?.get();
+        let (_, wait) =
+            self.find_exceeded_limit(now, tenant, [0, 0, cached_tokens.min(limit), 0])?;
+        self.tenants.get_mut(&tenant)?.flex_paused_until = now + wait;
+        Some(wait)
+    }
+
     fn create_charge(&mut self, now: Timestamp, tenant: TenantId, amounts: RateAmounts) -> Charge {
         let key = RateEntryKey(self.writer_id, (now - Timestamp::ZERO).as_secs() as u32);
         self.ledger.add_amounts(now, tenant, key, amounts);
+        self.own_entries.insert((key, tenant));
         self.mark_unreported(now, tenant, key, amounts);
         Charge {
             key,
@@ -240,6 +274,7 @@ impl RateLimiter {
             amounts,
             paid_tokens: 0,
             counted_tokens: 0,
+            admission: None,
         }
     }
 
@@ -251,11 +286,20 @@ impl RateLimiter {
         amounts: RateAmounts,
     ) {
         let old = std::mem::replace(&mut charge.amounts, amounts);
-        if old != amounts {
-            self.ledger
-                .replace_amounts(now, tenant, charge.key, [old, amounts]);
-            let changes = std::array::from_fn(|index| old[index].abs_diff(amounts[index]));
-            self.mark_unreported(now, tenant, charge.key, changes);
+        self.correct_entry(now, tenant, charge.key, [old, amounts]);
+    }
+
+    fn correct_entry(
+        &mut self,
+        now: Timestamp,
+        tenant: TenantId,
+        key: RateEntryKey,
+        [old, new]: [RateAmounts; 2],
+    ) {
+        if old != new {
+            self.ledger.replace_amounts(now, tenant, key, [old, new]);
+            let changes = std::array::from_fn(|index| old[index].abs_diff(new[index]));
+            self.mark_unreported(now, tenant, key, changes);
         }
     }
 
@@ -323,6 +367,7 @@ impl RateLimiter {
             charge = Charge {
                 paid_tokens: token_count,
                 counted_tokens: token_count,
+                admission: charge.admission,
                 ..self.create_charge(now, tenant, [0, 0, 0, amount.into()])
             };
         } else {
@@ -340,6 +385,13 @@ impl RateLimiter {
             if let Some(state) = self.tenants.get_mut(&tenant) {
                 state.unreported = RateAmounts::default();
             }
+        }
+        while self
+            .find_next_expiry()
+            .is_some_and(|expires_at| expires_at <= now)
+            && let Some((key, tenant)) = self.own_entries.pop_first()
+        {
+            updates.push(RateUpdate::create_expiry(tenant, key));
         }
         pack_rate_updates(&updates).collect()
     }
@@ -368,7 +420,17 @@ impl<C> RequestManager<C> {
             amounts[refused.kind as usize] =
                 (refused.required_tokens).min(submission.count_prompt_tokens().into());
         }
-        let exceeded = self.rate_limiter.find_exceeded_limit(now, tenant, amounts);
+        // The earlier choices of the response need as much as this one.
+        let response_tokens = amounts[OUTPUT]
+            + u64::from(submission.choice_index)
+                * u64::from(state.predict_length(request, RATE_WINDOW));
+        let can_fit = state.limits[OUTPUT].is_none_or(|limit| response_tokens <= limit.get());
+        let exceeded = match request.is_flex() && now < state.flex_paused_until {
+            true => Some((RateKind::CachedTokens, state.flex_paused_until - now)),
+            false => self.rate_limiter.find_exceeded_limit(now, tenant, amounts),
+        };
+        let exceeded =
+            exceeded.map(|(kind, wait)| (kind, if can_fit { wait } else { RATE_WINDOW }));
         if let Some((kind, wait)) = exceeded {
             self.refuse_with_forecast(now, slot, Refusal::RateLimit(kind), wait);
         }
@@ -376,7 +438,7 @@ impl<C> RequestManager<C> {
     }
 
     /// Charges a request that has not started, in place of any earlier charge. `cached_blocks` is that
-    /// of its plan, if it has one. Returns `false` if it has refused the request instead.
+    /// of its plan, if it has one. Returns `false` if it has refused the request, or has deferred a flex one.
     pub(super) fn charge_rate_limits(
         &mut self,
         now: Timestamp,
@@ -389,18 +451,30 @@ impl<C> RequestManager<C> {
             return true;
         }
         limiter.receipts.remove(&submission.id);
-        if let Some(mut charge) = limiter.charges.remove(&(tenant, submission.id)) {
-            limiter.correct_charge(now, tenant, &mut charge, RateAmounts::default());
-        }
-        let Some(state) = limiter.tenants.get(&tenant) else {
-            return true;
-        };
         let prompt_tokens = u64::from(submission.count_prompt_tokens());
         let cached_tokens = prompt_tokens.min(u64::from(
             cached_blocks.unwrap_or(0) * submission.block_tokens,
         ));
+        let mut admission = None;
+        if let Some(mut charge) = limiter.charges.remove(&(tenant, submission.id)) {
+            limiter.correct_charge(now, tenant, &mut charge, RateAmounts::default());
+            admission = charge.admission;
+            limiter.charges.insert((tenant, submission.id), charge);
+        }
+        if request.is_flex()
+            && request.is_admitted()
+            && submission.choice_index == 0
+            && let Some(wait) = limiter.delay_flex_start(now, tenant, cached_tokens)
+        {
+            self.pause_flex_tenant(now, slot, wait);
+            return false;
+        }
+        limiter.charges.remove(&(tenant, submission.id));
+        let Some(state) = limiter.tenants.get(&tenant) else {
+            return true;
+        };
         let output_tokens = state.predict_length(request, RATE_WINDOW).into();
-        let amounts = match submission.choice_index {
+        let mut amounts = match submission.choice_index {
             0 => [
                 1,
                 prompt_tokens - cached_tokens,
@@ -434,7 +508,21 @@ impl<C> RequestManager<C> {
             self.refuse_with_forecast(now, slot, Refusal::RateLimit(kind), wait);
             return false;
         }
-        let charge = limiter.create_charge(now, tenant, amounts);
+        // What a waiting flex request has paid at its admission does not count in a later window again.
+        let paid_amounts = [amounts[0], amounts[1], 0, 0];
+        if let Some((key, old)) = &mut admission {
+            limiter.correct_entry(now, tenant, *key, [*old, paid_amounts]);
+            *old = paid_amounts;
+            amounts[..CACHED].fill(0);
+        }
+        let mut charge = Charge {
+            admission,
+            ..limiter.create_charge(now, tenant, amounts)
+        };
+        if request.is_flex() && cached_blocks.is_none() {
+            charge.admission = Some((charge.key, paid_amounts));
+            charge.amounts[..CACHED].fill(0);
+        }
         limiter.charges.insert((tenant, submission.id), charge);
         let state = limiter
             .tenants
@@ -470,7 +558,7 @@ impl<C> RequestManager<C> {
         true
     }
 
-    /// Returns whether an attempt that its workers have accepted must wait. The refusal cutoff still applies.
+    /// Returns whether an attempt that its workers have accepted must wait, which it does until its refusal cutoff.
     pub(super) fn wait_for_rate_receipt(&mut self, now: Timestamp, slot: usize) -> bool {
         let request = &self.requests[slot];
         let Some(receipt) = (self.rate_limiter.receipts.get_mut(&request.submission.id))
@@ -479,7 +567,7 @@ impl<C> RequestManager<C> {
             return false;
         };
         receipt.is_reserved = true;
-        let timeout_at = now + self.round_trip.get_reply_timeout();
+        let timeout_at = request.get_expiry_time();
         (self.requests).enter_phase(now, slot, Phase::Reserving, timeout_at);
         true
     }
@@ -573,7 +661,10 @@ impl<C> RequestManager<C> {
             let token_count = request.output.len() as u32;
             match event {
                 _ if request.history.started_attempt_count == 0 => {
-                    limiter.correct_charge(now, tenant, &mut charge, RateAmounts::default())
+                    limiter.correct_charge(now, tenant, &mut charge, RateAmounts::default());
+                    if let Some((key, amounts)) = charge.admission {
+                        limiter.correct_entry(now, tenant, key, [amounts, RateAmounts::default()]);
+                    }
                 }
                 // The gateway that continues the answer relies on this charge.
                 QueuedEvent::Failed(Failure::Superseded) if submission.is_background() => {}
@@ -586,10 +677,30 @@ impl<C> RequestManager<C> {
                     answer_lengths.record_answer(is_natural.then_some(token_count));
                 }
             }
+            self.requests[slot].settled_charge = Some(Box::new(charge));
             self.send_urgent_rate_report(now);
         }
-        if let QueuedEvent::Refused(..) = event {
+        if let QueuedEvent::Refused(refusal, _) = event {
             self.record_rate_statuses(now, slot);
+            let request = &self.requests[slot];
+            if let (Refusal::RateLimit(_), Some(placement)) = (refusal, &request.attempt.placement)
+            {
+                let message = Message::DemandWithdrawn(request.submission.id);
+                let send = |&scheduler| NetworkCommand::Send(scheduler, message.clone());
+                self.commands
+                    .extend(placement.booking_schedulers.iter().map(send));
+            }
+        }
+    }
+
+    /// Charges the request whose outcome [`Self::poll_output`] has just returned only for the first
+    /// `token_count` tokens. A stop condition has discarded the others.
+    pub fn refund_discarded_tokens(&mut self, now: Timestamp, token_count: u32) {
+        if let Some(request) = self.requests.find_delivered_request()
+            && let Some(mut charge) = request.settled_charge.take()
+        {
+            let tenant = request.submission.scope.tenant;
+            (self.rate_limiter).correct_output(now, tenant, &mut charge, token_count);
         }
     }
 
@@ -611,7 +722,7 @@ impl<C> RequestManager<C> {
 
     pub(super) fn send_due_rate_report(&mut self, now: Timestamp) {
         let limiter = &mut self.rate_limiter;
-        if limiter.next_report_at.is_none_or(|due_at| now < due_at) {
+        if limiter.poll_timeout().is_none_or(|due_at| now < due_at) {
             return;
         }
         for (_, id) in Vec::from_iter(limiter.charges.keys().copied()) {

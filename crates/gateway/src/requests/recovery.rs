@@ -194,7 +194,12 @@ impl<C> RequestManager<C> {
                     .max(self.last_refill_notice_at)
                 >= RECOVERY_TIMEOUT =>
             {
-                return self.fail_request(now, slot, Failure::RetriesExhausted);
+                let failure = match request.is_flex() && request.history.started_attempt_count == 0
+                {
+                    true => Failure::NeverStarted,
+                    false => Failure::RetriesExhausted,
+                };
+                return self.fail_request(now, slot, failure);
             }
             _ => {}
         }

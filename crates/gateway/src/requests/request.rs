@@ -7,6 +7,7 @@ use super::attempt::Attempt;
 use super::client_retries::compute_fingerprint;
 use super::leases::LeaseState;
 use super::playout::Delivery;
+use super::rate_limits::Charge;
 use super::{
     CachedPrefix, GrantedLifetime, RateStatus, Refusal, Submission, subtract_delivery_margin,
 };
@@ -104,6 +105,8 @@ pub(super) struct Request<C> {
     pub lease: LeaseState,
     /// For its next event.
     pub rate_statuses: Option<Box<[RateStatus]>>,
+    /// Present from its outcome on, if its tenant has limits.
+    pub settled_charge: Option<Box<Charge>>,
 }
 
 impl<C> Request<C> {
@@ -142,6 +145,7 @@ impl<C> Request<C> {
             delivery: Delivery::default(),
             lease: LeaseState::default(),
             rate_statuses: None,
+            settled_charge: None,
             submission,
         }
     }

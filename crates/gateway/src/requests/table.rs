@@ -79,6 +79,11 @@ impl<C> RequestTable<C> {
         }
     }
 
+    /// Returns the request whose terminal event `poll_event` has just returned.
+    pub fn find_delivered_request(&mut self) -> Option<&mut Request<C>> {
+        self.requests.get_mut(self.delivered_slot?)
+    }
+
     pub fn get_open_count(&self) -> usize {
         self.open_slots.len()
     }

@@ -44,6 +44,34 @@ impl Records {
         Ok(())
     }
 
+    /// Returns whether the response is still pending. Otherwise `record` is not kept.
+    pub async fn replace_pending(
+        &self,
+        tenant: &str,
+        id: ResponseId,
+        record: Bytes,
+        now: u64,
+    ) -> Result<bool> {
+        let is_pending = async || -> Result<bool> {
+            Ok(matches!(
+                self.read_state(tenant, id, now).await?,
+                ResponseState::Pending(_)
+            ))
+        };
+        if is_pending().await? {
+            (self
+                .objects
+                .put(&get_path(tenant, id, PENDING), record.into()))
+            .await?;
+            // Whoever writes an outcome after this check deletes the record after that write.
+            if is_pending().await? {
+                return Ok(true);
+            }
+            self.delete_pending(tenant, id).await?;
+        }
+        Ok(false)
+    }
+
     pub async fn delete_pending(&self, tenant: &str, id: ResponseId) -> Result<()> {
         for kind in [INPUT, PENDING] {
             self.delete_object(&get_path(tenant, id, kind)).await?;

@@ -191,6 +191,22 @@ impl ResponseStore {
         .await
     }
 
+    /// Fails with [`Failure::Revoked`] if the background response has an outcome or was deleted.
+    pub async fn replace_pending(
+        &self,
+        tenant: String,
+        id: ResponseId,
+        record: Bytes,
+    ) -> Result<(), ApiError> {
+        let replacing = self.run_task(STORE_TIMEOUT, move |records| async move {
+            (records.replace_pending(&tenant, id, record, get_unix_time())).await
+        });
+        replacing
+            .await?
+            .then_some(())
+            .ok_or(Failure::Revoked.into())
+    }
+
     /// Returns `None` once the background response has an outcome.
     pub async fn load_input(
         &self,

@@ -225,6 +225,8 @@ pub struct PlanContext<'a> {
     pub delays: Delays,
     /// Only workers with spare capacity are candidates.
     pub is_flex: bool,
+    /// The tenant is ahead of other flex tenants, and gets only the capacity that they leave.
+    pub is_over_flex_share: bool,
     /// The part of the first-token budget that a plan leaves for the error of its prediction.
     pub margin_seconds: f64,
     /// The deployment's plans that have not started to decode.

@@ -11,7 +11,7 @@ use crate::WorkerIndex;
 
 /// A prefill worker takes flex work while its queue is shorter than this share of the first-token
 /// target. That keeps it busy until a report shows the progress.
-const MAX_QUEUE_SHARE: f64 = 0.5;
+pub(super) const MAX_QUEUE_SHARE: f64 = 0.5;
 
 impl PlanContext<'_> {
     /// Returns the decode memory that a new sequence can have without preempting a flex sequence.
@@ -24,6 +24,8 @@ impl PlanContext<'_> {
     pub(super) fn has_spare_capacity(&self, worker: WorkerIndex) -> bool {
         let (fleet, view) = (self.fleet, &self.fleet[worker]);
         let (load, max_seconds) = (view.flex.load, self.first_token_target * MAX_QUEUE_SHARE);
+        // A tenant over its share needs twice the room, which exists only if the others do not take it.
+        let room_factor = 1.0 + f64::from(self.is_over_flex_share);
         // Waiting requests pin their blocks. In a small DRAM tier, the share would not hold one worker's queue.
         let queue_tokens = max_seconds * fleet.totals.prefill_tokens_per_second
             / fleet.count_workers(Role::Prefill);
@@ -31,16 +33,18 @@ impl PlanContext<'_> {
             view.pins.get_capacity_blocks() * f64::from(self.block_tokens) * FLEX_DRAM_SHARE;
         let has_blocks =
             || 2 * self.get_local_blocks(worker).get_prefix_length() > self.get_block_count();
-        if load.pinned_tokens as f64 > share_tokens.max(queue_tokens) && !has_blocks() {
+        if room_factor * load.pinned_tokens as f64 > share_tokens.max(queue_tokens) && !has_blocks()
+        {
             return false;
         } else if view.state.role == Role::Prefill {
             let flex_seconds = load.prefill_tokens as f64
                 * (view.prefill.speed).get_seconds_per_token(self.request.prompt_tokens.into());
-            return view.prefill.get_free_time(self.now) - self.now + flex_seconds < max_seconds;
+            return view.prefill.get_free_time(self.now) - self.now + room_factor * flex_seconds
+                < max_seconds;
         }
         // New sequences take the free part, and so seldom preempt a flex sequence.
-        let needed_tokens =
-            f64::from(self.request.prompt_tokens) + view.decode.memory_tokens * FLEX_DRAM_SHARE;
+        let needed_tokens = f64::from(self.request.prompt_tokens)
+            + room_factor * view.decode.memory_tokens * FLEX_DRAM_SHARE;
         needed_tokens <= self.get_spare_decode_tokens(worker)
             || load.is_empty() && view.decode.get_sequence_count() == 0
     }

@@ -9,6 +9,7 @@ mod bookings;
 mod context;
 pub mod control;
 mod flex;
+mod flex_shares;
 mod links;
 mod load;
 mod near_sources;
@@ -22,7 +23,7 @@ use std::time::Duration;
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
     AttemptId, AttemptUpdate, Deployment, LatencyTargets, Plan, PlanRequest, Precedence,
-    RefusalReason, Role, TenantId, Timestamp, WorkerProfile, WorkerReport,
+    RefusalReason, RequestId, Role, TenantId, Timestamp, WorkerProfile, WorkerReport,
 };
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
@@ -41,6 +42,7 @@ use bookings::{Booking, Bookings};
 use context::{ChainSources, Delays, PlanContext, SAMPLED_WORKERS_PER_ROLE};
 use control::DemandTotals;
 pub use control::Headroom;
+use flex_shares::FlexShares;
 use links::{LinkIndex, SharedLinks};
 use load::{DeploymentLoad, Fleet, FleetView, Targets};
 use policies::{CacheAwarePolicy, KvfleetPolicy, LeastLoadedPolicy};
@@ -69,6 +71,9 @@ trait Policy: Send {
     fn get_demand_totals(&self) -> DemandTotals {
         DemandTotals::default()
     }
+
+    /// Removes an admitted request from the demand totals.
+    fn withdraw_demand(&mut self, _request: RequestId) {}
 
     /// Returns the tenants whose demand exceeds their share of an overloaded resource.
     fn list_shed_tenants(&self, _now: f64, _fleet: FleetView) -> Vec<TenantId> {
@@ -121,6 +126,7 @@ pub enum ShedCause {
 struct DeploymentPlanner {
     policy: Box<dyn Policy>,
     accuracy: Accuracy,
+    flex_shares: FlexShares,
 }
 
 pub struct Planner {
@@ -192,6 +198,7 @@ impl Planner {
         self.deployments.push(DeploymentPlanner {
             policy: create_policy(&self.config),
             accuracy: Accuracy::new(targets.first_token_seconds),
+            flex_shares: FlexShares::default(),
         });
         self.fleet
             .deployments
@@ -297,7 +304,15 @@ impl Planner {
         let delays = Delays::new(request, self.forwarding_seconds);
         let is_flex = self.is_flex(request);
         let fleet = self.fleet.get_view(deployment);
-        let DeploymentPlanner { policy, accuracy } = &mut self.deployments[deployment as usize];
+        let DeploymentPlanner {
+            policy,
+            accuracy,
+            flex_shares,
+        } = &mut self.deployments[deployment as usize];
+        // A lead of up to the workers' flex queues lets all tenants refill those at once.
+        let max_lead_tokens = fleet.totals.prefill_tokens_per_second
+            * fleet.targets.first_token_seconds
+            * flex::MAX_QUEUE_SHARE;
         let context = PlanContext {
             now: now.as_secs_f64(),
             request,
@@ -306,6 +321,8 @@ impl Planner {
             first_token_target: fleet.targets.first_token_seconds,
             delays,
             is_flex,
+            is_over_flex_share: is_flex
+                && flex_shares.measure_lead_tokens(now.as_secs_f64(), request) > max_lead_tokens,
             margin_seconds: accuracy.get_margin_seconds(),
             booking_count: self.bookings.get_deployment_count(deployment),
             is_backlogged,
@@ -315,7 +332,15 @@ impl Planner {
             sampled_workers: &sampled_workers,
             min_weight: min_weight.ok_or(RefusalReason::Unavailable)?,
         };
-        let mut plan = policy.plan(&context, &mut self.rng, explanation)?;
+        let result = policy.plan(&context, &mut self.rng, explanation);
+        match result {
+            Ok(_) if is_flex => flex_shares.record_plan(request, max_lead_tokens),
+            Err(RefusalReason::NoSpareCapacity | RefusalReason::OverFairShare) if is_flex => {
+                flex_shares.record_refusal(request, context.now + context.first_token_target)
+            }
+            _ => {}
+        }
+        let mut plan = result?;
         if !self.links.is_flat() {
             self.localize_plan(now.as_secs_f64(), &mut plan, &sources);
         }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    AttemptId, AttemptUpdate, Deployment, NodeId, Plan, PlanRequest, RefusalReason, Timestamp,
-    WorkerProfile, WorkerReport,
+    AttemptId, AttemptUpdate, Deployment, NodeId, Plan, PlanRequest, RefusalReason, RequestId,
+    Timestamp, WorkerProfile, WorkerReport,
 };
 
 use super::{Explanation, Planner};
@@ -34,6 +34,7 @@ pub enum PlannerTask {
     BookShared(Box<LocatedRequest>, Arc<Plan>),
     Admit(AttemptId),
     Cancel(AttemptId),
+    WithdrawDemand(RequestId),
 }
 
 /// A request, and where its blocks are.
@@ -140,6 +141,8 @@ impl Planner {
                     self.flex_bookings.admit(*attempt);
                 }
                 PlannerTask::Cancel(attempt) => self.release_booking(now, *attempt),
+                PlannerTask::WithdrawDemand(request) => (self.deployments.iter_mut())
+                    .for_each(|deployment| deployment.policy.withdraw_demand(*request)),
             }
         }
     }

@@ -243,6 +243,7 @@ impl Scheduler {
                 | PlannerTask::RemoveWorker(_)
                 | PlannerTask::SetAreaCut(..)
                 | PlannerTask::ApplyState(..)
+                | PlannerTask::WithdrawDemand(_)
                 | PlannerTask::BookShared(..) => {}
             }
         }
@@ -514,6 +515,9 @@ impl Scheduler {
             Message::RateUpdates(updates) => {
                 let new_updates = self.rate_ledger.merge_updates(now, &updates);
                 pack_rate_updates(&new_updates).for_each(|message| self.send_to_gateways(message));
+            }
+            Message::DemandWithdrawn(request) => {
+                fleet.queue_task(PlannerTask::WithdrawDemand(request))
             }
             Message::PlanCancelled(attempt) => {
                 self.plan_queue.cancel_attempt(attempt);

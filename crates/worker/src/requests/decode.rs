@@ -73,6 +73,8 @@ pub(super) struct DecodeRequests {
     flex_ids: Vec<DecodeId>,
     /// The prompts of the others. Flex requests yield, so they hold no block for those.
     prefixes: PrefixSet<DecodeId>,
+    /// The prompts of the flex requests, which share blocks with each other.
+    flex_prefixes: PrefixSet<DecodeId>,
     /// No request expires before this time.
     next_expiry_at: Timestamp,
 }
@@ -89,6 +91,10 @@ impl DecodeRequests {
             reserved_tokens: 0,
             flex_ids: Vec::new(),
             prefixes: PrefixSet::new(profile.block_tokens, profile.capabilities.shares_prefixes),
+            flex_prefixes: PrefixSet::new(
+                profile.block_tokens,
+                profile.capabilities.shares_prefixes,
+            ),
             next_expiry_at: Timestamp::MAX,
         }
     }
@@ -262,9 +268,11 @@ impl DecodeRequests {
         });
         self.owners.insert(acquisition, id);
         self.flex_ids.extend(is_flex.then_some(id));
-        if !is_flex {
-            (self.prefixes).insert(id, &self.requests[id].attempt.reservation.prompt.chain);
-        }
+        let prefixes = match is_flex {
+            true => &mut self.flex_prefixes,
+            false => &mut self.prefixes,
+        };
+        prefixes.insert(id, &self.requests[id].attempt.reservation.prompt.chain);
         Ok(id)
     }
 
@@ -376,6 +384,7 @@ impl DecodeRequests {
         self.requests.remove(id);
         self.flex_ids.retain(|&other| other != id);
         self.prefixes.remove(id);
+        self.flex_prefixes.remove(id);
         gateways.unregister_attempt(context.now, attempt, output_tokens, end);
         Some(output_tokens)
     }

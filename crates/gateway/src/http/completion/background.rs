@@ -15,13 +15,13 @@ use serde::{Deserialize, Serialize};
 
 use super::choices::{ChoiceSubmitter, Choices};
 use super::relay::{EventSender, count_events, create_relay};
+use super::resubmission::RetainedRequest;
 use super::stored::UnsavedResponse;
 use super::stream::build_relay_response;
 use super::{CompletionHandler, RequestHead, Response};
 use crate::answer::{AnswerHead, AnswerWriter, leaves_outcome_open, write_stored_end};
 use crate::api::Api;
 use crate::clock::{get_time_until, to_unix_milliseconds};
-use crate::driver::OpenRequest;
 use crate::error::ApiError;
 use crate::http::record::{AnswerId, RequestRecord};
 use crate::http::response::build_json_response;
@@ -51,6 +51,26 @@ pub(super) struct PendingResponse {
 }
 
 impl PendingResponse {
+    fn serialize_record(
+        request_id: RequestId,
+        model: &ServedModel,
+        writer: &AnswerWriter,
+        unsaved: &UnsavedResponse,
+    ) -> Bytes {
+        let pending = Self {
+            version: RECORD_VERSION,
+            deadline_ms: to_unix_milliseconds(unsaved.deadline),
+            request_id,
+            created_at: unsaved.created_at,
+            prompt_tokens: writer.usage.prompt_tokens,
+            deployment: model.deployment,
+            model: model.config.model.name.clone(),
+            options: unsaved.options.to_saved(),
+            response: String::from_utf8_lossy(&writer.build_unfinished_response(None)).into(),
+        };
+        (serde_json::to_vec(&pending).expect("the fields are plain data")).into()
+    }
+
     pub fn parse(record: &[u8]) -> Result<Self, ApiError> {
         match serde_json::from_slice::<Self>(record) {
             Ok(pending) if pending.version == RECORD_VERSION => Ok(pending),
@@ -72,9 +92,12 @@ impl PendingResponse {
 }
 
 pub(super) struct BackgroundTask {
-    request: OpenRequest,
+    /// It has one.
+    choices: Choices,
     writer: AnswerWriter,
     unsaved: Box<UnsavedResponse>,
+    /// Present for a flex request without a token.
+    retained: Option<Box<RetainedRequest>>,
 }
 
 impl BackgroundTask {
@@ -82,7 +105,7 @@ impl BackgroundTask {
         record.release_connection();
         tokio::spawn(async move {
             let mut output = Vec::new();
-            match self.generate_and_save(&mut relay).await {
+            match self.generate_and_save(&mut relay, &mut record).await {
                 Ok((response, event_count)) => {
                     // Another gateway may have stored the same answer, with another `completed_at`.
                     write_stored_end(
@@ -108,6 +131,7 @@ impl BackgroundTask {
     async fn generate_and_save(
         &mut self,
         relay: &mut EventSender,
+        record: &mut RequestRecord,
     ) -> Result<(Bytes, u64), ApiError> {
         let UnsavedResponse {
             store,
@@ -116,13 +140,21 @@ impl BackgroundTask {
             deadline,
             ..
         } = &*self.unsaved;
-        let fencing_token = (self.request).read_progress(|progress| progress.claimed_token);
+        let fencing_token =
+            self.choices.requests[0].read_progress(|progress| progress.claimed_token);
         (store.confirm_claim(tenant.clone(), *id, fencing_token, *deadline)).await?;
         let mut events = Vec::new();
         self.writer.write_start(&mut events);
         relay.send_events(Bytes::copy_from_slice(&events), false);
+        if let Some(mut retained) = self.retained.take() {
+            while let Err(error) = self.choices.wait_until_readable(1).await {
+                Box::pin(self.change_version(&mut retained, error, record)).await?;
+                events.clear();
+                self.writer.write_start(&mut events);
+            }
+        }
         while !self.writer.usage.is_final() {
-            let request = &self.request;
+            let request = &self.choices.requests[0];
             let (tokens, outcome) = poll_fn(|context| {
                 request.poll_progress(context, |progress| {
                     (
@@ -144,6 +176,42 @@ impl BackgroundTask {
         ))
     }
 
+    /// Moves the response to another version, if its own has stopped before any lease or claim existed.
+    /// Otherwise it fails with `error`.
+    async fn change_version(
+        &mut self,
+        retained: &mut RetainedRequest,
+        error: ApiError,
+        record: &mut RequestRecord,
+    ) -> Result<(), ApiError> {
+        let choices = &mut self.choices;
+        if !choices.requests[0].read_progress(|progress| progress.has_never_started) {
+            return Err(error);
+        }
+        let (model, prepared, charge) =
+            (retained.resubmit_choices(error, &record.meter, choices)).await?;
+        let unsaved = &mut self.unsaved;
+        unsaved.options = prepared.options.clone();
+        record.prompt_tokens = (prepared.prompt).get_token_count(model.config.model.block_tokens);
+        choices.requests[0].set_lease(unsaved.id.create_lease_terms(&unsaved.tenant));
+        let head = AnswerHead {
+            id: record.id,
+            stored_id: Some(unsaved.id),
+            created_at: unsaved.created_at,
+            prompt_tokens: record.prompt_tokens,
+        };
+        let submitter = retained.create_submitter(&record.meter);
+        submitter.start_choices(choices, &model, &prepared).await?;
+        let deltas = std::iter::once(choices.requests[0].deltas.clone());
+        let (tokenizer, config) = (&model.tokenizer, &model.config.model);
+        self.writer = AnswerWriter::new(head, tokenizer, config, prepared, charge, deltas);
+        let pending = PendingResponse::serialize_record(record.id, &model, &self.writer, unsaved);
+        (unsaved
+            .store
+            .replace_pending(unsaved.tenant.clone(), unsaved.id, pending))
+        .await
+    }
+
     /// Fails unless `error` becomes the outcome, or is none by its nature.
     async fn save_failure(&mut self, error: &ApiError) -> Result<(), ApiError> {
         if leaves_outcome_open(error) {
@@ -154,9 +222,8 @@ impl BackgroundTask {
         } = &*self.unsaved;
         let response = self.writer.build_unfinished_response(Some(error));
         // A gateway that is cut off must not fail an answer that another one continues.
-        let fencing_token = self
-            .request
-            .read_progress(|progress| progress.claimed_token);
+        let fencing_token =
+            self.choices.requests[0].read_progress(|progress| progress.claimed_token);
         store
             .save_claim(tenant.clone(), *id, Claim::Restart { fencing_token })
             .await?;
@@ -174,34 +241,28 @@ impl CompletionHandler {
     pub(super) async fn start_background_response(
         &self,
         model: &ServedModel,
-        mut choices: Choices,
-        (writer, unsaved): (AnswerWriter, Box<UnsavedResponse>),
+        choices: Choices,
+        (writer, unsaved, retained): (
+            AnswerWriter,
+            Box<UnsavedResponse>,
+            Option<Box<RetainedRequest>>,
+        ),
         mut record: RequestRecord,
     ) -> Response {
         let response = writer.build_unfinished_response(None);
-        let pending = PendingResponse {
-            version: RECORD_VERSION,
-            deadline_ms: to_unix_milliseconds(unsaved.deadline),
-            request_id: record.id,
-            created_at: unsaved.created_at,
-            prompt_tokens: writer.usage.prompt_tokens,
-            deployment: model.deployment,
-            model: model.config.model.name.clone(),
-            options: unsaved.options.to_saved(),
-            response: String::from_utf8_lossy(&response).into(),
-        };
-        let pending = serde_json::to_vec(&pending).expect("the fields are plain data");
-        if let Err(error) = unsaved.save_pending(pending.into()).await {
+        let pending = PendingResponse::serialize_record(record.id, model, &writer, &unsaved);
+        if let Err(error) = unsaved.save_pending(pending).await {
             return record
                 .respond_with_error(Api::Responses, &error)
                 .map(Either::Left);
         }
         let (sender, receiver) = create_relay(0);
-        let (request, is_polled) = (choices.requests.remove(0), unsaved.options.is_polled);
+        let is_polled = unsaved.options.is_polled;
         BackgroundTask {
-            request,
+            choices,
             writer,
             unsaved,
+            retained,
         }
         .spawn(sender, record);
         match is_polled {
@@ -297,9 +358,10 @@ impl CompletionHandler {
             deltas,
         );
         Ok(BackgroundTask {
-            request,
+            choices: request.into(),
             writer,
             unsaved,
+            retained: None,
         })
     }
 }

@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
-use kvfleet_model::build_prompt;
+use kvfleet_model::{EngineKind, build_prompt};
 use kvfleet_protocol::{
     AttachCondition, DeploymentState, LeaseKind, LeaseTerms, Namespace, OutputLimits, Prompt,
     RequestId,
@@ -18,7 +18,7 @@ use kvfleet_protocol::{
 use smallvec::SmallVec;
 
 use super::versions::PerVersion;
-use super::{CompletionHandler, RequestHead};
+use super::{CompletionHandler, MemoryCharge, RequestHead};
 use crate::answer::AnswerText;
 use crate::api::Api;
 use crate::driver::{OpenRequest, SubmitMode};
@@ -44,6 +44,20 @@ pub(super) struct Choices {
     mode: Option<SubmitMode>,
     /// The admission time of the choices that these have replaced.
     first_admitted_after: Option<Duration>,
+    /// Their deadline, from the arrival.
+    pub timeout: Duration,
+    /// The size of the body that is kept for a resubmission.
+    pub retained_bytes: usize,
+    flex_charge: Option<MemoryCharge>,
+}
+
+impl From<OpenRequest> for Choices {
+    fn from(request: OpenRequest) -> Self {
+        Self {
+            requests: [request].into(),
+            ..Self::default()
+        }
+    }
 }
 
 impl Choices {
@@ -96,6 +110,21 @@ struct Candidate<'a> {
 }
 
 impl Candidate<'_> {
+    fn count_prompt_tokens(&self) -> u32 {
+        match self.mode {
+            SubmitMode::Estimate { token_count, .. } => token_count,
+            _ => (self.prompt).get_token_count(self.model.config.model.block_tokens),
+        }
+    }
+
+    /// Returns the memory for the token ids of all choices, which only a real engine needs.
+    fn count_token_id_bytes(&self) -> usize {
+        let id_count = self.count_prompt_tokens() as usize * self.options.choice_count as usize;
+        id_count
+            * size_of::<u32>()
+            * usize::from(self.model.config.model.engine != EngineKind::Simulated)
+    }
+
     /// Fails if even idle decode workers could not hold all choices at their expected length.
     fn check_decode_memory(&self, deployments: &[DeploymentState]) -> Result<(), ApiError> {
         let (model, options) = (&self.model.config.model, self.options);
@@ -109,11 +138,7 @@ impl Candidate<'_> {
                 .max(limits.min_tokens)
                 .min(limits.max_tokens),
         };
-        let prompt_tokens = match self.mode {
-            SubmitMode::Estimate { token_count, .. } => token_count,
-            _ => self.prompt.get_token_count(model.block_tokens),
-        };
-        let token_count = u64::from(prompt_tokens + output_tokens);
+        let token_count = u64::from(self.count_prompt_tokens() + output_tokens);
         let state = deployments
             .iter()
             .find(|state| state.deployment.get_id() == self.model.deployment);
@@ -199,6 +224,7 @@ impl ChoiceSubmitter<'_> {
         };
         *choices = Choices {
             first_admitted_after: choices.get_admission_time(),
+            retained_bytes: choices.retained_bytes,
             ..Choices::default()
         };
         let delay = self.arrived_at.elapsed();
@@ -261,13 +287,14 @@ impl ChoiceSubmitter<'_> {
         if choices.requests.len() > 1 {
             choices.wait_for_admission().await?;
         }
+        let timeout = self.get_timeout(model, &prepared.options, prepared.limits);
+        choices.timeout = timeout;
         if !matches!(
             choices.mode,
             Some(SubmitMode::Estimate { .. } | SubmitMode::Held)
         ) {
             return Ok(());
         }
-        let timeout = self.get_timeout(model, &prepared.options, prepared.limits);
         for (index, request) in (0..).zip(&mut choices.requests) {
             let prompt = (choices.mode != Some(SubmitMode::Held))
                 .then(|| self.derive_choice_prompt(&prepared.prompt, index));
@@ -336,8 +363,10 @@ impl ChoiceSubmitter<'_> {
         candidates: &[Candidate<'_>],
         choices: &mut Choices,
     ) -> Result<usize, ApiError> {
-        if candidates[0].options.service_tier.is_flex() {
-            self.handler.body_memory.check_flex_room()?;
+        if candidates[0].options.service_tier.is_flex() && choices.flex_charge.is_none() {
+            let byte_count = choices.retained_bytes + candidates[0].count_token_id_bytes();
+            let memory = &self.handler.body_memory;
+            choices.flex_charge = Some(memory.charge_flex_request(&self.head.tenant, byte_count)?);
         }
         if candidates[0].options.choice_count > 1 {
             let deployments = self.handler.submitter.status.deployments.lock().clone();

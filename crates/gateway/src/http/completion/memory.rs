@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
-use kvfleet_config::Config;
+use kvfleet_config::{Config, Reloader};
 use kvfleet_protocol::RefusalReason;
 use kvfleet_transport::{QuotaCharge, QuotaError, TenantQuota};
 
@@ -13,12 +13,16 @@ use crate::requests::Refusal;
 /// A body above this size cannot take the last quarter of the memory, so a few stalled uploads do
 /// not lock out ordinary requests. It also bounds what is allocated before bytes arrive.
 pub(super) const LARGE_BODY_BYTES: usize = 1 << 20;
+/// Flex requests have this multiple of the limit. Most keep both their body and its token ids.
+const FLEX_LIMIT_FACTOR: usize = 2;
 
 /// Bytes counted against the limit until this is dropped.
 pub(crate) type MemoryCharge = QuotaCharge;
 
 pub(crate) struct BodyMemory {
-    pub quota: TenantQuota,
+    quota: TenantQuota,
+    /// Flex requests hold memory for minutes, so they take none from the others.
+    flex_quota: TenantQuota,
     total_bytes: Arc<AtomicI64>,
     limit_bytes: i64,
     /// One of several tenants may hold more than this only while half of the memory stays free.
@@ -31,6 +35,11 @@ impl BodyMemory {
         Self {
             total_bytes: total_bytes.clone(),
             quota: TenantQuota::new(limit_bytes as usize, &config.security.api_keys, total_bytes),
+            flex_quota: TenantQuota::new(
+                (limit_bytes as usize).saturating_mul(FLEX_LIMIT_FACTOR),
+                &config.security.api_keys,
+                Arc::default(),
+            ),
             limit_bytes: limit_bytes as i64,
             guaranteed_bytes: config.gateway.max_body_size.as_u64() as i64,
         }
@@ -52,12 +61,27 @@ impl BodyMemory {
         }
     }
 
-    /// Fails if half of the memory is in use. A flex request can hold its part for minutes.
-    pub fn check_flex_room(&self) -> Result<(), ApiError> {
-        match self.total_bytes.load(Ordering::Relaxed) > self.limit_bytes / 2 {
-            true => Err(Refusal::Scheduler(RefusalReason::NoSpareCapacity).into()),
-            false => Ok(()),
+    pub fn create_flex_charge(&self, tenant: &str) -> MemoryCharge {
+        self.flex_quota.create_charge(tenant)
+    }
+
+    /// Charges the `byte_count` that a flex request keeps while it waits. Each one fits into an idle gateway.
+    pub fn charge_flex_request(
+        &self,
+        tenant: &str,
+        byte_count: usize,
+    ) -> Result<MemoryCharge, ApiError> {
+        let mut charge = self.create_flex_charge(tenant);
+        let (total_bytes, tenant_bytes) = charge.resize(byte_count.min(self.limit_bytes as usize));
+        match self.flex_quota.check_amounts(total_bytes, tenant_bytes) {
+            Ok(()) => Ok(charge),
+            Err(_) => Err(Refusal::Scheduler(RefusalReason::NoSpareCapacity).into()),
         }
+    }
+
+    pub fn add_reload_hooks(&self, reloader: &Reloader) -> anyhow::Result<()> {
+        self.quota.add_reload_hook(reloader)?;
+        self.flex_quota.add_reload_hook(reloader)
     }
 
     fn is_in_reserve(&self, total_bytes: i64) -> bool {
@@ -121,6 +145,17 @@ mod tests {
         assert!(charge_bytes("light", memory.guaranteed_bytes as usize).is_ok());
         drop(charges);
         assert_eq!(memory.create_charge("heavy").resize(0), (0, 0));
+    }
+
+    #[test]
+    fn a_flex_backlog_leaves_memory_for_other_requests_and_other_tenants() {
+        let memory = create_memory(&["batch", "other"]);
+        let charges = Vec::from_iter(std::iter::from_fn(|| {
+            memory.charge_flex_request("batch", 1 << 20).ok()
+        }));
+        assert_eq!(charges.len(), 384);
+        memory.charge_flex_request("other", 32 << 20).unwrap();
+        (memory.grow_charge(&mut memory.create_charge("batch"), 32 << 20)).unwrap();
     }
 
     #[test]

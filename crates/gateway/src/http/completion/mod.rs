@@ -5,6 +5,7 @@ mod choices;
 mod memory;
 mod reattachment;
 mod relay;
+mod resubmission;
 mod steps;
 mod stored;
 mod stored_operations;
@@ -25,6 +26,7 @@ use tokio::time::sleep_until;
 use self::choices::{ChoiceSubmitter, Choices};
 pub(super) use self::memory::{BodyMemory, MemoryCharge};
 use self::reattachment::compute_request_digest;
+use self::resubmission::RetainedRequest;
 use self::steps::{JobHandle, Progress, unwrap_job_result};
 use self::stored::UnsavedResponse;
 pub(super) use self::stream::EventStream;
@@ -45,7 +47,8 @@ use crate::driver::Submitter;
 use crate::error::{ApiError, ErrorKind};
 use crate::metrics::Metrics;
 use crate::models::{ModelCatalog, ServedModel};
-use crate::preparation::Estimate;
+use crate::parsing::ScannedBody;
+use crate::preparation::{Estimate, PreparedRequest};
 use crate::requests::{REFUSAL_CUTOFF, Refusal, Resumption};
 use crate::storage::ResponseStore;
 
@@ -78,6 +81,8 @@ struct Answer {
     unsaved: Option<Box<UnsavedResponse>>,
     /// Present if the events have ids.
     last_event_id: Option<Box<EventId>>,
+    /// Present for a flex request, until its response begins.
+    retained: Option<Box<RetainedRequest>>,
 }
 
 /// Serves the completion requests whose headers were accepted.
@@ -119,7 +124,10 @@ impl CompletionHandler {
         // Boxed, so that an open stream does not keep the memory of this stage.
         let mut result =
             Box::pin(self.submit_request(&head, incoming, socket, &mut record, &mut choices)).await;
-        if let Ok(Answer { writer, .. }) = &result {
+        while let Ok(Answer {
+            writer, retained, ..
+        }) = &mut result
+        {
             // The status line waits for the first token of a stream, and for every outcome otherwise.
             let min_count = if writer.is_streaming {
                 1
@@ -130,7 +138,15 @@ impl CompletionHandler {
                 true => choices.wait_for_admission().await,
                 false => choices.wait_until_readable(min_count).await,
             };
-            result = readiness.and(result);
+            let Err(error) = readiness else {
+                break;
+            };
+            result = match retained.take() {
+                Some(retained) => {
+                    Box::pin(retained.replace_answer(error, &mut record, &mut choices)).await
+                }
+                None => Err(error),
+            };
         }
         let mut admitted_after = choices.get_admission_time();
         if head.reattachment.is_some()
@@ -198,6 +214,13 @@ impl CompletionHandler {
             cutoff_extension: upload.arrived_at - record.arrived_at,
         };
         let read_at = upload.read_at;
+        let retained_body = (upload.body.may_be_flex()
+            && head.resumed_version.is_none()
+            && head.reattachment.is_none())
+        .then(|| upload.body.clone());
+        choices.retained_bytes = retained_body
+            .as_ref()
+            .map_or(0, ScannedBody::count_clone_bytes);
         let (prepared, charge) = match self.start_preparation(head, upload)? {
             Progress::Finished(prepared, charge) => (prepared, charge),
             Progress::Queued(job) if head.reattachment.is_some() => {
@@ -237,55 +260,17 @@ impl CompletionHandler {
                 }
             }
         };
-        let unsaved = submitter.create_unsaved_response(&model, &prepared);
-        if let Some(unsaved) = unsaved
-            .as_ref()
-            .filter(|unsaved| unsaved.id.is_background())
-        {
-            choices.requests[0].set_lease(unsaved.id.create_lease_terms(&head.tenant));
-        }
-        submitter.start_choices(choices, &model, &prepared).await?;
-        let last_event_id = last_event_id
-            .or_else(|| submitter.create_event_id(&model, &prepared))
-            .map(Box::new);
-        let (id, created_at) = match (&last_event_id, &unsaved) {
-            (Some(last_id), _) => (last_id.origin.request_id, last_id.origin.created_at),
-            (_, Some(unsaved)) => (record.id, unsaved.created_at),
-            _ => (record.id, get_unix_time()),
+        let is_flex = prepared.options.service_tier.is_flex();
+        let charge = match is_flex {
+            true => self.body_memory.create_flex_charge(&head.tenant),
+            false => charge,
         };
-        let ServedModel {
-            config: Config { model, .. },
-            tokenizer,
-            ..
-        } = &*model;
-        record.prompt_tokens = prepared.prompt.get_token_count(model.block_tokens);
-        record.answer_id = Some(AnswerId {
-            first_request: id,
-            request_digest: (last_event_id.is_some() && record.has_usage_log())
-                .then(|| compute_request_digest(&head.tenant, id, &prepared)),
-        });
-        let answer_head = AnswerHead {
-            id,
-            stored_id: unsaved.as_ref().map(|unsaved| unsaved.id),
-            created_at,
-            prompt_tokens: record.prompt_tokens,
-        };
-        let delta_queues = choices
-            .requests
-            .iter()
-            .map(|request| request.deltas.clone());
-        let writer = AnswerWriter::new(
-            answer_head,
-            tokenizer,
-            model,
-            prepared,
-            charge,
-            delta_queues,
-        );
+        let starting =
+            submitter.start_answer((model, prepared, charge), last_event_id, record, choices);
         Ok(Answer {
-            writer,
-            unsaved,
-            last_event_id,
+            retained: (retained_body.filter(|_| is_flex))
+                .map(|body| RetainedRequest::new(self.clone(), &submitter, body)),
+            ..starting.await?
         })
     }
 
@@ -351,6 +336,7 @@ impl CompletionHandler {
     ) -> Response {
         let max_tokens = answer.writer.max_tokens;
         let model = choices.model.clone().expect("an answer has a model");
+        let is_version_final = !answer.writer.is_background || answer.retained.is_none();
         let mut fencing_token =
             choices.requests[0].read_progress(|progress| progress.fencing_token);
         if let Some(mut last_id) = answer.last_event_id.take() {
@@ -365,7 +351,7 @@ impl CompletionHandler {
                 Box::pin(self.start_background_response(
                     &model,
                     choices,
-                    (answer.writer, unsaved),
+                    (answer.writer, unsaved, answer.retained),
                     record,
                 ))
                 .await
@@ -383,7 +369,9 @@ impl CompletionHandler {
                 }
             };
         insert_resumption_headers(response.headers_mut(), &model, fencing_token, max_tokens);
-        insert_version_header(&mut response, &model);
+        if is_version_final {
+            insert_version_header(&mut response, &model);
+        }
         response
     }
 }
@@ -394,6 +382,69 @@ fn insert_version_header(response: &mut Response, model: &ServedModel) {
             .try_into()
             .expect("a valid version is visible ASCII");
         response.headers_mut().insert(VERSION_HEADER, value);
+    }
+}
+
+impl ChoiceSubmitter<'_> {
+    /// Starts the submitted `choices`. `last_event_id` is present if they continue a stream.
+    async fn start_answer(
+        &self,
+        (model, prepared, charge): (Arc<ServedModel>, PreparedRequest, MemoryCharge),
+        last_event_id: Option<EventId>,
+        record: &mut RequestRecord,
+        choices: &mut Choices,
+    ) -> Result<Answer, ApiError> {
+        let unsaved = self.create_unsaved_response(&model, &prepared);
+        if let Some(unsaved) = unsaved
+            .as_ref()
+            .filter(|unsaved| unsaved.id.is_background())
+        {
+            choices.requests[0].set_lease(unsaved.id.create_lease_terms(&self.head.tenant));
+        }
+        self.start_choices(choices, &model, &prepared).await?;
+        let last_event_id = last_event_id
+            .or_else(|| self.create_event_id(&model, &prepared))
+            .map(Box::new);
+        let (id, created_at) = match (&last_event_id, &unsaved) {
+            (Some(last_id), _) => (last_id.origin.request_id, last_id.origin.created_at),
+            (_, Some(unsaved)) => (record.id, unsaved.created_at),
+            _ => (record.id, get_unix_time()),
+        };
+        let ServedModel {
+            config: Config { model, .. },
+            tokenizer,
+            ..
+        } = &*model;
+        record.prompt_tokens = prepared.prompt.get_token_count(model.block_tokens);
+        record.answer_id = Some(AnswerId {
+            first_request: id,
+            request_digest: (last_event_id.is_some() && record.has_usage_log())
+                .then(|| compute_request_digest(&self.head.tenant, id, &prepared)),
+        });
+        let answer_head = AnswerHead {
+            id,
+            stored_id: unsaved.as_ref().map(|unsaved| unsaved.id),
+            created_at,
+            prompt_tokens: record.prompt_tokens,
+        };
+        let delta_queues = choices
+            .requests
+            .iter()
+            .map(|request| request.deltas.clone());
+        let writer = AnswerWriter::new(
+            answer_head,
+            tokenizer,
+            model,
+            prepared,
+            charge,
+            delta_queues,
+        );
+        Ok(Answer {
+            writer,
+            unsaved,
+            last_event_id,
+            retained: None,
+        })
     }
 }
 

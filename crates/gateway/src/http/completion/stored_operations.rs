@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use http::StatusCode;
 use http_body_util::Either;
-use kvfleet_protocol::{AttachCondition, LEASE_DURATION, NodeId, StreamPosition};
+use kvfleet_protocol::{AttachCondition, LEASE_DURATION, NodeId, ServiceTier, StreamPosition};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -18,7 +18,7 @@ use crate::answer::{abort_stored_response, charge_output, write_stored_end};
 use crate::error::ApiError;
 use crate::http::record::RequestRecord;
 use crate::http::response::{JsonResponse, build_json_response};
-use crate::requests::{Claim, Failure};
+use crate::requests::{Claim, Failure, Refusal};
 use crate::storage::{ResponseId, ResponseState, ResponseStatus, ResponseStore};
 
 /// A background response has no lease before its attempt starts, so a resumption searches for this long.
@@ -41,6 +41,14 @@ enum CurrentState {
 fn reject_id() -> ApiError {
     let message = "the response was not stored, has expired or was deleted, or is in progress without `background`";
     ApiError::reject(StatusCode::NOT_FOUND, "response_not_found", message)
+}
+
+fn has_flex_tier(response: &[u8]) -> bool {
+    #[derive(serde::Deserialize)]
+    struct Fields {
+        service_tier: ServiceTier,
+    }
+    serde_json::from_slice::<Fields>(response).is_ok_and(|fields| fields.service_tier.is_flex())
 }
 
 impl CompletionHandler {
@@ -71,6 +79,15 @@ impl StoredResponse<'_> {
     }
 
     pub async fn delete_response(&self) -> Result<JsonResponse, ApiError> {
+        let mut queue_time = Duration::ZERO;
+        // A record that cannot be read must not prevent the deletion.
+        if self.id.is_background()
+            && let Ok(ResponseState::Pending(record)) =
+                self.store.load_state(self.tenant.clone(), self.id).await
+            && let Ok(pending) = PendingResponse::parse(&record)
+        {
+            queue_time = pending.get_max_queue_time();
+        }
         if !self
             .store
             .delete_response(self.tenant.clone(), self.id)
@@ -78,7 +95,7 @@ impl StoredResponse<'_> {
         {
             return Err(reject_id());
         }
-        self.revoke_lease(Duration::ZERO);
+        self.revoke_lease(queue_time);
         let body = json!({"id": self.id.to_string(), "object": "response", "deleted": true});
         Ok(build_json_response(body.to_string().into()))
     }
@@ -111,10 +128,12 @@ impl StoredResponse<'_> {
         }
         let (sender, receiver) = create_relay(first_number);
         let started_at = Instant::now();
+        let mut is_flex;
         loop {
             let pending = match self.load_state().await? {
                 CurrentState::Pending(pending) => *pending,
                 CurrentState::Final(response) => {
+                    is_flex = has_flex_tier(&response);
                     break self.replay_events(&response, first_number, sender).await?;
                 }
             };
@@ -122,6 +141,7 @@ impl StoredResponse<'_> {
                 AttachCondition::HasPrefix(StreamPosition::default()),
                 create_record()?,
             );
+            is_flex = has_flex_tier(pending.response.as_bytes());
             let may_be_queued = !pending.get_max_queue_time().is_zero();
             let response = (self.store, self.tenant.as_str(), self.id);
             match self
@@ -136,7 +156,12 @@ impl StoredResponse<'_> {
                 {
                     sleep(LEASE_SEARCH_INTERVAL).await;
                 }
-                Err(error) if error.is_failure(Failure::StreamLost) && may_be_queued => {
+                // A waiting response whose version has stopped is about to get another.
+                Err(error)
+                    if may_be_queued
+                        && (error.is_failure(Failure::StreamLost)
+                            || error.code == Refusal::Unavailable.as_str()) =>
+                {
                     sleep(LEASE_WAIT).await
                 }
                 Err(error) => return Err(error),
@@ -144,10 +169,12 @@ impl StoredResponse<'_> {
         }
         let client_timeout = self.handler.config.gateway.client_timeout;
         let mut response = build_relay_response(client_timeout, receiver).map(Either::Right);
-        if let Some(model) = self
-            .handler
-            .get_catalog()
-            .find_by_tag(self.id.deployment_tag)
+        // A flex response may have left the version that its id names.
+        if !is_flex
+            && let Some(model) = self
+                .handler
+                .get_catalog()
+                .find_by_tag(self.id.deployment_tag)
         {
             insert_version_header(&mut response, model);
         }

@@ -226,38 +226,67 @@ fn prompts_that_do_not_fit_delay_shorter_ones_of_another_tenant_for_only_a_secon
     }
 }
 
-/// An expected failure: "Bugs" in `journal/flex-tier.md`.
 #[test]
-#[should_panic(expected = "offers only the version that has left")]
-fn a_waiting_request_can_start_on_another_version() {
+fn a_tenant_over_its_share_of_the_fleet_passes_its_turn_to_the_next() {
     let mut harness = create_harness(1_000_000);
-    let mut submission = harness.create_submission(RequestId(0));
-    submission.service_tier = ServiceTier::Flex;
-    let deployment = kvfleet_protocol::Deployment {
-        version: Some("v2".into()),
-        ..Default::default()
-    };
-    let new_version = deployment.get_id();
-    submission.other_versions.push(PromptVersion {
-        deployment: new_version,
-        block_tokens: submission.block_tokens,
-        prompt: submission.prompt.clone(),
+    submit_flex(&mut harness, 0, "heavy", 0, 0);
+    submit_flex(&mut harness, 1, "light", 0, 1);
+    harness.advance_milliseconds(10);
+    let first = harness.get_last_plan_request().1.attempt;
+    harness.receive_refusal(0, first, RefusalReason::OverFairShare);
+    let second = harness.get_last_plan_request().1.attempt;
+    assert_eq!(first.request.0 + second.request.0, 1);
+}
+
+#[test]
+fn a_backlog_is_divided_among_the_versions_by_their_shares() {
+    let mut harness = create_harness(0);
+    let states = [("v1", 0.75), ("v2", 0.25), ("v3", 0.0)].map(|(version, share)| {
+        kvfleet_protocol::DeploymentState {
+            decode_memories: Vec::new(),
+            deployment: kvfleet_protocol::Deployment {
+                version: Some(version.into()),
+                ..Default::default()
+            },
+            is_ready: true,
+            share,
+            max_context_tokens: 0,
+        }
     });
+    let ids = states.each_ref().map(|state| state.deployment.get_id());
+    harness.receive(get_scheduler(0), Message::Deployments(states.into()));
+    for id in 0..400 {
+        let mut submission = harness.create_submission(RequestId(id));
+        (submission.service_tier, submission.deployment) = (ServiceTier::Flex, ids[2]);
+        submission.scope = CacheScope::new(&id.to_string(), None);
+        submission.other_versions =
+            Vec::from_iter(ids[..2].iter().map(|&deployment| PromptVersion {
+                deployment,
+                block_tokens: submission.block_tokens,
+                prompt: submission.prompt.clone(),
+            }));
+        harness.manager.submit(harness.now, submission, ());
+        harness.collect_outputs();
+        defer_requests(&mut harness);
+    }
+    let counts =
+        ids.map(|id| (harness.manager.flex_queues.get(&id)).map_or(0, FlexQueue::count_requests));
+    assert!(matches!(counts, [270..=330, 70..=130, 0]), "{counts:?}");
+}
+
+#[test]
+fn a_resubmitted_request_is_not_refused_and_keeps_its_position() {
+    let mut harness = create_harness(0);
+    let submission = Submission {
+        service_tier: ServiceTier::Flex,
+        scope: CacheScope::new("batch", None),
+        resumption: Some(Resumption::Resubmitted(None)),
+        ..harness.create_submission(RequestId(7))
+    };
+    harness.advance_milliseconds(100);
+    submit_flex(&mut harness, 0, "batch", 0, 0);
     harness.manager.submit(harness.now, submission, ());
     harness.collect_outputs();
-    defer_requests(&mut harness);
-    let state = kvfleet_protocol::DeploymentState {
-        decode_memories: Vec::new(),
-        deployment,
-        is_ready: true,
-        share: 1.0,
-        max_context_tokens: 0,
-    };
-    harness.receive(get_scheduler(0), Message::Deployments([state].into()));
-    harness.advance_milliseconds(10);
-    let request = harness.get_last_plan_request().1;
-    assert!(
-        (request.iter_versions()).any(|version| version.deployment == new_version),
-        "the plan request offers only the version that has left"
-    );
+    assert_eq!(harness.events, vec![Observed::Admitted; 2]);
+    assert_eq!(start_requests(&mut harness, 2), [7, 0]);
 }

@@ -161,12 +161,24 @@ fn a_receipt_orders_concurrent_charges_and_a_lost_one_only_delays_admission() {
                 get_scheduler(0),
                 Message::RateReceipt(get_attempt(1), [total, 0, 0, 0].into()),
             ),
-            None => harness.advance_milliseconds(29),
+            None => harness.advance_milliseconds(31),
         }
         let starts = harness.find_recipients(|message| matches!(message, Message::Start(..)));
         assert_eq!(starts.is_empty(), expected != Observed::Admitted);
         assert_eq!(harness.events, [expected]);
     }
+}
+
+#[test]
+fn the_first_charge_of_a_burst_is_refused_by_a_receipt_that_arrives_before_the_cutoff() {
+    let mut harness = create_gateway(1, [100, 0, 0, 0]);
+    let submission = create_upload(&harness, REQUEST.0, 0);
+    harness.manager.submit(harness.now, submission, ());
+    harness.accept_attempt(get_attempt(1), 0);
+    harness.advance_milliseconds(25);
+    let receipt = Message::RateReceipt(get_attempt(1), [101, 0, 0, 0].into());
+    harness.receive(get_scheduler(0), receipt);
+    assert_eq!(harness.events, [create_refusal(RateKind::Requests)]);
 }
 
 #[test]
@@ -216,7 +228,7 @@ fn a_limit_holds_while_receipts_and_updates_are_late() {
             (),
         );
         harness.accept_attempt(get_attempt(1), 0);
-        harness.advance_milliseconds(29);
+        harness.advance_milliseconds(31);
         harness.events[0].clone()
     });
     assert!(
@@ -323,12 +335,9 @@ fn a_resumed_stream_pays_for_the_tokens_that_its_client_lacks() {
     }
 }
 
-/// Known issue: a flex request is not checked again when it leaves its queue.
-#[test]
-#[should_panic(expected = "1024 cached tokens started")]
-fn queued_flex_requests_keep_the_cached_token_limit() {
-    let mut harness = create_gateway(1, [0, 0, 600, 0]);
-    harness.cached_blocks = 1;
+/// Admits two flex requests to the queue of a gateway with `limits`.
+fn queue_flex_requests(limits: RateAmounts) -> Harness {
+    let mut harness = create_gateway(1, limits);
     let credit = AdmissionCredit {
         prefill_tokens: 1_000_000,
         decode_tokens: 1_000_000,
@@ -339,6 +348,7 @@ fn queued_flex_requests_keep_the_cached_token_limit() {
     for id in [1, 2] {
         let submission = Submission {
             service_tier: ServiceTier::Flex,
+            timeout: Duration::from_secs(600),
             ..create_upload(&harness, id, 0)
         };
         harness.manager.submit(harness.now, submission, ());
@@ -346,41 +356,112 @@ fn queued_flex_requests_keep_the_cached_token_limit() {
         let attempt = harness.get_last_plan_request().1.attempt;
         harness.receive_refusal(0, attempt, RefusalReason::NoSpareCapacity);
     }
-    for _ in 0..100 {
-        harness.advance_milliseconds(1);
-        harness.accept_attempt(harness.get_last_plan_request().1.attempt, 0);
-    }
-    let started =
-        std::collections::BTreeSet::from_iter(harness.commands.iter().filter_map(|command| {
-            match command {
-                NetworkCommand::Send(_, Message::Start(attempt, ..)) => Some(attempt.request),
-                _ => None,
-            }
-        }));
-    assert!(
-        started.len() <= 1,
-        "{} cached tokens started",
-        started.len() * 512
-    );
+    assert_eq!(harness.events, vec![Observed::Admitted; 2]);
+    harness
 }
 
-/// Known issue: the remaining time of an update starts when it is read.
-#[test]
-#[should_panic(expected = "an expired charge counts")]
-fn a_pause_does_not_extend_the_window() {
-    let [mut writer, mut reader] = [1, 2].map(|seed| create_gateway(seed, [1, 0, 0, 0]));
-    assert_eq!(admit_choice(&mut writer, 1, 0), Observed::Admitted);
-    reader.now += Duration::from_secs(20);
-    for command in writer.commands {
-        if let NetworkCommand::Send(scheduler, message @ Message::RateUpdates(_)) = command {
-            reader.receive(scheduler, message);
+/// Plans or defers every plan request for `milliseconds`, and completes the started answers. Returns their number.
+fn serve_flex_requests(harness: &mut Harness, milliseconds: u32, has_capacity: bool) -> usize {
+    let mut started_count = 0;
+    for _ in 0..milliseconds {
+        harness.advance_milliseconds(1);
+        for command in std::mem::take(&mut harness.commands) {
+            match command {
+                NetworkCommand::Send(_, Message::PlanRequest(request)) => match has_capacity {
+                    true => harness.accept_attempt(request.attempt, 0),
+                    false => {
+                        harness.receive_refusal(0, request.attempt, RefusalReason::NoSpareCapacity)
+                    }
+                },
+                NetworkCommand::Send(worker, Message::Start(attempt, ..))
+                    if worker == get_decode(0) =>
+                {
+                    harness.receive_tokens(0, attempt, 0, &[1], true);
+                    started_count += 1;
+                }
+                _ => {}
+            }
         }
     }
-    reader.advance_milliseconds(43_000);
-    reader.receive_heartbeat(0, true);
-    assert_ne!(
-        admit_choice(&mut reader, 2, 0),
-        create_refusal(RateKind::Requests),
-        "an expired charge counts"
+    started_count
+}
+
+#[test]
+fn queued_flex_requests_keep_the_cached_token_limit() {
+    let mut harness = queue_flex_requests([0, 0, 600, 0]);
+    harness.cached_blocks = 1;
+    assert_eq!(serve_flex_requests(&mut harness, 59_000, true), 1);
+    let submission = Submission {
+        service_tier: ServiceTier::Flex,
+        ..create_upload(&harness, 3, 0)
+    };
+    assert_eq!(
+        admit_submission(&mut harness, submission),
+        create_refusal(RateKind::CachedTokens)
     );
+    assert_eq!(serve_flex_requests(&mut harness, 2_000, true), 1);
+}
+
+#[test]
+fn a_queued_flex_request_is_charged_once() {
+    let mut harness = queue_flex_requests([2, 2 * u64::from(PROMPT_TOKENS), 0, 0]);
+    serve_flex_requests(&mut harness, 30_000, false);
+    assert_eq!(serve_flex_requests(&mut harness, 100, true), 2);
+    assert_eq!(
+        admit_choice(&mut harness, 3, 0),
+        create_refusal(RateKind::Requests)
+    );
+    harness.advance_milliseconds(31_000);
+    assert_eq!(admit_choice(&mut harness, 4, 0), Observed::Admitted);
+}
+
+#[test]
+fn a_cancelled_flex_request_that_never_started_is_refunded() {
+    let mut harness = queue_flex_requests([2, 0, 0, 0]);
+    harness.manager.cancel(harness.now, RequestId(2));
+    assert_eq!(admit_choice(&mut harness, 3, 0), Observed::Admitted);
+}
+
+#[test]
+fn a_pause_does_not_extend_the_window() {
+    let [mut writer, mut reader] = [1, 2].map(|seed| create_gateway(seed, [1, 0, 0, 0]));
+    let relay_updates = |writer: &mut Harness, reader: &mut Harness| {
+        for command in std::mem::take(&mut writer.commands) {
+            if let NetworkCommand::Send(scheduler, message @ Message::RateUpdates(_)) = command {
+                reader.receive(scheduler, message);
+            }
+        }
+    };
+    assert_eq!(admit_choice(&mut writer, 1, 0), Observed::Admitted);
+    writer.manager.cancel(writer.now, RequestId(1));
+    reader.now += Duration::from_secs(20);
+    relay_updates(&mut writer, &mut reader);
+    reader.advance_milliseconds(43_000);
+    writer.advance_milliseconds(63_000);
+    relay_updates(&mut writer, &mut reader);
+    reader.receive_heartbeat(0, true);
+    assert_eq!(admit_choice(&mut reader, 2, 0), Observed::Admitted);
+}
+
+#[test]
+fn choices_that_exceed_the_whole_output_limit_are_told_to_wait_for_a_window() {
+    let mut harness = create_gateway(1, [0, 0, 0, 30]);
+    assert_eq!(admit_choice(&mut harness, 1, 0), Observed::Admitted);
+    assert_eq!(
+        admit_choice(&mut harness, 2, 1),
+        create_refusal(RateKind::OutputTokens)
+    );
+    assert_eq!(harness.last_retry_after, RATE_WINDOW);
+}
+
+#[test]
+fn a_prompt_above_the_whole_limit_is_withdrawn_from_the_demand() {
+    let mut harness = create_gateway(1, [0, 100, 0, 0]);
+    assert_eq!(
+        admit_choice(&mut harness, 1, 0),
+        create_refusal(RateKind::UncachedTokens)
+    );
+    let recipients = harness
+        .find_recipients(|message| matches!(message, Message::DemandWithdrawn(RequestId(1))));
+    assert_eq!(recipients, [get_scheduler(0)]);
 }

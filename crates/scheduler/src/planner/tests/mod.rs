@@ -4,6 +4,7 @@ mod admission;
 mod baselines;
 mod deadlines;
 mod decode_admission;
+mod flex;
 mod idle_fleet;
 mod known_issues;
 mod load_view;

@@ -94,8 +94,9 @@ impl DecodeRequests {
             STEP_TIME_SHARE * step_seconds.min(self.token_interval_target.as_secs_f64());
         let cost = estimator.get_decode_cost();
         let attended_tokens = (step_seconds - cost.step_base_seconds) / cost.step_seconds_per_token;
+        let shared_tokens = self.get_shared_tokens() + self.flex_prefixes.get_shared_tokens();
         let resident_tokens =
-            self.memory_tokens as f64 * (1.0 - FREE_MEMORY_SHARE) + self.get_shared_tokens() as f64;
+            self.memory_tokens as f64 * (1.0 - FREE_MEMORY_SHARE) + shared_tokens as f64;
         attended_tokens.min(resident_tokens) - other_tokens as f64
     }
 
@@ -110,8 +111,10 @@ impl DecodeRequests {
             return 0;
         }
         // Sequences end at different times, so a batch grows by about half of their remaining tokens.
+        // Others end during a prefill too, so a sequence counts half until its own has finished.
         let flex_tokens = self.iter_flex().map(|(_, request)| {
             request.count_context_tokens(step_count) as f64
+                / f64::from(2 - u8::from(request.is_activated()))
                 + request.predict_remaining_tokens(step_count, estimator.get_mean_output_tokens())
                     / 2.0
         });

@@ -7,7 +7,9 @@
 mod precedence;
 mod shared_links;
 
-use kvfleet_protocol::{MAX_RETRY_AFTER, PlanRequest, Precedence, RefusalReason, Role, TenantId};
+use kvfleet_protocol::{
+    MAX_RETRY_AFTER, PlanRequest, Precedence, RefusalReason, RequestId, Role, TenantId,
+};
 use rand::Rng;
 
 use super::cost::price_utilization;
@@ -398,8 +400,12 @@ impl Admission {
 
     /// Returns whether `totals` included the cost of the request's estimate, which no stored block matches.
     fn subtract_estimated_cost(&mut self, request: &PlanRequest) -> bool {
-        let cost = (request.estimate_chain.as_ref())
-            .and_then(|_| self.counted_costs.remove(request.attempt.request));
+        request.estimate_chain.is_some() && self.subtract_counted_cost(request.attempt.request)
+    }
+
+    /// Returns whether `totals` included the cost of `request`.
+    pub fn subtract_counted_cost(&mut self, request: RequestId) -> bool {
+        let cost = self.counted_costs.remove(request);
         if let Some(cost) = cost {
             self.add_cost(cost.map(|seconds| -seconds), true);
         }

@@ -1,7 +1,9 @@
 //! Plans flex requests: the ordinary search, among the workers that have spare capacity. Such a request
 //! is no demand, and changes no price. See journal/flex-tier.md.
 
-use kvfleet_protocol::{Plan, Precedence, RefusalReason, Retention, Role, ServiceTier};
+use kvfleet_protocol::{
+    FLEX_DUE_AFTER, Plan, Precedence, RefusalReason, Retention, Role, ServiceTier,
+};
 
 use super::admission::Bottleneck;
 use super::assignments::{create_assignment, create_prefill_assignments};
@@ -29,7 +31,10 @@ fn explain_refusal(context: &PlanContext, reason: RefusalReason) -> RefusalReaso
         }
         RefusalReason::DecodeOverload
         | RefusalReason::PrefillOverload
-        | RefusalReason::OverFairShare => RefusalReason::NoSpareCapacity,
+        | RefusalReason::OverFairShare => match context.is_over_flex_share {
+            true => RefusalReason::OverFairShare,
+            false => RefusalReason::NoSpareCapacity,
+        },
         _ => reason,
     }
 }
@@ -102,8 +107,7 @@ impl KvfleetPolicy {
             first_token_limit: convert_to_duration(options.budget.limit_seconds),
         };
         for assignment in plan.prefill.iter_mut().chain([&mut plan.decode]) {
-            (assignment.retention, assignment.due_after) =
-                (Retention::Flex, plan.first_token_limit);
+            (assignment.retention, assignment.due_after) = (Retention::Flex, FLEX_DUE_AFTER);
         }
         Ok(plan)
     }

@@ -22,7 +22,7 @@ mod stalled;
 mod weights;
 
 use kvfleet_config::{Config, SplitMode};
-use kvfleet_protocol::{BlockRange, Plan, RefusalReason, Role, TenantId, Tier};
+use kvfleet_protocol::{BlockRange, Plan, RefusalReason, RequestId, Role, TenantId, Tier};
 use smallvec::SmallVec;
 
 use crate::planner::context::PlanContext;
@@ -789,6 +789,10 @@ impl Policy for KvfleetPolicy {
 
     fn get_demand_totals(&self) -> DemandTotals {
         self.admission.totals
+    }
+
+    fn withdraw_demand(&mut self, request: RequestId) {
+        self.admission.subtract_counted_cost(request);
     }
 
     fn list_shed_tenants(&self, now: f64, fleet: FleetView) -> Vec<TenantId> {

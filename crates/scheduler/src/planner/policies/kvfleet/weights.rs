@@ -11,8 +11,9 @@ use rustc_hash::FxHashMap;
 
 /// Bounds a correction and its inverse, so that costly tokens cannot take much more than a tenant's share.
 const MAX_CORRECTION: f64 = 2.0;
-/// The share of a relative error of the token rate that is corrected in one averaging window.
-const CORRECTION_GAIN: f64 = 0.5;
+/// The change of a correction in one averaging window of the demand, for each relative error of the token rate.
+/// A further share buys uncached prompts first, so the token rate moves by only a fraction of that.
+const CORRECTION_GAIN: f64 = 6.0;
 
 #[derive(Debug, Default)]
 struct TenantWeight {
@@ -78,7 +79,8 @@ impl TenantWeights {
             };
             weight.correction = (weight.correction + CORRECTION_GAIN * (1.0 - retained) * step)
                 .clamp(-MAX_CORRECTION.ln(), MAX_CORRECTION.ln());
-            weight.admitted_tokens *= retained;
+            // The rate must follow about as fast as the correction moves it, or the loop oscillates.
+            weight.admitted_tokens *= retained.powf(CORRECTION_GAIN / 2.0);
             weight.refusal_count *= retained;
         }
     }
