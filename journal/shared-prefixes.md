@@ -56,6 +56,10 @@ On 100 `random` seeds from 7301 to 7400, at load 0.9 for 40 s after 40, a mean o
 Other changes of the planner lie between the two builds. Seed 7322 lost 3.5 points to refusals for prefill, and regains them with
 `hardware.decode_prefix_sharing = false`. The cause is not known.
 
+The margin for a failed worker's readers first applied to every tenant. A tenant with one hot document then held the pool at that limit, where
+step time is still free, so no share was enforced: on 2+3 real workers, 33 of 128 requests of a tenant with 2% of the demand were refused. Now only a tenant over its
+share of the worker is refused for it, and none of the 128 are.
+
 ## Tests whose outcome follows the history
 
 Early in a run, many follow-ups overlap their parents, so sharing changed the history of most simulator tests. Several then failed that also

@@ -95,3 +95,14 @@ fn a_restarted_scheduler_takes_the_shared_tokens_from_reports() {
         );
     }
 }
+
+#[test]
+fn a_light_tenant_is_not_refused_for_the_failover_capacity_of_another() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 3);
+    plan_readers(&mut harness, 1, 400);
+    for index in 0..6 {
+        let mut request = create_reader(&mut harness, 2, 100);
+        request.tenant = kvfleet_protocol::TenantId(1);
+        assert!(harness.plan(&request).is_ok(), "reader {index}");
+    }
+}

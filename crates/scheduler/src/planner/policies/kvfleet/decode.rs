@@ -456,7 +456,8 @@ pub fn add_fast_candidates(
 }
 
 /// Returns whether the other workers have the step time for the shared context of `worker`, should it fail.
-/// A batch within the memory's size needs no such margin, and a sole worker cannot have it.
+/// A batch within the memory's size needs no such margin, and a sole worker cannot have it. Only the tenants
+/// over their share of the worker are refused for it.
 fn has_failover_capacity(context: &PlanContext, worker: WorkerIndex, sharing: Sharing) -> bool {
     let (fleet, view) = (context.fleet, &context.fleet[worker]);
     let shared_tokens = view.decode.get_shared_tokens() + sharing.start_tokens;
@@ -466,6 +467,7 @@ fn has_failover_capacity(context: &PlanContext, worker: WorkerIndex, sharing: Sh
         || attended_tokens <= view.decode.memory_tokens
         || fleet.count_workers(Role::Decode) <= 1.0
         || shared_tokens <= fleet.totals.decode_step_headroom_tokens - view.step_headroom_tokens
+        || !is_over_memory_share(context, worker, &[])
 }
 
 /// Returns what the flex sequences on `worker` add to the cost of a new sequence.
