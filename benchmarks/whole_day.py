@@ -4,16 +4,16 @@
     cargo build --release && pip install matplotlib
     benchmarks/whole_day.py run reports
     benchmarks/whole_day.py summarize reports --svg docs/whole-day.svg
-    benchmarks/whole_day.py run real-reports --real --prefill 12 --day-seconds 240
+    benchmarks/whole_day.py run real-reports --real --workers 30 --day-seconds 240
 
-The fleet has three zones with domains of 20 workers, and a wear budget. Clients retry,
-and a second tenant sends flex requests. After a day of warm-up, a rollout replaces every
-worker during the climb. At the peak, a quarter of the requests move to a hot prefix, and
-then a zone loses power. Flags after `--` go to `kvfleet simulate` or `kvfleet chaos`.
+The fleet has elastic workers in three zones with domains of 20, and a wear budget. Clients
+retry, and a second tenant sends flex requests. After a day of warm-up, a rollout replaces
+every worker during the climb. At the peak, a quarter of the requests move to a hot prefix,
+and then a zone loses power. Flags after `--` go to `kvfleet simulate` or `kvfleet chaos`.
 
-The baseline is one `mooncake` fleet in each domain, behind a load balancer with sticky
-sessions and health checks. It has no service tiers, so a rate limit refuses its flex
-requests. See journal/whole-day.md.
+The baseline is one `mooncake` fleet in each domain, with the best fixed split of roles,
+behind a load balancer with sticky sessions and health checks. It has no service tiers, so a
+rate limit refuses its flex requests. See journal/whole-day.md.
 """
 
 import argparse
@@ -44,14 +44,17 @@ PHASE_HOURS = {
     "night": (0.0, ROLLOUT_HOURS[0]),
     "rollout": ROLLOUT_HOURS,
     "after the rollout": (ROLLOUT_HOURS[1], HOT_PREFIX_HOURS[0]),
-    "hot prefix": (HOT_PREFIX_HOURS[0], LOST_ZONE_HOURS[0]),
-    "lost zone": LOST_ZONE_HOURS,
+    "hot prefix": HOT_PREFIX_HOURS,
+    # Requests count at their arrival, so this starts with those that the loss interrupts.
+    "lost zone": (HOT_PREFIX_HOURS[1], LOST_ZONE_HOURS[1]),
     "recovery": (LOST_ZONE_HOURS[1], 15.0),
     "evening": (15.0, 24.0),
     "whole day": (0.0, 24.0),
 }
 # The default of the OpenAI SDK.
 RETRY_COUNT = 2
+# Requests/s at load 1, whatever the split between the roles.
+RATE_PER_WORKER = 3
 RUN_LABELS = {"kvfleet": "kvfleet", "mooncake": "mooncake in each domain"}
 
 
@@ -69,7 +72,7 @@ def build_command(args: argparse.Namespace, name: str) -> list[str]:
         --workload daily --short-run --day {args.day_seconds}s --seed {args.seed}
         --warm-up {format_time(0)} --duration {format_hours(args.end_hour)}
         --zones 3 --domain-size 20 --retries {RETRY_COUNT}
-        --load {args.load + args.flex_load:g}
+        --rate {(args.load + args.flex_load) * RATE_PER_WORKER * args.workers:g}
         --tenants chat:{args.load},batch:{args.flex_load}:flex
         --set hardware.ssd_drive_writes_per_day={args.drive_writes_per_day}
         --rollout {format_time(ROLLOUT_HOURS[0])}:{format_duration(ROLLOUT_HOURS)}
@@ -77,10 +80,11 @@ def build_command(args: argparse.Namespace, name: str) -> list[str]:
         --hot-end {format_time(HOT_PREFIX_HOURS[1])}
         --fault {format_time(LOST_ZONE_HOURS[0])}:power-loss:zone-0:{format_duration(LOST_ZONE_HOURS)}
     """
-    if name == "kvfleet" and args.elastic:
-        flags += f" --workers {args.prefill * 5 // 2}"
+    if name == "kvfleet" and not args.fixed_roles:
+        flags += f" --workers {args.workers}"
     else:
-        flags += f" --prefill {args.prefill}"
+        prefill_count = round(args.workers * args.prefill_share)
+        flags += f" --prefill {prefill_count} --decode {args.workers - prefill_count}"
     if name == "mooncake":
         flags += " --policy mooncake --set policy.balancing_threshold=1.5"
         flags += " --independent-domains least-tokens"
@@ -264,9 +268,10 @@ def main() -> None:
     add("--binary", default="target/release/kvfleet")
     add("--real", action="store_true", help="run kvfleet alone, on real processes")
     add("--runs", nargs="+", choices=list(RUN_LABELS), default=list(RUN_LABELS))
-    add("--prefill", type=int, default=48, help="with 1.5 decode workers for each")
-    add("--elastic", action="store_true", help="let kvfleet's workers change roles")
-    add("--load", type=float, default=0.6, help="at the peak, without flex requests")
+    add("--workers", type=int, default=120)
+    add("--prefill-share", type=float, default=0.6, help="of a fleet with fixed roles")
+    add("--fixed-roles", action="store_true", help="in kvfleet's run too")
+    add("--load", type=float, default=0.7, help="at the peak, without flex requests")
     add("--flex-load", type=float, default=0.1, help="at the peak")
     add("--refuse-flex", action="store_true", help="in kvfleet's run too")
     add("--drive-writes-per-day", type=float, default=3, help="the wear budget")

@@ -9,7 +9,7 @@ from test_openai import BINARY, REPOSITORY
 
 def test_both_runs_of_the_day_have_every_event(tmp_path):
     command = [sys.executable, REPOSITORY / "benchmarks/whole_day.py", "run", tmp_path]
-    command += [f"--binary={BINARY}", "--prefill=6", "--day-seconds=96", "--load=0.3"]
+    command += [f"--binary={BINARY}", "--workers=15", "--day-seconds=96", "--load=0.3"]
     command += ["--warm-up-days=0"]
     table = subprocess.run(
         command, stdout=subprocess.PIPE, text=True, check=True
