@@ -230,9 +230,10 @@ def plot_day(reports: dict[str, Report], path: Path) -> None:
         axes.set_title(title, loc="left", fontsize=10)
         axes.set(xlim=(0, HOURS_PER_DAY), xticks=range(0, HOURS_PER_DAY + 1, 3))
         axes.grid(alpha=0.3)
-    for axes in grid.flat[1:]:
-        axes.set_ylim(bottom=0)
+    grid[0][1].set_yscale("log")
+    grid[0][1].yaxis.set_major_formatter("{x:g}")
     for axes in grid[1]:
+        axes.set_ylim(bottom=0)
         axes.set_xlabel("Hour of the day (peak load at 12)")
     handles, labels = grid[0][0].get_legend_handles_labels()
     figure.legend(
