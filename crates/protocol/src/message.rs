@@ -9,7 +9,7 @@ use crate::{
     AbortReason, AdmissionCredit, AnswerDeltas, AttemptId, DeletionMessage, DeploymentId,
     DeploymentState, DescriptionPart, FetchTrace, GatewayReport, HandoverMessage, LeaseMessage,
     LookupMessage, MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest, PoolOrder, RateAmounts,
-    RateUpdate, RejectionReason, RequestId, Reservation, RoleAuthority, RoleProposal,
+    RateUpdate, RejectionReason, RemoteSource, RequestId, Reservation, RoleAuthority, RoleProposal,
     SchedulerHeartbeat, TenantId, TokenBatch, TrafficRules, TrafficSummary, WorkerReport,
 };
 
@@ -153,6 +153,8 @@ pub enum Message {
     ProbeLink {
         source: NodeId,
     },
+    /// The same for the shared links from a source in another domain.
+    ProbePath(Box<RemoteSource>),
     /// Asks a worker without requests to measure the speed of its engine.
     ProbeEngine,
 
@@ -173,6 +175,7 @@ impl Message {
             Self::Preconnect { .. }
             | Self::Probe { .. }
             | Self::ProbeLink { .. }
+            | Self::ProbePath(_)
             | Self::ProbeEngine => true,
             _ => false,
         }

@@ -6,10 +6,11 @@ use std::io::Write;
 use std::time::Duration;
 
 use common::{create_scenario, run_scenario};
+use kvfleet_sim::Scenario;
 
 /// Sends a prompt of 300,000 tokens with a deadline of 8 s every 5 s, so that no request measures a
 /// device that is known to be slow. `fault` must last from 1 s to 151 s.
-fn check_recovery(fault: &str) {
+fn check_recovery(fault: &str, configure: impl Fn(&mut Scenario)) {
     let mut trace = tempfile::Builder::new()
         .suffix(".jsonl")
         .tempfile()
@@ -23,6 +24,7 @@ fn check_recovery(fault: &str) {
     scenario.workload.trace = Some(trace.path().into());
     scenario.workload.load = 1.0;
     scenario.config.requests.base_timeout = Duration::from_secs(8);
+    configure(&mut scenario);
     let report = run_scenario(&scenario);
     report.require_no_violations().unwrap();
     for (seconds, expected) in [(30..150, (24, 0)), (165..196, (0, 7))] {
@@ -41,11 +43,19 @@ fn check_recovery(fault: &str) {
 
 #[test]
 fn a_slow_engine_causes_refusals_until_it_recovers_and_no_longer() {
-    check_recovery("1s:slow-engine=10%:prefill:150s");
+    check_recovery("1s:slow-engine=10%:prefill:150s", |_| {});
 }
 
 #[test]
 fn a_slow_link_causes_refusals_until_it_recovers_and_no_longer() {
-    check_recovery("1s:slow-link=1%:prefill:150s");
-    check_recovery("1s:slow-link=1%:decode:150s");
+    check_recovery("1s:slow-link=1%:prefill:150s", |_| {});
+    check_recovery("1s:slow-link=1%:decode:150s", |_| {});
+}
+
+#[test]
+fn a_slow_uplink_causes_refusals_until_it_recovers_and_no_longer() {
+    check_recovery("1s:slow-uplink=1%:domain-1:150s", |scenario| {
+        scenario.topology.locations.domain_size = Some(1);
+        scenario.network.oversubscription = 1.0;
+    });
 }

@@ -559,6 +559,10 @@ impl<E: Engine> Worker<E> {
             Message::Resync => self.start_report_stream(now, scheduler),
             Message::Probe { source, is_remote } => self.blocks.start_probe(now, source, is_remote),
             Message::ProbeLink { source } => self.blocks.start_link_probe(now, source),
+            Message::ProbePath(source) => {
+                self.blocks.get_paths_mut().add_probed_source(now, *source);
+                self.blocks.start_link_probe(now, source.worker);
+            }
             Message::ProbeEngine => {
                 if self.lifecycle.is_accepting()
                     && self.role.can_take_work()

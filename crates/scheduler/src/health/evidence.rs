@@ -22,7 +22,7 @@ pub(super) fn to_slot(time: Timestamp) -> Slot {
 
 /// A worker's part in a fetch, which is also the direction of its link that the fetch loads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum FetchEnd {
+pub(crate) enum FetchEnd {
     Source,
     Reader,
 }

@@ -24,12 +24,13 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use crate::WorkerIndex;
 use crate::topology::{AreaIndex, LocationIndex};
 use crate::workers::{Severity, WorkerMap, WorkerTable};
+pub(crate) use evidence::FetchEnd;
 use evidence::{
-    BadFetch, Evidence, FetchEnd, FetchOutcome, MAX_SLOT_COUNT, SLOT_DURATION, Slot, Summary,
-    to_slot,
+    BadFetch, Evidence, FetchOutcome, MAX_SLOT_COUNT, SLOT_DURATION, Slot, Summary, to_slot,
 };
 use outliers::{Baseline, FleetEvidence, SHORT_WINDOW_SLOTS, Suspect, assess_worker};
 pub(crate) use reachability::{ExcludedWorkers, GatewayExclusions, Reachability};
+pub(crate) use slow_devices::SharedLinkEstimate;
 use slow_devices::{Device, SlowDevices};
 use stalls::StallLog;
 
@@ -87,6 +88,12 @@ pub(crate) enum HealthAction {
     ProbeLink {
         reader: WorkerIndex,
         source: WorkerIndex,
+    },
+    /// Measures the shared links between the two, of which one is estimated at `bytes_per_second`.
+    ProbePath {
+        reader: WorkerIndex,
+        source: WorkerIndex,
+        bytes_per_second: u64,
     },
     ProbeEngine(WorkerIndex),
 }
@@ -249,23 +256,48 @@ impl HealthMonitor {
         std::mem::take(&mut self.actions)
     }
 
-    /// A link's peer is in its domain, so that no shared link limits the probe or carries it.
     fn select_speed_probe(
         &mut self,
         now: Timestamp,
         workers: &WorkerTable,
     ) -> Option<HealthAction> {
-        let (worker, device) = (self.slow_devices.take_due_probe(now))
-            .filter(|&(worker, _)| workers.is_healthy(worker))?;
-        let Device::Link(end) = device else {
-            return Some(HealthAction::ProbeEngine(worker));
-        };
-        let location = workers[worker].location;
-        let peer = draw_worker(workers, &mut self.random, |other| {
-            other != worker && workers.is_healthy(other) && workers[other].location == location
-        })?;
-        let (source, reader) = order_ends(worker, end, peer);
-        Some(HealthAction::ProbeLink { reader, source })
+        match self.slow_devices.take_due_probe(now)? {
+            (Device::Engine(worker), _) => {
+                (workers.is_healthy(worker)).then_some(HealthAction::ProbeEngine(worker))
+            }
+            // The peer is in its domain, so that no shared link limits the probe or carries it.
+            (Device::Link(worker, end), _) => {
+                let location = workers
+                    .is_healthy(worker)
+                    .then(|| workers[worker].location)?;
+                let peer = draw_worker(workers, &mut self.random, |other| {
+                    other != worker
+                        && workers.is_healthy(other)
+                        && workers[other].location == location
+                })?;
+                let (source, reader) = order_ends(worker, end, peer);
+                Some(HealthAction::ProbeLink { reader, source })
+            }
+            (Device::SharedLink(area, end), rate) => {
+                let members = (workers.iter_area(area)).filter(|&other| workers.is_healthy(other));
+                let worker = members.choose(&mut self.random)?;
+                let is_outside = |other| {
+                    workers.is_healthy(other)
+                        && !workers[other].location.get_areas().contains(&area)
+                };
+                // A zone's link would hide the rate of an uplink.
+                let peer = (workers.iter_area(workers[worker].location.zone))
+                    .filter(|&other| is_outside(other))
+                    .choose(&mut self.random)
+                    .or_else(|| draw_worker(workers, &mut self.random, is_outside))?;
+                let (source, reader) = order_ends(worker, end, peer);
+                Some(HealthAction::ProbePath {
+                    reader,
+                    source,
+                    bytes_per_second: rate as u64,
+                })
+            }
+        }
     }
 
     fn classify_fetch(&mut self, sample: &FetchSample) -> FetchOutcome {

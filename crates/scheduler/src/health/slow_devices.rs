@@ -1,4 +1,4 @@
-//! Orders probes of the engines and links that their workers have measured as slow.
+//! Orders probes of the engines and links that were measured as slow.
 //!
 //! Only work measures a device, and plans avoid a slow one. So its estimate would outlive a recovery.
 //! See `journal/recovery-probes.md`.
@@ -11,6 +11,7 @@ use kvfleet_protocol::{Timestamp, WorkerLoad};
 use super::SLOW_FACTOR;
 use super::evidence::FetchEnd;
 use crate::WorkerIndex;
+use crate::topology::AreaIndex;
 
 /// A slow device is probed after this time without a measurement, if a request was refused since.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -19,19 +20,28 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Device {
-    Engine,
-    Link(FetchEnd),
+    Engine(WorkerIndex),
+    Link(WorkerIndex, FetchEnd),
+    SharedLink(AreaIndex, FetchEnd),
+}
+
+/// The link of `area`, in the direction of the fetches that have their `end` in it.
+pub(crate) struct SharedLinkEstimate {
+    pub area: AreaIndex,
+    pub end: FetchEnd,
+    pub bytes_per_second: f64,
 }
 
 struct Estimate {
-    slowdown: f64,
-    /// When `slowdown` last changed, or a probe was ordered.
+    /// The slowdown of a worker's device, or the bytes per second of a shared link.
+    value: f64,
+    /// When `value` last changed, or a probe was ordered.
     measured_at: Timestamp,
 }
 
 #[derive(Default)]
 pub(crate) struct SlowDevices {
-    estimates: BTreeMap<(WorkerIndex, Device), Estimate>,
+    estimates: BTreeMap<Device, Estimate>,
     last_refused_at: Timestamp,
 }
 
@@ -52,35 +62,47 @@ impl SlowDevices {
             [rates.egress, rates.ingress].map(|rate| nominal / rate as f64)
         });
         for (device, slowdown) in [
-            (Device::Engine, load.engine_slowdown.into()),
-            (Device::Link(FetchEnd::Source), egress),
-            (Device::Link(FetchEnd::Reader), ingress),
+            (Device::Engine(worker), load.engine_slowdown.into()),
+            (Device::Link(worker, FetchEnd::Source), egress),
+            (Device::Link(worker, FetchEnd::Reader), ingress),
         ] {
-            let key = (worker, device);
             if slowdown <= SLOW_FACTOR {
-                self.estimates.remove(&key);
-            } else if (self.estimates.get(&key))
-                .is_none_or(|estimate| estimate.slowdown != slowdown)
-            {
-                self.estimates.insert(
-                    key,
-                    Estimate {
-                        slowdown,
-                        measured_at: now,
-                    },
-                );
+                self.estimates.remove(&device);
+            } else {
+                self.record_estimate(now, device, slowdown);
             }
         }
     }
 
-    pub(super) fn remove_worker(&mut self, worker: WorkerIndex) {
-        self.estimates.retain(|key, _| key.0 != worker);
+    /// `links` are all shared links that are slow, in order of their areas and ends.
+    pub fn record_shared_links(&mut self, now: Timestamp, links: &[SharedLinkEstimate]) {
+        let get_device = |link: &SharedLinkEstimate| Device::SharedLink(link.area, link.end);
+        self.estimates.retain(|device, _| {
+            !matches!(device, Device::SharedLink(..))
+                || links.binary_search_by_key(device, get_device).is_ok()
+        });
+        for link in links {
+            self.record_estimate(now, get_device(link), link.bytes_per_second);
+        }
     }
 
-    /// Returns the device with the oldest estimate if its probe is due. One probe for each call bounds
-    /// their traffic in a fleet whose links are all slow.
-    pub(super) fn take_due_probe(&mut self, now: Timestamp) -> Option<(WorkerIndex, Device)> {
-        let (&key, estimate) =
+    fn record_estimate(&mut self, measured_at: Timestamp, device: Device, value: f64) {
+        if (self.estimates.get(&device)).is_none_or(|estimate| estimate.value != value) {
+            self.estimates
+                .insert(device, Estimate { value, measured_at });
+        }
+    }
+
+    pub(super) fn remove_worker(&mut self, worker: WorkerIndex) {
+        self.estimates.retain(|&device, _| {
+            !matches!(device, Device::Engine(owner) | Device::Link(owner, _) if owner == worker)
+        });
+    }
+
+    /// Returns the device with the oldest estimate, and that estimate's value, if its probe is due. One probe
+    /// for each call bounds their traffic in a fleet whose links are all slow.
+    pub(super) fn take_due_probe(&mut self, now: Timestamp) -> Option<(Device, f64)> {
+        let (&device, estimate) =
             (self.estimates.iter_mut()).min_by_key(|entry| entry.1.measured_at)?;
         let interval = match self.last_refused_at > estimate.measured_at {
             true => MIN_PROBE_INTERVAL,
@@ -88,7 +110,7 @@ impl SlowDevices {
         };
         (now - estimate.measured_at >= interval).then(|| {
             estimate.measured_at = now;
-            key
+            (device, estimate.value)
         })
     }
 }

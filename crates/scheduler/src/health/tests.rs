@@ -77,7 +77,9 @@ impl Fleet {
             let mut fetches = Vec::new();
             for action in self.monitor.handle_tick(self.now, &mut self.workers) {
                 match action {
-                    HealthAction::ProbeLink { .. } | HealthAction::ProbeEngine(_) => {}
+                    HealthAction::ProbeLink { .. }
+                    | HealthAction::ProbePath { .. }
+                    | HealthAction::ProbeEngine(_) => {}
                     HealthAction::LogDegradation(_) => self.degradation_count += 1,
                     HealthAction::LogRecovery(_) => {}
                     HealthAction::SetAreaCut { area, is_cut: true } => {

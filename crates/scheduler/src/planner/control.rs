@@ -6,6 +6,7 @@ use std::time::Duration;
 use kvfleet_protocol::{BlockKey, Role, TenantId, Timestamp};
 
 use super::Planner;
+use crate::health::SharedLinkEstimate;
 use crate::{DeploymentIndex, WorkerIndex};
 
 /// The share of the first-token target for which unplanned work may fill a prefill queue. The rest
@@ -124,6 +125,10 @@ impl Planner {
             decode_tokens: fleet.totals.decode_credit_tokens as u64,
             shed_tenants: planner.policy.list_shed_tenants(now, fleet),
         }
+    }
+
+    pub(crate) fn list_slow_links(&self) -> Vec<SharedLinkEstimate> {
+        self.links.iter_slow_links().collect()
     }
 
     /// Only the `kvfleet` policy tracks demand.

@@ -553,7 +553,10 @@ impl Scheduler {
         let has_readiness_changed =
             self.readiness
                 .update_heartbeat(now, self.fleet.get_workers(), overdue_count);
-        self.planner.lock().handle_tick(now);
+        let mut planner = self.planner.lock();
+        planner.handle_tick(now);
+        (self.fleet).record_slow_links(now, &planner.list_slow_links());
+        drop(planner);
         self.update_controls(now);
         self.update_shares(now);
         let (fleet, readiness) = (&self.fleet, &self.readiness);

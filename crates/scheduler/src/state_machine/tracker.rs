@@ -11,7 +11,7 @@ use std::time::Duration;
 use kvfleet_config::Config;
 use kvfleet_protocol::{
     Distance, INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeId, NodeInfo, PlanRequest,
-    Role, Timestamp, WorkerReport,
+    RemoteSource, Role, Timestamp, WorkerReport,
 };
 
 use super::Outputs;
@@ -21,7 +21,7 @@ use super::report_stream::{ReportStream, StreamSettings};
 use super::session::Session;
 use super::silence::{SilenceLimit, SilenceMonitor};
 use crate::WorkerIndex;
-use crate::health::{GatewayExclusions, HealthAction, HealthMonitor};
+use crate::health::{GatewayExclusions, HealthAction, HealthMonitor, SharedLinkEstimate};
 use crate::index::{SharedIndex, StreamEvents};
 use crate::planner::{Decision, LocatedRequest, PlannerTask};
 use crate::prefetch::{PrefetchStage, prefetch_value};
@@ -381,6 +381,10 @@ impl FleetTracker {
         self.health.slow_devices.record_refusal(now);
     }
 
+    pub fn record_slow_links(&mut self, now: Timestamp, links: &[SharedLinkEstimate]) {
+        self.health.slow_devices.record_shared_links(now, links);
+    }
+
     /// If `report` is the first of a stream, replaces all that was known of the worker.
     fn start_new_stream(&mut self, now: Timestamp, worker: WorkerIndex, report: &WorkerReport) {
         let (0, Some(profile)) = (report.sequence_number, &report.profile) else {
@@ -447,6 +451,19 @@ impl FleetTracker {
                 HealthAction::ProbeLink { reader, source } => {
                     let [reader, source] = [reader, source].map(|index| self.workers[index].id);
                     outputs.push_back(NetworkCommand::Send(reader, Message::ProbeLink { source }));
+                }
+                HealthAction::ProbePath {
+                    reader,
+                    source,
+                    bytes_per_second,
+                } => {
+                    let [reader, source] = [reader, source].map(|index| &self.workers[index]);
+                    let probe = Message::ProbePath(Box::new(RemoteSource {
+                        worker: source.id,
+                        distance: source.location.get_distance(reader.location),
+                        bytes_per_second,
+                    }));
+                    outputs.push_back(NetworkCommand::Send(reader.id, probe));
                 }
                 HealthAction::Probe { reader, source } => {
                     let [reader, source] = [reader, source].map(|index| &self.workers[index]);

@@ -64,6 +64,9 @@ impl Default for PathState {
 pub(crate) struct RemotePaths {
     /// Each with the time of its last use.
     sources: FxHashMap<NodeId, (RemoteSource, Timestamp)>,
+    /// The source of the last probe, until a plan names it. The probe shows only that the path is at least
+    /// that fast, since a scheduler could blame a limit on the wrong one of its links.
+    probed_source: Option<NodeId>,
     /// By `get_path_index`.
     paths: [PathState; 2],
     deliveries: Vec<PathDelivery<Timestamp>>,
@@ -78,6 +81,13 @@ impl RemotePaths {
     pub fn add_sources(&mut self, now: Timestamp, sources: &[RemoteSource]) {
         (self.sources).retain(|_, (_, used_at)| now < *used_at + SOURCE_LIFETIME);
         (self.sources).extend(sources.iter().map(|source| (source.worker, (*source, now))));
+        (self.probed_source).take_if(|&mut id| sources.iter().any(|source| source.worker == id));
+    }
+
+    /// Call it before a probe of the path from `source` opens.
+    pub fn add_probed_source(&mut self, now: Timestamp, source: RemoteSource) {
+        self.add_sources(now, &[source]);
+        self.probed_source = Some(source.worker);
     }
 
     pub fn take_deliveries(&mut self) -> Vec<PathDelivery<Timestamp>> {
@@ -196,7 +206,8 @@ impl RemotePaths {
             (path.latency).record_round_trip(now, latency.saturating_sub(link_time), window_time);
         }
         let is_growing = path.rate_share < 1.0 && correction == MAX_LATENCY_WINDOWS;
-        let limited_byte_count = u64::from(path.is_limiting && !is_growing) * byte_count;
+        let is_limited = path.is_limiting && !is_growing && self.probed_source != Some(peer);
+        let limited_byte_count = u64::from(is_limited) * byte_count;
         let previous = self
             .deliveries
             .iter_mut()

@@ -9,6 +9,7 @@ use kvfleet_protocol::{Distance, PathDelivery};
 
 use super::load::Calendar;
 use crate::status::{LinkUsage, USAGE_WINDOW};
+use crate::health::{FetchEnd, SLOW_FACTOR, SharedLinkEstimate};
 use crate::topology::{AreaIndex, LocationIndex};
 use rate::{RateEstimator, Traffic};
 
@@ -223,6 +224,24 @@ impl SharedLinks {
             is_measured: link.estimator.rate.is_some(),
             utilization: (link.delivered_bytes.predict_rate(now, 0.0) / link.get_rate()) as f32,
         })
+    }
+
+    /// Returns the usable links whose estimates are far below their priors.
+    pub fn iter_slow_links(&self) -> impl Iterator<Item = SharedLinkEstimate> {
+        (self.links.iter().zip(0..))
+            .filter(|(link, _)| {
+                link.worker_count > 0.0
+                    && !link.is_cut
+                    && link.get_rate() * SLOW_FACTOR < link.prior_rate
+            })
+            .map(|(link, index)| SharedLinkEstimate {
+                area: index / 2,
+                end: match LinkIndex(index) == LinkIndex::leaving(index / 2) {
+                    true => FetchEnd::Source,
+                    false => FetchEnd::Reader,
+                },
+                bytes_per_second: link.get_rate(),
+            })
     }
 
     pub fn handle_tick(&mut self, now: f64) {

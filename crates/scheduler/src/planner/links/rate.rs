@@ -13,9 +13,6 @@ const OPEN_INTERVAL_COUNT: u64 = 50;
 const SAMPLE_WEIGHT: f64 = 0.125;
 /// An unsaturated link is taken to be at most this busy, and a saturated one limits at least this share of its bytes.
 const SATURATION_SHARE: f64 = 0.75;
-/// The time constant with which an estimate rises to the prior. Plans avoid a slow link, and so would
-/// not see it recover.
-const RECOVERY_SECONDS: f64 = 600.0;
 
 /// What one delivery, or all in one interval, show of a link.
 #[derive(Clone, Copy, Debug, Default)]
@@ -83,10 +80,6 @@ impl RateEstimator {
         let indices = self.first_open_index..end_index;
         if indices.is_empty() {
             return;
-        }
-        if let Some(rate) = self.rate.as_mut().filter(|rate| **rate < prior_rate) {
-            let seconds = (indices.end - indices.start) as f64 * INTERVAL_SECONDS;
-            *rate *= (prior_rate / *rate).powf((seconds / RECOVERY_SECONDS).min(1.0));
         }
         self.first_open_index = end_index;
         for index in indices.take(OPEN_INTERVAL_COUNT as usize) {
@@ -181,10 +174,10 @@ mod tests {
     }
 
     #[test]
-    fn the_rate_of_an_unused_slow_link_returns_to_the_prior() {
+    fn the_rate_of_an_unused_link_does_not_change() {
         let mut estimator = RateEstimator::default();
         run_readers(&mut estimator, 0..4, 1, 10.0, [1.0, 0.0]);
         run_readers(&mut estimator, 4..3000, 0, 0.0, [0.0, 0.0]);
-        assert!((0.9 * PRIOR_RATE..=PRIOR_RATE).contains(&estimator.rate.unwrap()));
+        assert!((9.0..11.0).contains(&estimator.rate.unwrap()));
     }
 }
