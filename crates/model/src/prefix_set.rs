@@ -1,13 +1,9 @@
 //! The prompts of one decode worker, for counting the full blocks that several of them share.
 
-use std::cmp::Ordering;
-
 use kvfleet_protocol::{BlockClass, BlockKey, Chain, count_common_blocks};
 
 #[derive(Clone, Debug)]
 struct Entry<Id> {
-    /// Of the first key. Most comparisons end here, without loading `chain`.
-    fingerprint: u64,
     /// The common prefix with the previous entry.
     common_tokens: u32,
     id: Id,
@@ -30,6 +26,8 @@ pub struct PrefixSet<Id> {
     /// `None` for an engine that shares no block.
     block_tokens: Option<u32>,
     entries: Vec<Entry<Id>>,
+    /// Of each entry's first key. Most searches end here, without loading an entry.
+    fingerprints: Vec<u64>,
     shared_tokens: u64,
 }
 
@@ -39,6 +37,7 @@ impl<Id: Copy + Eq> PrefixSet<Id> {
         Self {
             block_tokens: is_enabled.then_some(block_tokens),
             entries: Vec::new(),
+            fingerprints: Vec::new(),
             shared_tokens: 0,
         }
     }
@@ -48,6 +47,11 @@ impl<Id: Copy + Eq> PrefixSet<Id> {
         self.shared_tokens
     }
 
+    /// Returns, for prefetching, the memory that every search reads and that which a change moves.
+    pub fn get_arrays(&self) -> (&[u64], &[impl Sized]) {
+        (&self.fingerprints, &self.entries)
+    }
+
     /// Returns `None` unless `chain` can share blocks. vLLM gives a prompt with transient blocks a cache
     /// salt of its own.
     fn find_index(&self, chain: &[BlockKey]) -> Option<usize> {
@@ -55,20 +59,20 @@ impl<Id: Copy + Eq> PrefixSet<Id> {
             return None;
         }
         let fingerprint = chain[0].to_head_fingerprint();
-        Some(self.entries.partition_point(|entry| {
-            let compare_chains = || {
-                let index = count_common_blocks(&entry.chain, chain);
-                entry.chain.get(index).cmp(&chain.get(index))
-            };
-            (entry.fingerprint.cmp(&fingerprint)).then_with(compare_chains) == Ordering::Less
-        }))
+        let start = (self.fingerprints).partition_point(|&other| other < fingerprint);
+        let count = self.fingerprints[start..].partition_point(|&other| other == fingerprint);
+        let offset = self.entries[start..start + count].partition_point(|entry| {
+            let index = count_common_blocks(&entry.chain, chain);
+            entry.chain.get(index) < chain.get(index)
+        });
+        Some(start + offset)
     }
 
     /// Returns the common prefixes of `chain` with the entries before and at `index`.
     fn count_common_tokens(&self, chain: &[BlockKey], index: usize) -> [u32; 2] {
         [index.wrapping_sub(1), index].map(|index| {
             let entry = (self.entries.get(index))
-                .filter(|entry| entry.fingerprint == chain[0].to_head_fingerprint());
+                .filter(|_| self.fingerprints[index] == chain[0].to_head_fingerprint());
             let block_count = entry.map_or(0, |entry| count_common_blocks(&entry.chain, chain));
             block_count as u32 * self.block_tokens.unwrap_or(0)
         })
@@ -120,12 +124,12 @@ impl<Id: Copy + Eq> PrefixSet<Id> {
             next.common_tokens = next_tokens;
         }
         let entry = Entry {
-            fingerprint: chain[0].to_head_fingerprint(),
             common_tokens: previous_tokens,
             id,
             chain: chain.clone(),
         };
         self.entries.insert(index, entry);
+        (self.fingerprints).insert(index, chain[0].to_head_fingerprint());
         true
     }
 
@@ -133,6 +137,7 @@ impl<Id: Copy + Eq> PrefixSet<Id> {
     pub fn remove(&mut self, id: Id) -> Option<Chain> {
         let index = self.entries.iter().position(|entry| entry.id == id)?;
         let entry = self.entries.remove(index);
+        self.fingerprints.remove(index);
         let mut shared_tokens = entry.common_tokens;
         if let Some(next) = self.entries.get_mut(index) {
             shared_tokens = shared_tokens.max(next.common_tokens);

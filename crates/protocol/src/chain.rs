@@ -43,10 +43,14 @@ pub type Chain = Arc<[BlockKey]>;
 
 /// Returns the length of the common prefix. A key commits to all earlier ones, so it bisects.
 pub fn count_common_blocks(first: &[BlockKey], second: &[BlockKey]) -> usize {
-    if first.first() != second.first() {
+    let length = first.len().min(second.len());
+    if length == 0 || first[0] != second[0] {
         return 0;
     }
-    let length = first.len().min(second.len());
+    // One chain often continues the other, and each step of the search is a cache miss.
+    if first[length - 1] == second[length - 1] {
+        return length;
+    }
     find_partition_point(length, |index| first[index] == second[index])
 }
 

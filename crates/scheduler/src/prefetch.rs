@@ -40,17 +40,17 @@ fn prefetch_bytes(start: *const u8, byte_count: usize) {
     }
 }
 
-/// One pass over a batch. Each pass reads what the one before loaded, and starts the loads that
-/// depend on it, so that the batch waits for memory once for each level of pointers.
+/// One level of pointers. Each stage reads what the one before loaded, and starts the loads that depend on it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum PrefetchStage {
     First,
     Second,
     Third,
+    Fourth,
 }
 
 impl PrefetchStage {
-    pub const ALL: [Self; 3] = [Self::First, Self::Second, Self::Third];
+    pub const ALL: [Self; 4] = [Self::First, Self::Second, Self::Third, Self::Fourth];
 }
 
 /// Starts loading `slice[index]`, which need not exist.

@@ -60,6 +60,7 @@ impl BlockIndex {
                     self.table.prefetch_root(run.root);
                 }
             }
+            PrefetchStage::Fourth => {}
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use kvfleet_protocol::{AttemptId, BlockKey, Chain, Distance, PlanRequest, count_common_blocks};
+use kvfleet_protocol::{AttemptId, BlockKey, Chain, Distance, count_common_blocks};
 use rustc_hash::FxHashMap;
 use slotmap::{DefaultKey, SlotMap};
 use smallvec::SmallVec;
@@ -10,7 +10,8 @@ use smallvec::SmallVec;
 use super::accuracy::Prediction;
 use super::links::LinkIndex;
 use crate::PLAN_TIMEOUT;
-use crate::prefetch::prefetch_value;
+use crate::prefetch::{prefetch_element, prefetch_value};
+use crate::table::{ShardedTable, hash_identifier};
 use crate::topology::LocationIndex;
 use crate::{DeploymentIndex, WorkerIndex};
 
@@ -34,7 +35,7 @@ pub struct Booking {
     pub attempt: AttemptId,
     pub deployment: DeploymentIndex,
     pub chain: Chain,
-    /// As in [`PlanRequest`].
+    /// As in [`kvfleet_protocol::PlanRequest`].
     pub estimate_chain: Option<Chain>,
     pub participants: SmallVec<[Participant; 4]>,
     /// The workers whose links or SSDs send blocks to the participants.
@@ -67,10 +68,9 @@ impl Booking {
 #[repr(align(64))]
 struct Bucket([(u32, DefaultKey); BOOKINGS_PER_BUCKET]);
 
-#[derive(Debug)]
 pub struct Bookings {
     entries: SlotMap<DefaultKey, Booking>,
-    keys: FxHashMap<AttemptId, DefaultKey>,
+    keys: ShardedTable<(AttemptId, DefaultKey), 1>,
     /// Keyed by [`DeploymentIndex`].
     counts: Vec<usize>,
     /// A lossy table of the keys of `iter_checkpoints`. Entries are overwritten, never removed:
@@ -87,7 +87,7 @@ impl Default for Bookings {
     fn default() -> Self {
         Self {
             entries: SlotMap::new(),
-            keys: FxHashMap::default(),
+            keys: ShardedTable::default(),
             counts: Vec::new(),
             buckets: vec![Bucket::default(); BUCKET_COUNT],
             first_readers: FxHashMap::default(),
@@ -96,11 +96,16 @@ impl Default for Bookings {
     }
 }
 
-/// Returns the bucket and the fingerprint of blocks 0, 3, 15, 63 and so on, so that a booking takes
-/// a few entries and chains that share `n` blocks share a key at `n / 4` or later.
-fn iter_checkpoints(chain: &[BlockKey]) -> impl DoubleEndedIterator<Item = (usize, u32)> {
+/// Returns 0, 3, 15, 63 and so on, so that a booking takes a few entries and chains that share `n`
+/// blocks share a key at `n / 4` or later.
+fn iter_checkpoint_indices(chain: &[BlockKey]) -> impl DoubleEndedIterator<Item = usize> {
     let checkpoint_count = chain.len().checked_ilog2().map_or(0, |bits| bits / 2 + 1);
-    let keys = (0..checkpoint_count).map(|level| chain[(1 << (2 * level)) - 1]);
+    (0..checkpoint_count).map(|level| (1 << (2 * level)) - 1)
+}
+
+/// Returns the bucket and the fingerprint of each of those blocks.
+fn iter_checkpoints(chain: &[BlockKey]) -> impl DoubleEndedIterator<Item = (usize, u32)> {
+    let keys = iter_checkpoint_indices(chain).map(|index| chain[index]);
     keys.map(|key| {
         (
             key.to_head_fingerprint() as usize % BUCKET_COUNT,
@@ -134,22 +139,38 @@ impl Bookings {
         self.counts.get(deployment as usize).copied().unwrap_or(0)
     }
 
+    fn find_key(&self, attempt: AttemptId) -> Option<DefaultKey> {
+        let entry = (self.keys).find(hash_identifier(attempt), |entry| entry.0 == attempt);
+        entry.map(|entry| entry.1)
+    }
+
     pub fn contains(&self, attempt: AttemptId) -> bool {
-        self.keys.contains_key(&attempt)
+        self.find_key(attempt).is_some()
+    }
+
+    /// Starts loading what [`Self::prefetch_booking`] reads.
+    pub fn prefetch_key(&self, attempt: AttemptId) {
+        self.keys.prefetch(hash_identifier(attempt));
     }
 
     pub fn prefetch_booking(&self, attempt: AttemptId) {
-        if let Some(&key) = self.keys.get(&attempt) {
+        if let Some(key) = self.find_key(attempt) {
             prefetch_value(&self.entries[key]);
         }
     }
 
-    pub fn prefetch_request(&self, request: &PlanRequest) {
-        iter_checkpoints(&request.chain).for_each(|entry| prefetch_value(&self.buckets[entry.0]));
+    /// Starts loading what [`Self::prefetch_buckets`] reads, and the last key, with which comparisons start.
+    pub fn prefetch_chain(chain: &[BlockKey]) {
+        (iter_checkpoint_indices(chain).chain(chain.len().checked_sub(1)))
+            .for_each(|index| prefetch_element(chain, index));
+    }
+
+    pub fn prefetch_buckets(&self, chain: &[BlockKey]) {
+        iter_checkpoints(chain).for_each(|entry| prefetch_value(&self.buckets[entry.0]));
     }
 
     pub fn admit(&mut self, attempt: AttemptId) {
-        if let Some(&key) = self.keys.get(&attempt) {
+        if let Some(key) = self.find_key(attempt) {
             self.entries[key].is_admitted = true;
         }
     }
@@ -181,7 +202,8 @@ impl Bookings {
             entries.copy_within(..victim, 1);
             entries[0] = (fingerprint, key);
         }
-        self.keys.insert(self.entries[key].attempt, key);
+        let attempt = self.entries[key].attempt;
+        self.keys.insert(hash_identifier(attempt), (attempt, key));
         self.checks
             .push_back((now + PLAN_TIMEOUT.as_secs_f64(), key));
     }
@@ -202,7 +224,8 @@ impl Bookings {
     }
 
     pub fn remove(&mut self, attempt: AttemptId) -> Option<Booking> {
-        let booking = self.entries.remove(self.keys.remove(&attempt)?)?;
+        let (_, key) = (self.keys).remove(hash_identifier(attempt), |entry| entry.0 == attempt)?;
+        let booking = self.entries.remove(key)?;
         self.counts[booking.deployment as usize] -= 1;
         Some(booking)
     }

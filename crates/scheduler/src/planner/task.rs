@@ -9,6 +9,7 @@ use kvfleet_protocol::{
     Timestamp, WorkerProfile, WorkerReport,
 };
 
+use super::bookings::Bookings;
 use super::{Explanation, Planner};
 use crate::health::ExcludedWorkers;
 use crate::index::{BlockIndex, ChainLookup, SharedIndex};
@@ -103,12 +104,16 @@ impl Planner {
         index: &SharedIndex,
         get_time: &dyn Fn() -> Timestamp,
     ) {
-        for stage in PrefetchStage::ALL {
-            tasks
-                .iter()
-                .for_each(|task| self.prefetch_task(stage, task));
-        }
-        for task in tasks {
+        // Each stage runs one task ahead of the next, so that its loads overlap a task's computation.
+        for position in 0..tasks.len() + PrefetchStage::ALL.len() {
+            for (lag, stage) in PrefetchStage::ALL.into_iter().enumerate() {
+                if let Some(task) = tasks.get(position.wrapping_sub(lag)) {
+                    self.prefetch_task(stage, task);
+                }
+            }
+            let Some(task) = tasks.get_mut(position.wrapping_sub(PrefetchStage::ALL.len())) else {
+                continue;
+            };
             let now = get_time();
             let seconds = now.as_secs_f64();
             match task {
@@ -163,12 +168,16 @@ impl Planner {
                 prefetch_value(&**report);
                 self.fleet.prefetch_worker(*worker);
             }
-            (PlannerTask::ApplyReport(worker, _, report), PrefetchStage::Second) => {
+            (PlannerTask::ApplyReport(_, _, report), PrefetchStage::Second) => {
                 prefetch_value(&report.updates[..]);
                 prefetch_value(&report.load.prefill_queue[..]);
-                self.fleet.prefetch_arrays(*worker);
             }
-            (PlannerTask::ApplyReport(_, _, report), PrefetchStage::Third) => {
+            (PlannerTask::ApplyReport(worker, _, report), PrefetchStage::Third) => {
+                self.fleet.prefetch_report_arrays(*worker, report);
+                (report.updates.iter())
+                    .for_each(|update| self.bookings.prefetch_key(update.get_attempt()));
+            }
+            (PlannerTask::ApplyReport(_, _, report), PrefetchStage::Fourth) => {
                 for update in &report.updates {
                     if let AttemptUpdate::DecodeStarted { attempt, .. } = *update {
                         self.bookings.prefetch_booking(attempt);
@@ -183,14 +192,35 @@ impl Planner {
                 }
             }
             (PlannerTask::Decide(_, decision), PrefetchStage::Third) => {
-                self.bookings.prefetch_request(&decision.located.request);
-                let holdings = decision.located.lookup.get_holdings();
-                (holdings.iter()).for_each(|holding| self.fleet.prefetch_source_arrays(holding));
-                if let Some(holding) = holdings.first() {
-                    self.fleet.prefetch_neighbors(holding.worker);
+                let LocatedRequest {
+                    request, lookup, ..
+                } = &decision.located;
+                self.bookings.prefetch_key(request.attempt);
+                Bookings::prefetch_chain(&request.chain);
+                for holding in lookup.get_holdings() {
+                    self.fleet.prefetch_source_arrays(holding);
                 }
+                (self.iter_neighbors(lookup)).for_each(|worker| self.fleet.prefetch_worker(worker));
+            }
+            (PlannerTask::Decide(_, decision), PrefetchStage::Fourth) => {
+                let LocatedRequest {
+                    request, lookup, ..
+                } = &decision.located;
+                self.bookings.prefetch_buckets(&request.chain);
+                for worker in self.iter_neighbors(lookup) {
+                    self.fleet.prefetch_candidate_arrays(worker);
+                }
+            }
+            (PlannerTask::Admit(attempt), PrefetchStage::First) => {
+                self.bookings.prefetch_key(*attempt)
             }
             _ => {}
         }
+    }
+
+    /// Returns the least loaded workers in the domain of the first holder.
+    fn iter_neighbors(&self, lookup: &ChainLookup) -> impl Iterator<Item = WorkerIndex> {
+        (lookup.get_holdings().first().into_iter())
+            .flat_map(|holding| self.fleet.iter_neighbors(holding.worker))
     }
 }

@@ -276,6 +276,7 @@ impl FleetTracker {
                     self.health.prefetch_worker(source);
                     self.workers.prefetch_state(source);
                 }),
+            PrefetchStage::Fourth => {}
         }
     }
 

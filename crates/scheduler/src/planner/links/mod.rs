@@ -8,8 +8,8 @@ use std::ops::{Index, IndexMut};
 use kvfleet_protocol::{Distance, PathDelivery};
 
 use super::load::Calendar;
-use crate::status::{LinkUsage, USAGE_WINDOW};
 use crate::health::{FetchEnd, SLOW_FACTOR, SharedLinkEstimate};
+use crate::status::{LinkUsage, USAGE_WINDOW};
 use crate::topology::{AreaIndex, LocationIndex};
 use rate::{RateEstimator, Traffic};
 

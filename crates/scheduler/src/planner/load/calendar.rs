@@ -4,10 +4,9 @@
 //! due time if any order does, so the calendar only has to keep one feasible order.
 
 use kvfleet_protocol::AttemptId;
-use smallvec::SmallVec;
 
 use crate::average::DecayingRate;
-use crate::prefetch::prefetch_vector;
+use crate::prefetch::{prefetch_value, prefetch_vector};
 
 /// A calendar with more intervals merges its two closest ones.
 const MAX_INTERVALS: usize = 16;
@@ -46,10 +45,10 @@ pub struct Transfer {
 pub struct Calendar {
     pub seconds_per_byte: f64,
     /// Sorted and disjoint.
-    intervals: SmallVec<[Interval; 4]>,
+    intervals: Vec<Interval>,
     utilization: DecayingRate,
     /// The time, the length and the attempt of each booking since the last report was written.
-    recent_bookings: SmallVec<[(f64, f64, AttemptId); 3]>,
+    recent_bookings: Vec<(f64, f64, AttemptId)>,
 }
 
 impl Calendar {
@@ -57,20 +56,25 @@ impl Calendar {
     pub fn new(seconds_per_byte: f64, window_seconds: f64) -> Self {
         Self {
             seconds_per_byte,
-            intervals: SmallVec::new(),
-            recent_bookings: SmallVec::new(),
+            intervals: Vec::new(),
+            recent_bookings: Vec::new(),
             utilization: DecayingRate::new(window_seconds),
         }
     }
 
-    /// A busy device's lists are on the heap.
+    /// Starts loading what a prediction reads.
+    pub fn prefetch_intervals(&self) {
+        prefetch_value(&self.intervals[..]);
+    }
+
+    /// Starts loading what a report or a booking changes.
     pub fn prefetch_arrays(&self) {
-        if self.intervals.spilled() {
-            prefetch_vector(&self.intervals);
-        }
-        if self.recent_bookings.spilled() {
-            prefetch_vector(&self.recent_bookings);
-        }
+        prefetch_vector(&self.intervals);
+        prefetch_vector(&self.recent_bookings);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.intervals.is_empty() && self.recent_bookings.is_empty()
     }
 
     pub fn convert_to_seconds(&self, byte_count: f64) -> f64 {
@@ -157,7 +161,7 @@ impl Calendar {
         tolerance_seconds: f64,
         is_booked: impl Fn(AttemptId) -> bool,
     ) {
-        if backlog_bytes == 0.0 && self.intervals.is_empty() && self.recent_bookings.is_empty() {
+        if backlog_bytes == 0.0 && self.is_empty() {
             return;
         }
         (self.recent_bookings).retain(|booking| booking.0 > report_time);
@@ -169,7 +173,7 @@ impl Calendar {
         if missing_seconds > 0.0 {
             self.insert_work(now, missing_seconds, now, None);
         } else if self.get_free_time(now) > reported_end + tolerance_seconds {
-            self.intervals.retain(|interval| {
+            self.intervals.retain_mut(|interval| {
                 if !interval.attempt.is_some_and(&is_booked) {
                     interval.end = interval.end.min(reported_end);
                 }

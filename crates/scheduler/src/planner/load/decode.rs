@@ -165,6 +165,20 @@ impl DecodeLoad {
     pub fn prefetch_arrays(&self) {
         prefetch_vector(&self.unreported_sequences);
         prefetch_value(&*self.forecast);
+        if let Some(forecast) = &self.resident_forecast {
+            prefetch_value(&**forecast);
+        }
+    }
+
+    /// Starts loading what [`Self::predict_sharing`] reads for any chain.
+    pub fn prefetch_prefix_fingerprints(&self) {
+        prefetch_value(self.prefixes.get_arrays().0);
+    }
+
+    /// Starts loading what the start or the end of a sequence changes.
+    pub fn prefetch_prefix_entries(&self) {
+        self.prefetch_prefix_fingerprints();
+        prefetch_value(self.prefixes.get_arrays().1);
     }
 
     pub fn get_sequence_count(&self) -> usize {
@@ -412,7 +426,9 @@ impl DecodeLoad {
         self.unreported_tokens += u64::from(sequence.final_tokens);
         self.add_to_forecasts(&self.create_shape(&booking, None), chain, lengths, 1.0);
         // A reported sequence of the attempt has the same chain.
-        self.prefixes.remove(attempt);
+        if self.is_reported(attempt) {
+            self.prefixes.remove(attempt);
+        }
         sequence.has_chain = self.prefixes.insert(attempt, chain);
         if let Some(reported) = self.sequences.get_mut(&attempt) {
             reported.has_chain = sequence.has_chain;

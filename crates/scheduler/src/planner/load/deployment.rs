@@ -104,8 +104,12 @@ impl<'a> FleetView<'a> {
         self.fleet.prefetch_worker(worker);
     }
 
-    pub fn prefetch_arrays(self, worker: WorkerIndex) {
-        self.fleet.prefetch_arrays(worker);
+    pub fn prefetch_candidate_arrays(self, worker: WorkerIndex) {
+        self.fleet.prefetch_candidate_arrays(worker);
+    }
+
+    pub fn prefetch_participant(self, worker: WorkerIndex) {
+        self.fleet.prefetch_participant(worker);
     }
 }
 

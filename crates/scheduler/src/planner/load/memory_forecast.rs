@@ -183,9 +183,13 @@ impl MemoryForecast {
 
     /// Returns the highest bound from `first_step` on.
     pub fn predict_peak_tokens(&self, first_step: f32, deviations: f32) -> f32 {
-        (FORECAST_STEPS.partition_point(|&step| step <= first_step)..POINT_COUNT)
-            .map(|point| self.get_bound(point, deviations))
-            .fold(self.predict_tokens(first_step, deviations), f32::max)
+        // Bounds are not negative, so their bits have their order. A maximum of integers is vectorized.
+        let bits = (0..POINT_COUNT).map(|point| {
+            let bound = self.get_bound(point, deviations);
+            i32::from(FORECAST_STEPS[point] > first_step) * bound.to_bits().cast_signed()
+        });
+        let peak_tokens = f32::from_bits(bits.fold(0, i32::max).cast_unsigned());
+        peak_tokens.max(self.predict_tokens(first_step, deviations))
     }
 
     /// Returns the first step from `shape.start_step` at which a sequence can start, so that the

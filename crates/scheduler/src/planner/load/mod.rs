@@ -17,7 +17,9 @@ mod speed;
 use std::ops::{Index, IndexMut};
 
 use kvfleet_model::HardwareProfile;
-use kvfleet_protocol::{AttemptId, NodeId, PlanRequest, Role, Tier, WorkerProfile, WorkerReport};
+use kvfleet_protocol::{
+    AttemptId, AttemptUpdate, NodeId, PlanRequest, Role, Tier, WorkerProfile, WorkerReport,
+};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -248,32 +250,61 @@ impl Fleet {
         }
     }
 
-    /// Starts loading the least loaded worker of each role in the domain of `holder`.
-    pub fn prefetch_neighbors(&self, holder: WorkerIndex) {
-        if let Some(WorkerView { state, .. }) = self.workers.get(holder as usize) {
-            let load = &self.deployments[state.deployment as usize];
-            for ranking in [&load.prefill_ranking, &load.decode_ranking] {
-                if let Some(worker) = ranking.iter_area(state.location.domain).next() {
-                    self.prefetch_worker(worker);
-                }
+    /// Returns the least loaded worker of each role in the domain of `holder`.
+    pub fn iter_neighbors(&self, holder: WorkerIndex) -> impl Iterator<Item = WorkerIndex> {
+        self.get_worker(holder).into_iter().flat_map(|view| {
+            let load = &self.deployments[view.state.deployment as usize];
+            [&load.prefill_ranking, &load.decode_ranking]
+                .into_iter()
+                .filter_map(|ranking| ranking.iter_area(view.state.location.domain).next())
+        })
+    }
+
+    /// Starts loading the arrays that the first estimate of a candidate reads.
+    pub fn prefetch_candidate_arrays(&self, worker: WorkerIndex) {
+        let view = &self[worker];
+        view.ingress.prefetch_intervals();
+        if view.state.role == Role::Prefill {
+            view.egress.prefetch_intervals();
+            view.prefill.prefetch_arrays();
+        } else {
+            view.decode.prefetch_prefix_fingerprints();
+        }
+    }
+
+    /// Starts loading the arrays that `report` changes.
+    pub fn prefetch_report_arrays(&self, worker: WorkerIndex, report: &WorkerReport) {
+        let Some(view) = self.get_worker(worker) else {
+            return;
+        };
+        for calendar in [&view.ingress, &view.egress, &view.ssd] {
+            if !calendar.is_empty() {
+                calendar.prefetch_arrays();
+            }
+        }
+        let load = &self.deployments[view.state.deployment as usize];
+        if view.state.role == Role::Prefill {
+            view.prefill.prefetch_arrays();
+            (load.prefill_ranking).prefetch_worker(worker, view.state.location);
+        } else {
+            view.decode.prefetch_arrays();
+            (load.decode_ranking).prefetch_worker(worker, view.state.location);
+            if (report.updates.iter()).any(|update| matches!(update, AttemptUpdate::Ended { .. })) {
+                view.decode.prefetch_prefix_entries();
             }
         }
     }
 
-    /// Starts loading the arrays that the view of `worker` points to.
-    pub fn prefetch_arrays(&self, worker: WorkerIndex) {
-        if let Some(view) = self.workers.get(worker as usize) {
-            let load = &self.deployments[view.state.deployment as usize];
-            for calendar in [&view.ingress, &view.egress, &view.ssd] {
-                calendar.prefetch_arrays();
-            }
-            if view.state.role == Role::Prefill {
-                view.prefill.prefetch_arrays();
-                load.prefill_ranking.prefetch_worker(worker);
-            } else {
-                view.decode.prefetch_arrays();
-                load.decode_ranking.prefetch_worker(worker);
-            }
+    /// Starts loading what a booking on `worker` changes, beyond what its evaluation has read.
+    pub fn prefetch_participant(&self, worker: WorkerIndex) {
+        let view = &self[worker];
+        self.indices.prefetch(hash_identifier(view.state.id));
+        let load = &self.deployments[view.state.deployment as usize];
+        (load.get_ranking(view.state.role)).prefetch_worker(worker, view.state.location);
+        view.ingress.prefetch_arrays();
+        match view.state.role {
+            Role::Prefill => view.egress.prefetch_arrays(),
+            _ => view.decode.prefetch_prefix_entries(),
         }
     }
 

@@ -53,10 +53,11 @@ impl Ranking {
         self.members.len()
     }
 
-    pub fn prefetch_worker(&self, worker: WorkerIndex) {
+    /// Starts loading what a change of key reads. `location` is that of `worker`.
+    pub fn prefetch_worker(&self, worker: WorkerIndex, location: LocationIndex) {
         prefetch_element(&self.nodes, worker as usize);
-        if let Some(location) = self.locations.get(worker) {
-            let entries = &self.areas[location.domain as usize];
+        if let Some(entries) = self.areas.get(location.domain as usize) {
+            self.locations.prefetch_record(worker);
             // A binary search starts in the middle.
             for index in [0, entries.len() / 2, entries.len().saturating_sub(1)] {
                 prefetch_element(entries, index);

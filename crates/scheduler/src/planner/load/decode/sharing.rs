@@ -34,7 +34,7 @@ impl DecodeLoad {
     }
 
     /// Returns the longest prefix of `chain` that has readers, their number, and the probability
-    /// that none of them runs at each point. One reader stands for all.
+    /// that one of them is absent at each point. That reader stands for all.
     fn forecast_readers(
         &self,
         chain: &[BlockKey],
@@ -45,7 +45,6 @@ impl DecodeLoad {
         let mut absences = shape.predict_absences(lengths);
         // Readers become ready in about the order of their bookings, since they wait for the same blocks.
         absences[..MemoryForecast::find_point(shape.start_step)].fill(0.0);
-        let absences = absences.map(|absence| absence.powi(prefix.reader_count as i32));
         Some((prefix.token_count, prefix.reader_count, absences))
     }
 
@@ -57,7 +56,8 @@ impl DecodeLoad {
     ) -> Sharing {
         let readers = self.forecast_readers(chain, lengths);
         readers.map_or_else(Sharing::default, |(token_count, reader_count, absences)| {
-            let absence = absences[MemoryForecast::find_point(self.convert_to_step(start_time))];
+            let absence = absences[MemoryForecast::find_point(self.convert_to_step(start_time))]
+                .powi(reader_count as i32);
             let start_tokens = f64::from(token_count) * f64::from(1.0 - absence);
             // With geometric lengths, the last of n readers extends the prefix's time by 1/n of a mean answer.
             let mean_tokens = start_tokens * (1.0 - 1.0 / f64::from(reader_count + 1));
@@ -76,9 +76,10 @@ impl DecodeLoad {
         lengths: &OutputLengths,
         weight: f32,
     ) {
-        if let Some((token_count, _, absences)) = self.forecast_readers(chain, lengths) {
+        if let Some((token_count, reader_count, absences)) = self.forecast_readers(chain, lengths) {
             let resident = (self.resident_forecast).get_or_insert_with(|| self.forecast.clone());
-            let shared_tokens = absences.map(|absence| token_count as f32 * (1.0 - absence));
+            let shared_tokens = absences
+                .map(|absence| token_count as f32 * (1.0 - absence.powi(reader_count as i32)));
             resident.add_reader(shape, &shared_tokens, lengths, weight);
         } else if let Some(resident) = &mut self.resident_forecast {
             resident.add_sequence(shape, lengths, weight);

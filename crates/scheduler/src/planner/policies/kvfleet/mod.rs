@@ -218,8 +218,12 @@ impl Options {
 
     /// If the cheapest worker is in another domain, the routes change to the sources that suit that one.
     fn place_unsplit(&mut self, context: &PlanContext, router: &Router) -> Pipeline {
+        for candidate in &self.decode {
+            context.fleet[candidate.worker].decode.prefetch_arrays();
+        }
         let pipeline = (self.create_placer(context, &self.routes)).place_unsplit(&self.prefill);
         let worker = pipeline.get_last_segment().worker;
+        context.fleet.prefetch_participant(worker);
         let location = context.get_location(worker);
         if location == self.home || !self.holdings.has_several_domains() {
             return pipeline;
@@ -349,7 +353,7 @@ impl KvfleetPolicy {
             prices.compute = 1.0;
         }
         for candidate in prefill.list.iter().chain(&decode) {
-            context.fleet.prefetch_arrays(candidate.worker);
+            context.fleet.prefetch_candidate_arrays(candidate.worker);
         }
         let holder = (prefill.holder).filter(|&worker| context.get_location(worker) == home);
         let routes = self
@@ -493,6 +497,7 @@ impl KvfleetPolicy {
             candidates,
             last,
         );
+        context.fleet.prefetch_participant(choice.worker);
         let routes =
             (self.router).route_decode_blocks(context, prices, choice.worker, pipeline, routes);
         let relayed_blocks =

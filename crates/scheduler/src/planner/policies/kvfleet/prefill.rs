@@ -188,7 +188,7 @@ impl PrefillPlacer<'_> {
         };
         extend_candidates(&mut list, context, near.chain(earliest).take(max_count));
         for candidate in &list[candidates.list.len()..] {
-            context.fleet.prefetch_arrays(candidate.worker);
+            context.fleet.prefetch_candidate_arrays(candidate.worker);
         }
         let share = 1.0 / list.len().min(MAX_PREFILL_SEGMENTS) as f64;
         let ranked = list.iter().map(|candidate| {
