@@ -29,6 +29,9 @@ pub(super) struct PathLimit {
     /// Of the flows that share the window.
     distance: Distance,
     window_seconds: f64,
+    /// A longer latency shrinks the window. It does not grow with the time of a unit, or the readers of a
+    /// link that carries few units a second would delay its control messages until workers count as failed.
+    max_latency_seconds: f64,
     pub window_bytes: u64,
     pub slice_bytes: u64,
 }
@@ -123,12 +126,14 @@ impl RemotePaths {
         // A slice is at least one unit at the full rate. A smaller share can reduce the whole window to one unit.
         let path = &self.paths[get_path_index(distance)];
         let slice_seconds = (slice_quanta * quantum_seconds).max(unit_seconds * path.rate_share);
-        let window_seconds = slice_seconds * window_quanta / slice_quanta
-            + path.latency.get_covered_seconds(quantum_seconds);
+        let round_trip_seconds = path.latency.get_covered_seconds(quantum_seconds);
+        let window_seconds = slice_seconds * window_quanta / slice_quanta + round_trip_seconds;
         let to_bytes = |seconds: f64| (seconds / unit_seconds).round().max(1.0) as u64 * unit_bytes;
         Some(PathLimit {
             distance,
             window_seconds,
+            max_latency_seconds: MAX_LATENCY_WINDOWS
+                * (window_quanta * quantum_seconds + round_trip_seconds),
             window_bytes: to_bytes(window_seconds),
             slice_bytes: to_bytes(slice_seconds),
         })
@@ -194,8 +199,8 @@ impl RemotePaths {
         let latency = now - issued_at;
         path.stall_delay = STALL_WINDOW_COUNT * latency;
         // Each delivery is a part of the window, and applies that part of the correction.
-        let correction = (MAX_LATENCY_WINDOWS * limit.window_seconds / latency.as_secs_f64())
-            .min(MAX_LATENCY_WINDOWS);
+        let correction =
+            (limit.max_latency_seconds / latency.as_secs_f64()).min(MAX_LATENCY_WINDOWS);
         let weight = (byte_count as f64 / limit.window_bytes as f64).min(1.0);
         path.rate_share = (path.rate_share * correction.powf(weight)).clamp(MIN_RATE_SHARE, 1.0);
         path.mean_latency_seconds +=
