@@ -342,7 +342,7 @@ impl Planner {
         }
         let mut plan = result?;
         if !self.links.is_flat() {
-            self.localize_plan(now.as_secs_f64(), &mut plan, &sources);
+            self.localize_plan(now.as_secs_f64(), &request.chain, &mut plan, &sources);
         }
         let now = now.as_secs_f64();
         if is_flex {

@@ -1,7 +1,7 @@
 //! Adapts a finished plan's sources to the shared links between them and their readers.
 
 use kvfleet_protocol::{
-    Assignment, BlockRange, Distance, FetchStep, NodeId, Plan, RemoteSource, Tier,
+    Assignment, BlockKey, BlockRange, Distance, FetchStep, NodeId, Plan, RemoteSource, Tier,
 };
 
 use super::Planner;
@@ -10,9 +10,18 @@ use super::links::iter_path;
 use crate::WorkerIndex;
 
 impl Planner {
-    pub(super) fn localize_plan(&self, now: f64, plan: &mut Plan, sources: &ChainSources) {
+    pub(super) fn localize_plan(
+        &self,
+        now: f64,
+        chain: &[BlockKey],
+        plan: &mut Plan,
+        sources: &ChainSources,
+    ) {
         if self.is_within_one_domain(plan, sources) {
             return;
+        }
+        if self.uses_in_flight_blocks {
+            self.remove_awaited_steps(&mut plan.decode, chain, sources);
         }
         let handoff_source = plan.prefill.last().map(|assignment| assignment.worker);
         let prefill = plan.prefill.iter_mut().map(|assignment| (assignment, None));
@@ -23,6 +32,33 @@ impl Planner {
                 }
                 self.add_remote_sources(assignment, reader, last_source, sources);
             }
+        }
+    }
+
+    /// Removes the steps for blocks that an earlier booking brings to the decode worker. The table of blocks in
+    /// flight is lossy, so such a step can exist, and can name a source that waits for this worker.
+    fn remove_awaited_steps(
+        &self,
+        decode: &mut Assignment,
+        chain: &[BlockKey],
+        sources: &ChainSources,
+    ) {
+        let Some(worker) = sources.find_worker(&self.fleet, decode.worker) else {
+            return;
+        };
+        let Some(prefix) = self.fleet[worker].decode.find_shared_prefix(chain) else {
+            return;
+        };
+        if self.bookings.contains(prefix.reader) {
+            let block_count = prefix.token_count
+                / self
+                    .fleet
+                    .get_view(self.fleet[worker].state.deployment)
+                    .block_tokens;
+            decode.fetches.retain_mut(|step| {
+                step.blocks.start = step.blocks.start.max(block_count);
+                !step.blocks.is_empty()
+            });
         }
     }
 

@@ -291,3 +291,18 @@ fn a_decode_worker_knows_the_path_from_its_handoff_source_without_a_step() {
         (0, vec![plan.prefill.last().unwrap().worker])
     );
 }
+
+#[test]
+fn only_the_first_reader_of_a_hot_prefix_on_a_decode_worker_has_fetch_steps() {
+    let (mut harness, mut readers) = (create_harness(), BTreeSet::new());
+    for index in 0..1000 {
+        let decode = &harness.plan_document(1, 156 * 512 + 100).unwrap().decode;
+        let is_first = readers.insert(decode.worker);
+        let domains = BTreeSet::from_iter(readers.iter().copied().map(get_domain));
+        assert!(
+            is_first || domains.len() == 1 || decode.fetches.is_empty(),
+            "plan {index}: {decode:?}"
+        );
+    }
+    assert!(readers.len() > 12, "{readers:?}");
+}

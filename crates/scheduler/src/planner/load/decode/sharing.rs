@@ -1,6 +1,7 @@
 //! The memory of sequences with common prefixes. A step attends to every whole context, but a shared
 //! block is resident once, until its last reader ends. See journal/shared-prefixes.md.
 
+use kvfleet_model::SharedPrefix;
 use kvfleet_protocol::{AttemptId, BlockKey};
 
 use super::super::memory_forecast::{MemoryForecast, PointValues, SequenceShape};
@@ -22,6 +23,11 @@ impl DecodeLoad {
         (self.prefixes.get_shared_tokens()).saturating_add(self.unexplained_shared_tokens) as f64
     }
 
+    /// Returns the longest prefix of `chain` that running or booked sequences have.
+    pub fn find_shared_prefix(&self, chain: &[BlockKey]) -> Option<SharedPrefix<AttemptId>> {
+        self.prefixes.find_shared_prefix(chain)
+    }
+
     pub(super) fn get_resident_forecast(&self) -> &MemoryForecast {
         self.resident_forecast.as_ref().unwrap_or(&self.forecast)
     }
@@ -40,7 +46,7 @@ impl DecodeLoad {
         chain: &[BlockKey],
         lengths: &OutputLengths,
     ) -> Option<(u32, u32, PointValues)> {
-        let prefix = self.prefixes.find_shared_prefix(chain)?;
+        let prefix = self.find_shared_prefix(chain)?;
         let shape = self.get_shape(self.find_sequence(prefix.reader)?);
         let mut absences = shape.predict_absences(lengths);
         // Readers become ready in about the order of their bookings, since they wait for the same blocks.
