@@ -234,3 +234,50 @@ impl RemotePaths {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::window::LinkSettings;
+    use super::*;
+
+    const UNIT_BYTES: u64 = 1000;
+    const UNIT_TIME: Duration = Duration::from_millis(45);
+
+    /// Returns the units in the window of a path after 50 deliveries with `latency`.
+    fn count_window_units(latency: Duration) -> u64 {
+        let window = Window::new(LinkSettings {
+            initial_bytes_per_second: 1e9,
+            unit_bytes: UNIT_BYTES,
+            quantum: Duration::from_millis(5),
+        });
+        let source = RemoteSource {
+            worker: NodeId::from((0, 0, 1)),
+            distance: Distance::OtherZone,
+            bytes_per_second: (UNIT_BYTES as f64 / UNIT_TIME.as_secs_f64()) as u64,
+        };
+        let mut paths = RemotePaths::default();
+        paths.add_sources(Timestamp::ZERO, &[source]);
+        for index in 0..50 {
+            let issued_at = Timestamp::ZERO + index * latency;
+            let delivery = Delivery {
+                peer: source.worker,
+                byte_count: UNIT_BYTES,
+                issued_at,
+                delivered_at: issued_at + latency,
+                window_time: window.get_quantum(),
+            };
+            paths.record_delivery(delivery, &window);
+        }
+        paths
+            .compute_limit(source.worker, &window)
+            .unwrap()
+            .window_bytes
+            / UNIT_BYTES
+    }
+
+    #[test]
+    fn a_queue_of_slow_units_shrinks_the_window_to_one_unit() {
+        assert_eq!(count_window_units(2 * UNIT_TIME), 1);
+        assert_eq!(count_window_units(Duration::from_millis(1)), 2);
+    }
+}
