@@ -23,3 +23,13 @@ Simulated on 1+1 workers, with a prompt of 300,000 tokens and a deadline of 8 s 
 
 The remaining failures are the requests that first measure the fault. The cost is the last column: the first request after a recovery is
 refused unless the probe of every 30 s came first. `tests/engines/test_vllm_probes.py` runs a decode engine's probe on vLLM.
+
+## Shared links
+
+The estimate of a congested uplink fell by a factor of 300, plans avoided the link, and only a drift towards the prior, with a time constant of 10 minutes, raised it again. On real processes, 14 to 16% of the requests were refused from 20 s after
+the congestion had ended. The drift is gone, and a [shared link](shared-links.md) under half of its prior is a slow device like the others.
+
+Its probe runs between a worker behind it and one outside, in the same zone if possible. The reader's window for the path is sized by the low estimate, so a link that is still slow gets no more queue than from ordinary traffic.
+The probe's bytes count as unlimited, and so can only raise estimates. Otherwise each probe of a link that stays slow would also lower the estimate of its peer's idle link.
+
+In one run of the same scenario, the estimate rose from 88 kB/s to 22 MB/s between 4 and 24 s after the congestion, and none of the 313 requests from 20 s after it was refused.

@@ -82,7 +82,18 @@ changes were made together. The least possible is 2 crossings of zone links and 
 | After | 2.06, 4.06, 2.06, 2.07 | 5.1, 13.3, 5.1, 5.1 | 801, 902, 774, 807 |
 
 Seed 2 has a cycle from its first millisecond. The table of blocks in flight forgets a worker that is not the first of its domain, so a later plan gives that worker a source downstream of
-itself, and that plan can arrive first. Remembering every worker's source would end it, at a cost to each decision; it is not built.
+itself, and that plan can arrive first. Remembering every worker's source would end it, at a cost to each decision.
+
+The load view has since gained each decode worker's set of prompts, for [shared prefixes](shared-prefixes.md), and that set is not lossy. So a finished plan drops its decode steps for the blocks
+that an earlier booking brings to the same worker. With 2,500 readers and no other load, the earlier code already crossed once on 16 of 16 seeds, so these runs have 4,000:
+`simulate --prefill 48 --zones 3 --domain-size 20 --report-delay 300ms --jitter 10% --real-payloads=false --load 0 --warm-up 0s --duration 6s --short-run --burst 4000 --burst-tokens 79872 --burst-at 1s`.
+
+| Seeds 1 to 8 | Zone links, at most 2 needed | Uplinks, at most 5 needed | p99 TTFT, ms |
+| --- | --- | --- | --- |
+| Before | 1.0, 1.2, 0.3, 3.0, 1.0, 0.1, 1.0, 1.0 | 3.1, 12.5, 3.7, 5.0, 3.1, 7.2, 3.1, 3.1 | 859, 1,263, 1,215, 947, 947, 1,268, 922, 910 |
+| After | 2.0, 2.0, 3.0, 1.0, 2.0, 2.0, 2.0, 2.0 | 4.1, 3.7, 5.2, 3.1, 4.1, 5.1, 4.1, 4.1 | 714, 973, 1,032, 512, 634, 1,012, 594, 598 |
+
+Most runs now cross zone links twice instead of once, probably because they use the third zone. Seed 3 still crosses one link twice, which was not traced. Prefill workers have no such set.
 
 ## Other workloads
 
@@ -160,6 +171,27 @@ Delaying a worker's blocks in flight to the end of its reported remote backlog g
 
 On seed 11 a block takes about 45 ms of a zone link, and gateways take workers for failed. The simulator sends a block as one packet, where a full-size block leaves in parts of 64 KiB. That is my
 explanation, and it was not tested.
+
+### The window grew with the time of a block
+
+A log of the zone links' queues showed waits of up to 360 ms on seed 11. A reader's window is at least 2.4 units, and it shrank only beyond a latency of two windows. With blocks of 45 ms, every reader
+therefore accepted a queue of 216 ms. That limit is now two windows of 6 ms and a round trip, whatever the size of a unit, so a reader of such a link keeps one block in flight.
+
+Each cell is the mean good share of the offered and of the admitted requests, at 8 loads from 0.8 to 1.0, 30 s after 40 s. These are tuning runs.
+
+| Latency limit | Seed 11 | Seed 5 | Seed 12 |
+| --- | --- | --- | --- |
+| Two windows of units, as before | 49.6; 85.6 | 59.6; 96.7 | 80.5; 96.6 |
+| Two windows of quanta (chosen) | 61.8; 92.3 | 64.9; 99.1 | 86.1; 99.5 |
+| That and half a unit | 62.0; 92.4 | 64.8; 99.3 | 84.6; 99.3 |
+| That and one unit | 65.4; 93.2 | 63.2; 97.4 | 82.1; 98.0 |
+| As before, without advance grants | 42.8; 79.3 | | |
+
+Seed 11 stays under 97%. With the change for a reader's backlog (below) it has 58.4% and 90.3%. In one logged run no worker was taken for failed after the warm-up, and 6 of 1,817 queued blocks waited over 150 ms, yet 14 first
+tokens were late. Doubling either term of admission's margin changed no run, so that check does not see the late requests. Planning with 70% of the rate gave 91.3%. The remaining cause was not found.
+
+My earlier explanation was half right. The simulator ignores a stream's send limit, so with `--bytes-per-token 32768` a grant of 64 KiB releases a whole block of 18 MB, and seed 11 is worse (78 to 85% before this change). Real
+workers send such a block in parts. Simulations of narrow links should therefore keep the default size.
 
 ## Fault seeds that do not recover
 
@@ -288,3 +320,31 @@ So a flat fleet plans 5 to 28% more slowly than in 0.4.0, against a target of 5%
 **The target is missed.** Even a policy that cost nothing would leave 19 us of serial work. Threads that evaluate requests in parallel need a policy without mutable state, and move each view between
 cores before its booking. One planner for each zone is the better design, since under 0.1% of the bytes leave a zone. It needs fair shares, credit and role demand summed over the planners, and a second decision for a request that its zone
 refuses. It is not built. The decision thread, at 0.7 cores, would be the next limit.
+
+### Fewer stalls, with the same plans
+
+A temporary program ran the state machine with the load example's workers and gateways on virtual time, always backlogged, and measured the CPU time of the planner's tasks. On a busy host one binary took 23 to 45 us a request, so two
+binaries shared one core for each comparison. A hash of all plans stayed the same. Each figure is one such pair, with 6,000 workers in domains of 20.
+
+Samples by address showed cache misses, not computation. A dependent load takes 390 ns on this guest, and 220 ns with huge pages. Prefetch instructions themselves took 13%, because a whole batch's were issued
+at once, with nothing to overlap. Searches in the decode workers' prefix sets took 8%, and are part of the loss against 0.4.0.
+
+| Change | Less planner time | Kept |
+| --- | --- | --- |
+| Prefetch stages run between tasks; calendars are vectors, which about halves a worker's view; prefix sets have a separate array of fingerprints; the table of bookings and the resident forecast are prefetched; the peak of a forecast is vectorized | 9%, together | Yes |
+| Then: what a booking changes is prefetched once its workers are chosen; a booking scans no prefix set | 4%, together; 10% against the start in another pair | Yes |
+| Prefetching the first two workers of the fleet's rankings | None | No |
+| A backlogged planner gets every third report | 5% | No |
+| It rebuilds forecasts half as often | 5% | No |
+| `MIMALLOC_ALLOW_THP=2` | 16% | No |
+
+On 32 idle cores, with `--workers 10000 --rate 30000 --blocks 30000000 --event-rate 30000 --no-faults --domain-size 20 --seconds 7`, alternating:
+
+| Version | Admitted a second | Mean decision, us | p99 round trip, ms |
+| --- | --- | --- | --- |
+| The kept changes | 25,306, 22,261, 26,661 | 26.7, 29.8, 25.5 | 32, 12, 28 |
+| With fewer reports and rebuilds | 25,241, 24,299, 28,238 | 27.7, 28.6, 25.3 | 17, 27, 31 |
+| With huge pages too | 26,434, 27,532, 29,218 | 27.1, 26.3, 25.2 | 34, 22, 21 |
+
+**The target is still missed**, even by the last row: its planner stays at 0.95 cores. The last two rows would cost staler plans and, in one run, decisions of over 5 ms, without reaching it. The real planner is slower than the temporary
+program, probably because its inputs were last written on other cores and its plans are freed there. A planner for each zone remains the design to build.
