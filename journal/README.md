@@ -122,6 +122,7 @@ constants of their mechanism at one commit. Single bugs are in [bugs/](bugs).
 - [workloads](workloads.md): Prompts are descriptions, so that millions of requests need no tokens.
 - [random-workloads](random-workloads.md): Think times counted in requests let every load replay one sequence.
 - [daily-workload](daily-workload.md): Returns take the place of uploads, so the request rate follows the curve.
+- [whole-day](whole-day.md): With every feature on, the first seconds of a lost zone cost the most, and a baseline needs equal arrivals and its own split of roles.
 - [client-retries](client-retries.md): Retries prolong an outage far beyond its end, unless they get only spare capacity.
 - [load-generator](load-generator.md): Bodies are slices of one encoded corpus, and verification is the largest cost in user space.
 - [simulator-speed](simulator-speed.md): One thread is bound by cache misses, so nodes run in parallel, with the same history.
