@@ -156,8 +156,10 @@ Counting each second's plans by kind, with the pools' sizes, showed that capacit
 | 8119152; needs 36 | Workers rejected a few long prompts for DRAM at every plan, and each rejection renewed the exemption until 3 s before the deadline | No renewal once an answer of the mean length would be late | From 36, 40.8 to 41, 43.3. Failed requests went from 6.6 to 6.7 |
 | 12107892; needs 16 | Under a baseline, the backlog took every idle moment between refusals | Idle time is free only if nothing was refused for one target, as under `kvfleet` | From 15, 17.1 to 17, 17.8 |
 
-The rows have 6 to 40 histories each. Two changes were dropped:
+The rows have 6 to 40 histories each. Excluding the whole prefill sample emptied the prefill pool once only interrupted answers were left (seed 24000005 failed in 5 of 6 histories),
+so at most three quarters of it are excluded. With at most half, 9320012 failed again. Three changes were dropped:
 
+- A baseline that refuses once booked pins fill a decode worker's DRAM passed seed 1000728, but its good requests fell from about 200 to 40. That would weaken the comparison.
 - No exemption at all for an answer that is predicted to be late gave the same 41 and 43.1. But it defers a first plan, although the answer may be short.
 - Not extrapolating a trend that is shorter than the forecast's lead took 22007833 to 121 and 125. It cost `shifting-mix` on 30 workers 1.2 points (96.3% to 95.1% good, seeds 101 to 108).
 

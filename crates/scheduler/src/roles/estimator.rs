@@ -5,6 +5,9 @@ use kvfleet_config::{Config, PolicyName, RoleControllerName};
 use super::estimate::{DemandEstimate, Observation, PerPool, RECENT_WEIGHT};
 use super::forecast::Forecast;
 
+/// Even if only interrupted answers are planned, the prefill pool must keep workers for them.
+const MAX_RESUMED_SHARE: f64 = 0.75;
+
 /// Since the last observation.
 #[derive(Default)]
 pub struct RequestCounts {
@@ -67,7 +70,7 @@ impl DemandEstimator {
             (self.resumed_share * (1.0 - RECENT_WEIGHT)).max(counts.resumed / plan_count.max(1.0));
         // Interrupted answers repeat their prefill once, and leave the decode pool idle meanwhile. A switch
         // for that demand would interrupt more answers.
-        let recurring_shares = [1.0 - self.resumed_share, 1.0];
+        let recurring_shares = [1.0 - self.resumed_share.min(MAX_RESUMED_SHARE), 1.0];
         let queues = [
             observation.queued_workers / self.forecast.min_window as f64,
             0.0,
