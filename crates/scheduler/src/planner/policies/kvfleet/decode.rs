@@ -26,7 +26,7 @@ const LONGEST_PROMPT_RETENTION: f64 = 0.9995;
 
 /// A deadline within this many first-token targets goes before other tenants' shares and before
 /// interrupted answers. A later one could keep them from its worker for hours.
-const NEAR_DEADLINE_TARGETS: f64 = 15.0;
+pub const NEAR_DEADLINE_TARGETS: f64 = 15.0;
 
 /// What a request needs from the decode pool.
 pub struct DecodeWork {

@@ -4,6 +4,7 @@
 use kvfleet_protocol::{RequestId, Role};
 use rustc_hash::FxHashMap;
 
+use super::decode::NEAR_DEADLINE_TARGETS;
 use crate::WorkerIndex;
 use crate::average::DecayingRate;
 use crate::planner::context::PlanContext;
@@ -20,9 +21,6 @@ const REFILL_SHARE: f64 = 0.1;
 const BURST_SECONDS: f64 = 3.0;
 /// Beyond this share of the decode memory, a large backlog competes with new requests for the rest.
 const CONTENDED_MEMORY_SHARE: f64 = 0.6;
-/// A request is urgent if its deadline has fewer first-token targets to spare. At `SUSTAINED_SHARE`,
-/// it would fail.
-const MIN_SPARE_TARGETS: f64 = 15.0;
 /// An urgent request is exempt from the bucket for this many first-token targets. A longer time would
 /// let a very large backlog keep new requests out long after the fault.
 const EXEMPTION_TARGETS: f64 = 4.0;
@@ -50,10 +48,11 @@ pub struct StalledBudget {
     is_degraded: bool,
 }
 
+/// Returns whether the request would miss its deadline at `SUSTAINED_SHARE`.
 fn is_urgent(context: &PlanContext, output_tokens: f64) -> bool {
     let spare_seconds = context.request.deadline_after.as_secs_f64()
         - output_tokens * context.fleet.targets.token_interval_seconds;
-    spare_seconds < MIN_SPARE_TARGETS * context.first_token_target
+    spare_seconds < NEAR_DEADLINE_TARGETS * context.first_token_target
 }
 
 impl StalledBudget {
@@ -77,7 +76,7 @@ impl StalledBudget {
             context.fleet.count_workers(Role::Prefill) + context.fleet.count_workers(Role::Decode);
         let (peak_count, peak_time) = self.peak_workers;
         self.is_degraded = worker_count < peak_count
-            && context.now - peak_time < 2.0 * MIN_SPARE_TARGETS * self.first_token_target;
+            && context.now - peak_time < 2.0 * NEAR_DEADLINE_TARGETS * self.first_token_target;
         if !self.is_degraded {
             self.peak_workers = (worker_count, context.now);
         }
