@@ -93,7 +93,8 @@ that an earlier booking brings to the same worker. With 2,500 readers and no oth
 | Before | 1.0, 1.2, 0.3, 3.0, 1.0, 0.1, 1.0, 1.0 | 3.1, 12.5, 3.7, 5.0, 3.1, 7.2, 3.1, 3.1 | 859, 1,263, 1,215, 947, 947, 1,268, 922, 910 |
 | After | 2.0, 2.0, 3.0, 1.0, 2.0, 2.0, 2.0, 2.0 | 4.1, 3.7, 5.2, 3.1, 4.1, 5.1, 4.1, 4.1 | 714, 973, 1,032, 512, 634, 1,012, 594, 598 |
 
-Most runs now cross zone links twice instead of once, probably because they use the third zone. Seed 3 still crosses one link twice, which was not traced. Prefill workers have no such set.
+Most runs now cross zone links twice instead of once, probably because they use the third zone. On the unused seeds 101 to 108, the p99 fell from 847-1,371 ms to 581-728 ms, uplinks were crossed at
+most 6.1 times instead of 11.9, and zone links at most twice. Seeds 3 and 108 still cross one link twice, which was not traced. Prefill workers have no such set.
 
 ## Other workloads
 
@@ -186,6 +187,8 @@ Each cell is the mean good share of the offered and of the admitted requests, at
 | That and half a unit | 62.0; 92.4 | 64.8; 99.3 | 84.6; 99.3 |
 | That and one unit | 65.4; 93.2 | 63.2; 97.4 | 82.1; 98.0 |
 | As before, without advance grants | 42.8; 79.3 | | |
+
+On seeds that were not used for the choice, seed 64 rose from 65.4; 83.3 to 77.3; 93.2, seed 1 stayed at 100% of admitted, and seed 38 fell from 93.3; 98.7 to 92.0; 96.5.
 
 Seed 11 stays under 97%. With the change for a reader's backlog (below) it has 58.4% and 90.3%. In one logged run no worker was taken for failed after the warm-up, and 6 of 1,817 queued blocks waited over 150 ms, yet 14 first
 tokens were late. Doubling either term of admission's margin changed no run, so that check does not see the late requests. Planning with 70% of the rate gave 91.3%. The remaining cause was not found.
