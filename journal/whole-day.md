@@ -40,8 +40,8 @@ These runs have seed 1, 60 workers and a day of 24 minutes, one run each. No run
 | Observation | Cause | Change |
 | --- | --- | --- |
 | Writes surged in the lost zone, and then stopped. | Retries counted as demand for the wear plan. | Only first attempts count. The lost hour's writes fell from 13.6 to 9.6 a day, in a build that had other changes too. |
-| For 8 to 15 s after the loss, far fewer new requests are good than under the baseline: 25 to 55% against 70 to 80%. | Interrupted answers get [55% of prefill](recovery-backlog.md#a-third-of-the-fleet-loses-power) while the fleet has shrunk. 87% of them complete, against 70%. | None: it is the chosen trade. |
-| The loss disturbs 1.7 times as many running requests. | A plan ignores the gateway's zone, so 5/9 of the requests have their gateway or their decode worker in one zone. The baseline has 1/3. | None. Choosing the gateway by session would need a load balancer that knows the cache. |
+| For 8 to 15 s after the loss, far fewer new requests are good than under the baseline: 25 to 55% against 70 to 80%. | Interrupted answers get [55% of prefill](recovery-backlog.md#a-third-of-the-fleet-loses-power) while the fleet has shrunk. On 48+72, 138 of them fail, against 295. | None: it is the chosen trade. |
+| On 48+72, the loss stalls or fails 714 running requests, against 415. | A plan ignores the gateway's zone, so 5/9 of the requests have their gateway or their decode worker in one zone. The baseline has 1/3. | None. Choosing the gateway by session would need a load balancer that knows the cache. |
 | The p99 TTFT of completed requests reaches 40 to 85 s in the lost zone. | Refused requests are told to wait until capacity is spare, and some then complete. The baseline's clients use up their retries within 2 s. | None: neither request is good. |
 | Flex requests cost the others 2.5 to 4 points of hits, and 0.3 points of good share over the day. | Not traced. Their 5% of DRAM and their pins are large in a tenth of the DRAM. | None |
 | The p99 TTFT is 1.5 to 1.9 s early in the rollout, against 0.4 s before it. | Not traced. The new version has few workers then, and takes all new sessions that fit. | None |
