@@ -4,7 +4,7 @@
     cargo build --release
     benchmarks/scheduling/link_speeds.py run reports --jobs 32 --previous OLDER_KVFLEET
     pip install matplotlib
-    benchmarks/scheduling/link_speeds.py summarize reports --svg docs/link-speeds.svg
+    benchmarks/scheduling/link_speeds.py summarize reports --svg link-speeds.svg
 
 Runs have full-size caches and warm up for 45 minutes, which takes about 15 minutes of one core on
 40+60 workers. A capacity run warms up just below an estimate from short runs, and then raises the
