@@ -13,7 +13,6 @@ mod driver;
 mod error;
 mod http;
 mod json;
-mod mailbox;
 mod metrics;
 mod models;
 mod monitoring;

@@ -20,10 +20,10 @@ use slab::Slab;
 use tokio::task::consume_budget;
 use tokio::time::{sleep, timeout};
 
+use crate::driver::mailbox::{Mailbox, MailboxAddress, UpdateBatch};
 use crate::http::completion::EventStream;
 use crate::http::pace::get_transfer_time;
 use crate::http::socket::{BUFFER_BYTES, SocketActivity};
-use crate::mailbox::{Mailbox, MailboxAddress, UpdateBatch};
 
 /// The output of a stream between two checks of flow control. `h2` buffers it for a stalled reader.
 const CREDIT_BYTES: usize = 4 << 10;

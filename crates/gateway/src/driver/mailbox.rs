@@ -9,7 +9,10 @@ use std::task::{Context, Poll, Waker};
 use kvfleet_protocol::RequestId;
 use parking_lot::Mutex;
 
-use crate::driver::Outcome;
+use crate::answer::Completion;
+use crate::error::ApiError;
+
+pub(crate) type Outcome = Result<Completion, ApiError>;
 
 /// The next tokens of one request, or its last ones and its outcome.
 pub(crate) struct Update {

@@ -1,0 +1,67 @@
+//! The state of one request that the driver shares with its HTTP task.
+
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use kvfleet_protocol::{DeploymentId, Timestamp};
+use parking_lot::{Mutex, MutexGuard};
+
+use super::mailbox::MailboxAddress;
+use super::mailbox::Outcome;
+use crate::requests::RateStatus;
+
+/// What the state machine has said about one request since its HTTP task last looked. Tokens
+/// accumulate while a client does not read, which costs at most 4 bytes for each of `max_tokens`.
+#[derive(Default)]
+pub(crate) struct Progress {
+    pub admitted_after: Option<Duration>,
+    /// The deployment that answers, once the request is admitted.
+    pub deployment: DeploymentId,
+    /// See [`RequestManager::get_fencing_token`].
+    pub fencing_token: Option<u64>,
+    /// The fencing token of the last claim of a background response.
+    pub claimed_token: u32,
+    /// The tenant's limits at the admission or the refusal.
+    pub rate_statuses: Option<Box<[RateStatus]>>,
+    pub first_token_at: Option<Timestamp>,
+    /// Present from the first token or the completion on.
+    pub cached_tokens: Option<u32>,
+    /// All that `tokens` has had.
+    pub token_count: u32,
+    pub tokens: Vec<u32>,
+    pub outcome: Option<Outcome>,
+    /// The outcome is [`Failure::NeverStarted`].
+    pub has_never_started: bool,
+    pub(super) is_streaming: bool,
+    pub(super) is_finished: bool,
+    pub(super) waker: Option<Waker>,
+    /// Admission wakes `waker` too.
+    pub(super) is_admission_awaited: bool,
+    /// Set by the HTTP task, and taken by the driver before its next update.
+    pub(super) address: Option<MailboxAddress>,
+}
+
+impl Progress {
+    pub(super) fn is_readable(&self) -> bool {
+        self.outcome.is_some() || (self.is_streaming && !self.tokens.is_empty())
+    }
+}
+
+pub(crate) type SharedProgress = Arc<Mutex<Progress>>;
+
+pub(super) fn append_update(
+    mut progress: MutexGuard<'_, Progress>,
+    tokens: &[u32],
+    outcome: Option<Outcome>,
+) {
+    progress.tokens.extend_from_slice(tokens);
+    progress.token_count += tokens.len() as u32;
+    progress.is_finished = outcome.is_some();
+    progress.outcome = outcome;
+    let waker = progress.is_readable().then(|| progress.waker.take());
+    drop(progress);
+    if let Some(waker) = waker.flatten() {
+        waker.wake();
+    }
+}
