@@ -48,7 +48,7 @@ impl<C> RequestManager<C> {
     }
 
     /// Returns whether the request is a flex request that must not overtake waiting ones.
-    pub(super) fn must_wait_for_turn(&self, slot: usize) -> bool {
+    pub(super) fn is_behind_flex_queue(&self, slot: usize) -> bool {
         self.requests[slot].is_flex()
             && (self.requests[slot].is_admitted() || self.is_ready())
             && (self.flex_queues.get(&self.select_default_version(slot)))
@@ -62,7 +62,7 @@ impl<C> RequestManager<C> {
         if !self.requests[slot].is_admitted() {
             let deployment = self.select_default_version(slot);
             self.requests[slot].submission.select_version(deployment);
-            if is_too_long || !self.has_flex_room(now, slot) {
+            if is_too_long || !self.has_flex_capacity(now, slot) {
                 return self.refuse_request(
                     now,
                     slot,
@@ -118,7 +118,7 @@ impl<C> RequestManager<C> {
             .sum()
     }
 
-    fn has_flex_room(&self, now: Timestamp, slot: usize) -> bool {
+    fn has_flex_capacity(&self, now: Timestamp, slot: usize) -> bool {
         let request = &self.requests[slot];
         let submission = &request.submission;
         // Credit is this gateway's share of the capacity that is idle within half of the first-token target.
@@ -129,7 +129,7 @@ impl<C> RequestManager<C> {
         now < request.get_failure_time() - submission.timeout / TIMEOUT_DIVISOR
             && self.count_waiting_flex_requests() < self.max_waiting_flex_requests
             && (self.flex_queues.get(&submission.deployment)).is_none_or(|queue| {
-                queue.has_room(
+                queue.has_capacity(
                     self.create_queue_entry(slot),
                     submission.priority,
                     submission.timeout / TIMEOUT_DIVISOR,

@@ -130,7 +130,7 @@ impl FlexQueue {
 
     /// Returns whether a new request is predicted to wait at most `max_wait`, and its tenant has under its
     /// share of `max_count` requests. `prior_rate` estimates the spare tokens per second.
-    pub fn has_room(
+    pub fn has_capacity(
         &self,
         entry: QueueEntry,
         priority: i64,

@@ -32,7 +32,7 @@ const FIRST_TOKEN_SLACK: Duration = Duration::from_millis(250);
 impl<C> RequestManager<C> {
     /// Starts the next attempt of a request that has no live one.
     pub(super) fn request_plan(&mut self, now: Timestamp, slot: usize) {
-        match self.must_wait_for_turn(slot) {
+        match self.is_behind_flex_queue(slot) {
             true => self.defer_flex_request(
                 now,
                 slot,
