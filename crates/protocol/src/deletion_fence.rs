@@ -51,7 +51,7 @@ impl LogView<'_> {
 
     /// Returns a value that changes with each deletion of `scope`, and never returns. That of a
     /// salt also changes with each truncation.
-    pub fn get_fencing_token(self, scope: CacheScope) -> u64 {
+    pub fn get_epoch_token(self, scope: CacheScope) -> u64 {
         hash_dropped_records(self.cluster, self.log.get_bounds(), scope) ^ self.log.get_epoch(scope)
     }
 

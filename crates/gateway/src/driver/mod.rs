@@ -220,7 +220,7 @@ impl Driver {
         if let Command::Submit(submission, _, context) = &command
             && let Destination::Progress(progress) = &context.destination
         {
-            progress.lock().fencing_token = self.manager.get_fencing_token(submission);
+            progress.lock().epoch_token = self.manager.get_epoch_token(submission);
         }
         match command {
             Command::Submit(submission, SubmitMode::Prompt, context) => {

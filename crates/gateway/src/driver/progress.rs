@@ -18,8 +18,8 @@ pub(crate) struct Progress {
     pub admitted_after: Option<Duration>,
     /// The deployment that answers, once the request is admitted.
     pub deployment: DeploymentId,
-    /// See [`RequestManager::get_fencing_token`].
-    pub fencing_token: Option<u64>,
+    /// See [`RequestManager::get_epoch_token`].
+    pub epoch_token: Option<u64>,
     /// The fencing token of the last claim of a background response.
     pub claimed_token: u32,
     /// The tenant's limits at the admission or the refusal.

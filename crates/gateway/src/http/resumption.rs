@@ -115,11 +115,10 @@ pub(super) fn parse_resumption(headers: &HeaderMap) -> Result<Option<Resumption>
 pub(super) fn insert_resumption_headers(
     headers: &mut HeaderMap,
     model: &ServedModel,
-    fencing_token: Option<u64>,
+    epoch_token: Option<u64>,
     max_tokens: u32,
 ) {
-    let mut epoch =
-        fencing_token.map_or_else(|| DELETED_EPOCH.to_owned(), |token| token.to_string());
+    let mut epoch = epoch_token.map_or_else(|| DELETED_EPOCH.to_owned(), |token| token.to_string());
     if let Some(deployment) = format_deployment(model) {
         epoch = format!("{epoch}{DEPLOYMENT_SEPARATOR}{deployment}");
     }

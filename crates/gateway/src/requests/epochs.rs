@@ -25,9 +25,9 @@ pub(super) fn bind_cache_policy(prompt: &mut Prompt, random: &mut impl Rng, bloc
 impl<C> RequestManager<C> {
     /// Returns the token that a resumption of `submission` must bring if it is submitted now, or
     /// `None` if it resumes a request that a deletion may cover.
-    pub fn get_fencing_token(&self, submission: &Submission) -> Option<u64> {
+    pub fn get_epoch_token(&self, submission: &Submission) -> Option<u64> {
         let (view, scope) = (self.deletions.get_log_view(), submission.scope);
-        let token = view.get_fencing_token(scope);
+        let token = view.get_epoch_token(scope);
         let is_covered = match submission.resumption {
             None => false,
             Some(Resumption::WithToken(first_token) | Resumption::Resubmitted(first_token)) => {
@@ -44,7 +44,7 @@ impl<C> RequestManager<C> {
     }
 
     pub(super) fn assign_epoch(&mut self, slot: usize) {
-        let token = self.get_fencing_token(&self.requests[slot].submission);
+        let token = self.get_epoch_token(&self.requests[slot].submission);
         let (view, submission) = (
             self.deletions.get_log_view(),
             &mut self.requests[slot].submission,

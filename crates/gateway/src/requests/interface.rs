@@ -98,7 +98,7 @@ pub struct CachedPrefix {
 /// What a client knows of the first attempt of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Resumption {
-    /// [`super::RequestManager::get_fencing_token`] at that attempt.
+    /// [`super::RequestManager::get_epoch_token`] at that attempt.
     WithToken(Option<u64>),
     /// The same for a flex request that this gateway has admitted for a version that has stopped. It is never refused.
     Resubmitted(Option<u64>),

@@ -217,9 +217,9 @@ impl ChoiceSubmitter<'_> {
     ) -> Result<(Arc<ServedModel>, PreparedRequest), ApiError> {
         choices.wait_for_admission().await?;
         // A deletion since the first admission must cover the blocks of the new version too.
-        let fencing_token = choices.requests[0].read_progress(|progress| progress.fencing_token);
+        let epoch_token = choices.requests[0].read_progress(|progress| progress.epoch_token);
         let head = RequestHead {
-            resumption: Some(Resumption::WithToken(fencing_token)),
+            resumption: Some(Resumption::WithToken(epoch_token)),
             ..self.head.clone()
         };
         *choices = Choices {

@@ -27,7 +27,7 @@ use self::choices::{ChoiceSubmitter, Choices};
 pub(super) use self::memory::{BodyMemory, MemoryCharge};
 use self::reattachment::compute_request_digest;
 use self::resubmission::RetainedRequest;
-use self::steps::{JobHandle, Progress, unwrap_job_result};
+use self::steps::{JobHandle, PreparationState, unwrap_job_result};
 use self::stored::UnsavedResponse;
 pub(super) use self::stream::EventStream;
 use self::stream::build_stream_response;
@@ -222,11 +222,11 @@ impl CompletionHandler {
             .as_ref()
             .map_or(0, ScannedBody::count_clone_bytes);
         let (prepared, charge) = match self.start_preparation(head, upload)? {
-            Progress::Finished(prepared, charge) => (prepared, charge),
-            Progress::Queued(job) if head.reattachment.is_some() => {
+            PreparationState::Finished(prepared, charge) => (prepared, charge),
+            PreparationState::Queued(job) if head.reattachment.is_some() => {
                 unwrap_job_result(job.result.await)?
             }
-            Progress::Queued(job) => {
+            PreparationState::Queued(job) => {
                 self.wait_for_preparation(job, read_at, &submitter, choices)
                     .await?
             }
@@ -337,12 +337,11 @@ impl CompletionHandler {
         let max_tokens = answer.writer.max_tokens;
         let model = choices.model.clone().expect("an answer has a model");
         let is_version_final = !answer.writer.is_background || answer.retained.is_none();
-        let mut fencing_token =
-            choices.requests[0].read_progress(|progress| progress.fencing_token);
+        let mut epoch_token = choices.requests[0].read_progress(|progress| progress.epoch_token);
         if let Some(mut last_id) = answer.last_event_id.take() {
             match head.reattachment {
-                Some(_) => fencing_token = last_id.origin.cache_epoch,
-                None => last_id.origin.cache_epoch = fencing_token,
+                Some(_) => epoch_token = last_id.origin.cache_epoch,
+                None => last_id.origin.cache_epoch = epoch_token,
             }
             answer.writer.set_last_event_id(*last_id);
         }
@@ -368,7 +367,7 @@ impl CompletionHandler {
                     }
                 }
             };
-        insert_resumption_headers(response.headers_mut(), &model, fencing_token, max_tokens);
+        insert_resumption_headers(response.headers_mut(), &model, epoch_token, max_tokens);
         if is_version_final {
             insert_version_header(&mut response, &model);
         }

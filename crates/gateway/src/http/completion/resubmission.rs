@@ -9,7 +9,7 @@ use kvfleet_protocol::RequestId;
 use tokio::time::sleep;
 
 use super::choices::{ChoiceSubmitter, Choices};
-use super::steps::{Progress, unwrap_job_result};
+use super::steps::{PreparationState, unwrap_job_result};
 use super::upload::Upload;
 use super::versions::{PerVersion, select_valid_versions};
 use super::{Answer, CompletionHandler, MemoryCharge, RequestHead};
@@ -101,10 +101,10 @@ impl RetainedRequest {
             .filter(|_| error.is_failure(Failure::RetriesExhausted))
             .and_then(|model| self.list_replacements(model))
             .ok_or_else(|| error.clone())?;
-        let (admitted_after, fencing_token) = choices.requests[0]
-            .read_progress(|progress| (progress.admitted_after, progress.fencing_token));
+        let (admitted_after, epoch_token) = choices.requests[0]
+            .read_progress(|progress| (progress.admitted_after, progress.epoch_token));
         // A deletion since the request's arrival covers its blocks in the new version too.
-        self.head.resumption = Some(Resumption::Resubmitted(fencing_token));
+        self.head.resumption = Some(Resumption::Resubmitted(epoch_token));
         let prepared = loop {
             match self.prepare_versions(versions.clone()).await {
                 Ok(prepared) => break prepared,
@@ -161,8 +161,8 @@ impl RetainedRequest {
             read_at: now,
         };
         select_valid_versions(match self.handler.start_preparation(&self.head, upload)? {
-            Progress::Finished(prepared, _) => prepared,
-            Progress::Queued(job) => unwrap_job_result(job.result.await)?.0,
+            PreparationState::Finished(prepared, _) => prepared,
+            PreparationState::Queued(job) => unwrap_job_result(job.result.await)?.0,
         })
     }
 }

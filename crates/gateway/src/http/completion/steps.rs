@@ -33,7 +33,7 @@ const MAX_COUNTED_TOKENS: u32 = 1 << 21;
 /// A prepared request, and the charge for the memory that it holds.
 type Preparation = Result<(PreparedVersions, MemoryCharge), ApiError>;
 
-pub(super) enum Progress {
+pub(super) enum PreparationState {
     Finished(PreparedVersions, MemoryCharge),
     Queued(JobHandle),
 }
@@ -48,7 +48,7 @@ impl CompletionHandler {
         self: &Arc<Self>,
         head: &RequestHead,
         upload: Upload,
-    ) -> Result<Progress, ApiError> {
+    ) -> Result<PreparationState, ApiError> {
         let (tenant, mut charge) = (TenantId::from_name(&head.tenant), upload.charge);
         if upload.versions.len() > 1 {
             let byte_count = charge.get_amount() * upload.versions.len();
@@ -68,7 +68,9 @@ impl CompletionHandler {
                 .advance(|model, stage| self.run_charged_step(head, model, stage, &mut charge));
             record_inline_step(started_at, tenant, started_at.elapsed());
             match progress {
-                ControlFlow::Break(prepared) => return Ok(Progress::Finished(prepared, charge)),
+                ControlFlow::Break(prepared) => {
+                    return Ok(PreparationState::Finished(prepared, charge));
+                }
                 ControlFlow::Continue(next_stages) => stages = next_stages,
             }
         }
@@ -86,7 +88,7 @@ impl CompletionHandler {
         if let Some(job) = Box::new(job).start_loading() {
             self.cpu_pool.submit(tenant, job);
         }
-        Ok(Progress::Queued(JobHandle { result, estimates }))
+        Ok(PreparationState::Queued(JobHandle { result, estimates }))
     }
 
     pub(super) fn check_backlog(&self, tenant: TenantId) -> Result<(), ApiError> {

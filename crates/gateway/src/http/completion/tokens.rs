@@ -8,7 +8,7 @@ use kvfleet_protocol::TenantId;
 use serde_json::json;
 use tokio::sync::oneshot;
 
-use super::steps::{Progress, unwrap_job_result};
+use super::steps::{PreparationState, unwrap_job_result};
 use super::upload::Upload;
 use super::versions::select_valid_versions;
 use super::{CompletionHandler, MemoryCharge, RequestHead};
@@ -50,8 +50,8 @@ impl CompletionHandler {
 
     async fn tokenize_prompt(self: &Arc<Self>, head: &RequestHead, upload: Upload) -> ChargedBody {
         let (prepared, charge) = match self.start_preparation(head, upload)? {
-            Progress::Finished(prepared, charge) => (prepared, charge),
-            Progress::Queued(job) => unwrap_job_result(job.result.await)?,
+            PreparationState::Finished(prepared, charge) => (prepared, charge),
+            PreparationState::Queued(job) => unwrap_job_result(job.result.await)?,
         };
         let (model, prepared) = select_valid_versions(prepared)?.remove(0);
         let count = prepared

@@ -21,14 +21,14 @@ impl Harness {
         );
     }
 
-    /// Returns the fencing token of the request.
+    /// Returns the epoch token of the request.
     fn submit_in_scope(&mut self, resumption: Option<Resumption>) -> Option<u64> {
         let submission = Submission {
             scope: SCOPE,
             resumption,
             ..self.create_submission(REQUEST)
         };
-        let token = self.manager.get_fencing_token(&submission);
+        let token = self.manager.get_epoch_token(&submission);
         self.manager.submit(self.now, submission, ());
         self.collect_outputs();
         token
