@@ -9,7 +9,9 @@ mod cost;
 mod counted_costs;
 mod decode;
 mod demand;
+mod feasibility;
 mod flex;
+mod options;
 mod paths;
 mod pipeline;
 mod prefill;
@@ -22,27 +24,26 @@ mod stalled;
 mod weights;
 
 use kvfleet_config::{Config, SplitMode};
-use kvfleet_protocol::{BlockRange, Plan, RefusalReason, RequestId, Role, TenantId, Tier};
-use smallvec::SmallVec;
+use kvfleet_protocol::{Plan, RefusalReason, RequestId, Role, TenantId};
 
 use crate::planner::context::PlanContext;
-use crate::planner::links::LinkIndex;
-use crate::planner::load::{FleetView, get_certain_tokens};
+use crate::planner::load::FleetView;
 use crate::planner::{DemandTotals, Explanation, PlannerRng, Policy, convert_to_duration};
 use crate::prices::PriceForecast;
-use crate::topology::LocationIndex;
-use admission::{Admission, Bottleneck, LinkAdmission, RequestDemand};
+use admission::{Admission, Bottleneck, LinkAdmission};
 use assignments::{create_assignment, create_prefill_assignments};
 use budget::{Budget, compute_due_time};
 use candidate::{CandidateList, Search};
-use cost::{Device, PlanHistory, Prices, price_shared_link};
+use cost::{Device, PlanHistory, Prices};
 use decode::{DecodeChoice, DecodePlacer, DecodeWork};
 use demand::Resource;
-use paths::{Destination, DomainHoldings, PathUsage};
+use paths::DomainHoldings;
 use prefill::{Candidates, PrefillPlacer};
-use routes::{Route, Router, Routes, count_routed_blocks, iter_deliveries};
+use routes::{Router, Routes, count_routed_blocks, iter_deliveries};
 
-use pipeline::{Pipeline, Segment};
+use pipeline::Pipeline;
+
+use options::{Draft, Options};
 
 /// A prompt that computes for longer than this share of the first-token target cannot also wait in the
 /// queues of an overloaded pool, unless it is split.
@@ -57,214 +58,6 @@ pub struct KvfleetPolicy {
     decode_placer: DecodePlacer,
     /// The last tenant that other tenants' deadlines kept from its share, and until when that counts.
     underserved_tenant: Option<(TenantId, f64)>,
-}
-
-/// What one decision has found before it places the request.
-struct Options {
-    prefill: Candidates,
-    decode: CandidateList,
-    /// The estimated cost of the sequence on each of `decode`. Empty in a flat fleet.
-    decode_costs: SmallVec<[f64; 16]>,
-    work: DecodeWork,
-    holdings: DomainHoldings,
-    /// The domain that `routes` suit best.
-    home: LocationIndex,
-    routes: Routes,
-    budget: Budget,
-    prices: Prices,
-    search: Search,
-    has_urgent_priority: bool,
-    /// The part of a queued job's spare time that the request may not use.
-    reserved_seconds: f64,
-}
-
-/// The workers and sources of a plan that has not been checked yet.
-struct Draft {
-    pipeline: Pipeline,
-    routes: Routes,
-    decode: DecodeChoice,
-    decode_routes: Routes,
-}
-
-impl Draft {
-    /// Returns the blocks that the plan puts on each shared link.
-    fn sum_path_usage(&self, context: &PlanContext) -> PathUsage {
-        let (mut usage, mut previous) = (PathUsage::default(), None::<&Segment>);
-        if context.links.is_flat() {
-            return usage;
-        }
-        let mut add_blocks = |source, reader, blocks: BlockRange| {
-            let ends = [source, context.get_location(reader)];
-            if ends[0] != ends[1] {
-                let local_blocks =
-                    (context.get_local_blocks(reader)).count_blocks(&blocks, Some(Tier::Dram));
-                usage.add_transfer(ends, blocks.len() as u32 - local_blocks);
-            }
-        };
-        for segment in &self.pipeline.segments {
-            let first_block = previous.map_or(0, |previous| previous.block_count);
-            if let Some(previous) = previous.replace(segment) {
-                add_blocks(
-                    context.get_location(previous.worker),
-                    segment.worker,
-                    0..first_block,
-                );
-            }
-            for Route {
-                location, blocks, ..
-            } in &self.routes
-            {
-                let part = blocks.start.max(first_block)..blocks.end.min(segment.block_count);
-                add_blocks(*location, segment.worker, part);
-            }
-        }
-        for route in &self.decode_routes {
-            add_blocks(route.location, self.decode.worker, route.blocks.clone());
-        }
-        usage
-    }
-}
-
-impl Options {
-    /// Removes the candidates in other domains whose lower load cannot pay for leaving `home`.
-    fn remove_remote_candidates(&mut self, context: &PlanContext) {
-        let (home, near) = (self.home, self.prefill.earliest_near);
-        let is_home = |worker| context.get_location(worker) == home;
-        let home_costs = (self.decode.iter().zip(&self.decode_costs))
-            .filter_map(|(candidate, &cost)| is_home(candidate.worker).then_some(cost));
-        let Some(home_cost) = home_costs.reduce(f64::min).filter(|_| is_home(near)) else {
-            return;
-        };
-        let cached_blocks = count_routed_blocks(&self.routes);
-        let compute_seconds = context.predict_compute_seconds(near, cached_blocks);
-        let recomputation_cost =
-            (context.predict_compute_seconds(near, 0) - compute_seconds) * self.prices.compute;
-        let price_move = |location| {
-            (self
-                .holdings
-                .price_import(context, location, cached_blocks, cached_blocks))
-            .min(recomputation_cost)
-        };
-        let wait_seconds = context.fleet[near].prefill.get_free_time(context.now) - context.now;
-        let queue_cost = self.prices.price_delay(compute_seconds, wait_seconds);
-        let mut kept_locations = SmallVec::<[_; 8]>::from_elem(home, 1);
-        // The first candidate holds the most, and stays.
-        for index in (1..self.decode.len()).rev() {
-            let location = context.get_location(self.decode[index].worker);
-            let max_gain = home_cost + queue_cost - self.decode_costs[index];
-            let price_handoff = || {
-                let mut prefill = self.prefill.list.iter();
-                let is_remote = prefill.all(|other| context.get_location(other.worker) != location);
-                let block_count =
-                    u32::from(is_remote) * (context.get_block_count() - cached_blocks);
-                price_shared_link(
-                    context,
-                    LinkIndex::entering(location.domain),
-                    0..block_count,
-                )
-            };
-            if location == home
-                || max_gain > 0.0 && price_move(location) + price_handoff() < max_gain
-            {
-                kept_locations.push(location);
-            } else {
-                self.decode.remove(index);
-                self.decode_costs.remove(index);
-            }
-        }
-        self.prefill.list.retain(|candidate| {
-            let location = context.get_location(candidate.worker);
-            kept_locations.contains(&location) || price_move(location) <= queue_cost
-        });
-    }
-
-    fn create_placer<'a>(
-        &'a self,
-        context: &'a PlanContext,
-        routes: &'a Routes,
-    ) -> PrefillPlacer<'a> {
-        let link_times = self.decode.iter().map(|candidate| {
-            (context.fleet[candidate.worker].ingress).predict_finish_time(
-                context.get_fetch_time(),
-                context.count_bytes(candidate.missing_blocks),
-            )
-        });
-        // The first decode candidate holds the most.
-        let relayed = (routes.iter().filter(|route| route.is_from_ssd)).map(|route| {
-            route.blocks.len() as u32 - self.decode[0].local.count_blocks(&route.blocks, None)
-        });
-        let cached_blocks = count_routed_blocks(&self.routes);
-        let destinations = self
-            .decode_costs
-            .iter()
-            .zip(&self.decode)
-            .map(|(&cost, candidate)| {
-                (
-                    Destination::new(context, &self.holdings, candidate, cached_blocks),
-                    cost,
-                )
-            });
-        PrefillPlacer {
-            destinations: destinations.collect(),
-            context,
-            prices: &self.prices,
-            routes,
-            decode_link_time: link_times.fold(f64::INFINITY, f64::min),
-            relayed_blocks: relayed.sum(),
-            is_urgent: self.search == Search::Urgent,
-            reserved_seconds: self.reserved_seconds,
-        }
-    }
-
-    /// If the cheapest worker is in another domain, the routes change to the sources that suit that one.
-    fn place_unsplit(&mut self, context: &PlanContext, router: &Router) -> Pipeline {
-        for candidate in &self.decode {
-            context.fleet[candidate.worker].decode.prefetch_arrays();
-        }
-        let pipeline = (self.create_placer(context, &self.routes)).place_unsplit(&self.prefill);
-        let worker = pipeline.get_last_segment().worker;
-        context.fleet.prefetch_participant(worker);
-        let location = context.get_location(worker);
-        if location == self.home || !self.holdings.has_several_domains() {
-            return pipeline;
-        }
-        self.home = location;
-        self.routes = router.route_prefill_blocks(context, &self.prices, Some(worker), location);
-        (self.create_placer(context, &self.routes)).place_unsplit(&self.prefill)
-    }
-
-    /// Returns what the request would use, in seconds of workers of the mean speed.
-    fn measure_demand(&self, context: &PlanContext, unsplit: &Segment) -> RequestDemand {
-        let (fleet, totals) = (context.fleet, &context.fleet.totals);
-        let (prefill, cached_blocks) = (&fleet[unsplit.worker], count_routed_blocks(&self.routes));
-        let weighted_tokens = context.predict_compute_seconds(unsplit.worker, cached_blocks)
-            / prefill.prefill.speed.get_seconds_per_token(0.0);
-        let decode_link_seconds = (self.decode.iter()).map(|candidate| {
-            fleet[candidate.worker]
-                .ingress
-                .convert_to_seconds(context.count_bytes(candidate.missing_blocks))
-        });
-        let decode_seconds =
-            self.work.step_count * context.predict_idle_step_seconds(self.decode[0].worker);
-        RequestDemand {
-            cost: [
-                weighted_tokens * fleet.count_workers(Role::Prefill)
-                    / totals.prefill_tokens_per_second,
-                prefill
-                    .ingress
-                    .convert_to_seconds(context.count_bytes(unsplit.received_blocks)),
-                self.work.token_steps * fleet.count_workers(Role::Decode)
-                    / totals.decode_token_steps_per_second,
-                decode_link_seconds.fold(f64::INFINITY, f64::min),
-            ],
-            cached_tokens: f64::from(cached_blocks) * f64::from(context.block_tokens),
-            output_tokens: self.work.step_count,
-            has_extended_budget: self.budget.is_extended,
-            is_predicted_late: unsplit.ready_time - context.now + decode_seconds
-                > context.request.deadline_after.as_secs_f64(),
-            wait_seconds: self.prefill.get_wait_seconds(context),
-        }
-    }
 }
 
 impl KvfleetPolicy {
@@ -516,83 +309,6 @@ impl KvfleetPolicy {
                 (self.decode_placer).evaluate_worker(context, prices, work, candidate, block_time);
         }
         (choice, routes)
-    }
-
-    /// Fails unless the plan meets the request's targets.
-    fn check_plan(
-        &self,
-        context: &PlanContext,
-        options: &Options,
-        decode: &DecodeChoice,
-    ) -> Result<(), RefusalReason> {
-        let (now, request, budget) = (context.now, context.request, &options.budget);
-        let is_decode_idle = context.fleet[decode.worker].decode.get_sequence_count() == 0;
-        // No later plan would be faster, so only the deadline can refuse such a request.
-        let is_fleet_idle = context.booking_count == 0 && is_decode_idle;
-        // The sequence waits for half a step on average, and for a whole one at most.
-        let latest_start_time =
-            now + budget.safe_seconds - decode.first_step_seconds - decode.step_seconds / 2.0;
-        if request.is_credited {
-            // It cannot be refused, so the gateway repeats a plan request that gets an error.
-            return match decode.is_inadmissible {
-                true => Err(RefusalReason::DecodeOverload),
-                false => Ok(()),
-            };
-        } else if decode.block_time > latest_start_time && !is_fleet_idle {
-            return Err(RefusalReason::PrefillOverload);
-        }
-        if decode.safe_start_time > latest_start_time.max(decode.block_time) {
-            return Err(match decode.dominant_tenant {
-                Some(_) => RefusalReason::OverFairShare,
-                None => RefusalReason::DecodeOverload,
-            });
-        }
-        if decode.is_inadmissible {
-            return Err(RefusalReason::DecodeOverload);
-        } else if context.is_stalled() {
-            return Ok(());
-        }
-        let first_token_seconds = decode.start_time + decode.first_step_seconds - now;
-        // In overload, a request that is likely to miss its deadline is refused in favor of one that is not.
-        let is_too_slow = first_token_seconds
-            > options
-                .work
-                .get_first_token_limit(context, decode.step_seconds)
-            || decode.is_too_slow && self.admission.is_overloaded(now, Resource::DecodeMemory);
-        // A client that sets a short timeout may expect a short answer, but cannot foresee slow transfers.
-        // So each second that those add reserves one for the answer, up to the time of a long one.
-        let transfer_seconds = first_token_seconds
-            - context.predict_compute_seconds(options.prefill.earliest, 0)
-            - context.first_token_target;
-        let uncertain_tokens =
-            options.work.tail_tokens - f64::from(get_certain_tokens(request.limits));
-        let reserve_seconds = transfer_seconds.min(uncertain_tokens * decode.step_seconds);
-        let limit_seconds = budget.limit_seconds - reserve_seconds.max(0.0);
-        let work_seconds = first_token_seconds - context.delays.get_total_seconds();
-        // The budget's limit may be that of a faster worker, which has no room.
-        let idle_limit_seconds =
-            context.get_first_token_limit(context.predict_idle_step_seconds(decode.worker));
-        let load = &context.fleet[decode.worker].decode;
-        let misses_deadline =
-            |step_seconds| work_seconds > options.work.get_first_token_limit(context, step_seconds);
-        // Admitted deadlines hold against other tenants, so shares are restored by admitting no more.
-        let withholds_share = (self.underserved_tenant)
-            .is_some_and(|(tenant, end_time)| tenant != request.tenant && now < end_time)
-            && misses_deadline(load.predict_step_seconds(load.get_capacity_tokens() / 2.0));
-        // The answer may be shorter than most, and on an idle worker it displaces nothing.
-        if work_seconds > limit_seconds
-            || !is_decode_idle
-                && misses_deadline(context.predict_idle_step_seconds(decode.worker))
-                && work_seconds <= idle_limit_seconds
-        {
-            Err(RefusalReason::DeadlineTooShort)
-        } else if withholds_share {
-            Err(RefusalReason::OverFairShare)
-        } else if is_too_slow && !is_decode_idle || work_seconds > idle_limit_seconds {
-            Err(RefusalReason::DecodeOverload)
-        } else {
-            Ok(())
-        }
     }
 
     /// Returns the cheapest plan, after a wider search if that of `options` is slow. `options` are then
