@@ -17,7 +17,6 @@ pub mod status;
 mod table;
 pub mod telemetry;
 mod topology;
-mod versions;
 mod workers;
 
 pub use driver::run_scheduler;

@@ -17,6 +17,7 @@ mod policies;
 mod task;
 #[cfg(test)]
 mod tests;
+pub mod versions;
 
 use std::time::Duration;
 
@@ -33,7 +34,6 @@ use crate::index::SharedIndex;
 use crate::prices::PriceForecast;
 use crate::status::{LinkUsage, PredictionErrors};
 use crate::topology::AreaIndex;
-use crate::versions::VersionSelector;
 use crate::workers::WorkerState;
 use crate::{DeploymentIndex, WorkerIndex};
 use accuracy::{Accuracy, Prediction};
@@ -46,7 +46,9 @@ use flex_shares::FlexShares;
 use links::{LinkIndex, SharedLinks};
 use load::{DeploymentLoad, Fleet, FleetView, Targets};
 use policies::{CacheAwarePolicy, KvfleetPolicy, LeastLoadedPolicy};
+
 pub use task::{Decision, LocatedRequest, PlannerTask};
+use versions::VersionSelector;
 
 /// A request that has waited longer for its decision shows a backlog.
 const BACKLOGGED_WAIT: Duration = Duration::from_millis(1);

@@ -10,7 +10,7 @@ use kvfleet_protocol::{
 };
 
 use super::bookings::Bookings;
-use super::{Explanation, Planner};
+use super::{Explanation, Planner, versions};
 use crate::health::ExcludedWorkers;
 use crate::index::{BlockIndex, ChainLookup, SharedIndex};
 use crate::prefetch::{PrefetchStage, prefetch_value};
@@ -18,7 +18,7 @@ use crate::prices::PriceForecast;
 use crate::table::hash_identifier;
 use crate::topology::AreaIndex;
 use crate::workers::WorkerState;
-use crate::{DeploymentIndex, WorkerIndex, versions};
+use crate::{DeploymentIndex, WorkerIndex};
 
 pub enum PlannerTask {
     /// The index is the next one, or that of a deployment without workers, which it replaces.

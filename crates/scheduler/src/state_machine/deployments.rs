@@ -9,12 +9,12 @@ use kvfleet_protocol::{DeploymentState, Message, Role, RoleAuthority, Timestamp,
 use super::Scheduler;
 use super::roles::RoleObserver;
 use crate::DeploymentIndex;
-use crate::status::DeploymentStatus;
-use crate::telemetry::TrafficHistory;
-use crate::versions::{
+use crate::planner::versions::{
     ShrinkDetector, VersionInput, VersionShare, compute_shares, is_routed_by_load,
     select_drain_timeout,
 };
+use crate::status::DeploymentStatus;
+use crate::telemetry::TrafficHistory;
 use crate::workers::WorkerState;
 
 pub(super) struct DeploymentControl {

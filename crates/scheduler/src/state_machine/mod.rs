@@ -40,10 +40,10 @@ use smallvec::SmallVec;
 
 use crate::deletion::{DeletionService, DurableLog};
 use crate::index::{SharedIndex, StreamEvents};
+use crate::planner::versions::EstimateHistory;
 use crate::planner::{Decision, Explanation, Headroom, Planner, PlannerTask};
 use crate::prefetch::PrefetchStage;
 use crate::replication::Pool;
-use crate::versions::EstimateHistory;
 use deployments::DeploymentControl;
 use gateways::GatewayTable;
 use handover::HandoverRelay;
