@@ -6,7 +6,8 @@ the simulator's deletion faults, the status tables or `benchmarks/`.
 
 The module graph of each crate was computed from its `use` declarations and `crate::` paths. The moves and renames
 left the reports of 60 simulator seeds identical (0..40, 500000..500010, 1000000..1000010), and the totals of 100
-deletion seeds. The later ones, in the policy and the scheduler's state machine, were not compared.
+deletion seeds. The later ones, in the planner, the scheduler's state machine, the gateway and the simulated clients,
+were not compared. The scheduler's and the gateway's test suites pass after them.
 
 | Finding | Action |
 | --- | --- |
@@ -18,6 +19,9 @@ deletion seeds. The later ones, in the policy and the scheduler's state machine,
 | 15 modules of the store formed one cycle | `log/`, `regular_file.rs` and `disk/scan.rs` left it |
 | Cycles in the transport's TLS, the worker's memory limit, the benchmark's reports and traces, the gateway's templates and parsing, and the simulator's drives and deletion checker | The shared part has its own module, or moved to the lower one |
 | The scheduler's state machine held membership and lookups | `membership.rs` and `lookups.rs` |
+| The gateway's driver, the policy's `mod.rs` and the simulated clients had 750 to 900 lines and several jobs each | `driver/`, `options.rs` and `feasibility.rs`, and `clients/` |
+| The choice among versions and the planner imported each other | It is a module of the planner |
+| The gateway had two unrelated fencing tokens, and two types named `Progress` | `epoch_token` for `x-cache-epoch`, and `PreparationState` |
 | About 30 identifiers used everyday words | Renamed; see below |
 
 Older journal entries use the former names:
