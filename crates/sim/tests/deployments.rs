@@ -72,3 +72,27 @@ fn the_checker_detects_an_answer_that_continues_on_another_version() {
         "{violations:?}"
     );
 }
+
+/// Known issue: no routing avoids the refusals at its end. See `journal/rollouts.md`.
+#[test]
+#[should_panic(expected = "requests were refused within 6 s")]
+fn an_even_rollout_at_rated_load_refuses_at_most_1_percent() {
+    let mut scenario = create_scenario(4, 200, &[]);
+    (scenario.workload.load, scenario.workload.short_run) = (0.9, true);
+    scenario.has_real_payloads = false;
+    scenario.config.worker.stream_interval = std::time::Duration::from_millis(100);
+    scenario.workload.warm_up = Some(std::time::Duration::ZERO);
+    scenario.workload.deployments.rollout = "20s:180s".parse().ok();
+    scenario.workload.deployments.even_rollout = true;
+    let report = run_scenario(&scenario);
+    report.require_no_violations().unwrap();
+    for seconds in report.by_second.chunks(6) {
+        let counts = seconds.iter().map(|second| &second.counts);
+        let refused_count: u64 = counts.clone().map(|counts| counts.refused).sum();
+        let offered_count: u64 = counts.map(|counts| counts.offered).sum();
+        assert!(
+            refused_count * 100 <= offered_count,
+            "{refused_count} of {offered_count} requests were refused within 6 s"
+        );
+    }
+}

@@ -709,17 +709,18 @@ fn zones_with_opposite_surpluses_exchange_roles() {
 
 #[test]
 fn a_version_follows_a_lasting_change_of_its_mix_but_not_the_routing_of_new_sessions() {
-    let mut fleet = TestFleet::create_elastic(RoleControllerName::Forecast);
-    fleet.is_routed_by_load = true;
-    fleet.run_seconds(200, |_| [32.0, 48.0]);
-    // The other version takes every new session for 20 s.
-    fleet.run_seconds(20, |_| [4.0, 56.0]);
-    fleet.run_seconds(60, |_| [32.0, 48.0]);
+    let [single_version, mut fleet] = [false, true].map(|is_routed_by_load| {
+        let mut fleet = TestFleet::create_elastic(RoleControllerName::Forecast);
+        fleet.is_routed_by_load = is_routed_by_load;
+        fleet.run_seconds(200, |_| [32.0, 48.0]);
+        // The other version takes every new session for 20 s.
+        fleet.run_seconds(20, |_| [4.0, 56.0]);
+        fleet.run_seconds(60, |_| [32.0, 48.0]);
+        fleet
+    });
+    assert!(single_version.switch_count > 0);
     assert_eq!(fleet.switch_count, 0);
     fleet.run_seconds(200, |_| [16.0, 64.0]);
-    assert!(
-        fleet.count_serving()[1] >= 70,
-        "{:?}",
-        fleet.count_serving()
-    );
+    let counts = fleet.count_serving();
+    assert!(counts[1] >= 70, "{counts:?}");
 }
