@@ -113,6 +113,21 @@ their tokens, so decode is the scarcest resource, and two rules left its memory 
 | A sequence counts half until its prefill ends, since others end meanwhile (chosen) | 92.9, 92.2% | 0.02% |
 | The free margin is 2.5% instead of 5% (not kept: more preemptions) | 93.4, 93.2% | 0.05% |
 
+On 4+6 with twice the prefill rate, the same changes gave 89.6% instead of 86.1% in 150 s after 60, but no more flex tokens. Scored for 40 s after 20, they
+gave 85% instead of 91%, probably because the batches of the first seconds, which share the most, were shrinking then.
+
+On 8+12 real processes, with these changes and the gain below (`benchmarks/flex_targets.py BINARY bench --jobs 3 --cases load-0.2 step weights`, dev profile,
+seeds 48725, 48872 and 48510, 32 virtual cores that waited for their host about as long as they ran):
+
+| Case | Result |
+| --- | --- |
+| Other load 0.2 | 100% good, and 93.2, 98.0 and 95.1% of the ceiling |
+| 0.2, then 1.0 | 100, 99.88 and 99.96% good. The worst seconds were 100, 96.4 and 98.2% good, warm-up included. |
+| Weights 3:1 | 2.97, 3.10 and 3.01 to 1 |
+
+A second has about 60 requests, so one miss takes it below 99%. Three simulated seeds of the step had no miss, with flex or with the same arrivals without it.
+The real misses were not traced. `bench` failed a check in five of the nine runs, and the script did not yet print which.
+
 ## Weights
 
 Weighted max-min shares of each resource gave `a:1,b:1 --load 3` with weights 3:1 uncached tokens of 3.14:1, but prompt tokens of 4.0:1.

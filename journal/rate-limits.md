@@ -88,6 +88,7 @@ It now withdraws a planned request that a limit refuses, with the table that rep
 
 A charge of under 1/32 of the remainder needed no receipt. With a limit of 100, each of three gateways could so admit 3 requests after the fourth had
 used it up. The fraction is now 1/256. The wait for a receipt also ended after 11 ms, although the request had 30; it now lasts until the cutoff.
+With both changes, `benchmarks/rate_limit_burst.py` on 32 cores served 100 in 29 of 30 bursts at four gateways, and 101 in the other. They were not measured apart.
 
 ## Checks
 

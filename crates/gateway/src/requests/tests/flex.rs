@@ -290,3 +290,27 @@ fn a_resubmitted_request_is_not_refused_and_keeps_its_position() {
     assert_eq!(harness.events, vec![Observed::Admitted; 2]);
     assert_eq!(start_requests(&mut harness, 2), [7, 0]);
 }
+
+/// Known issue: draining workers do not wait for a preempted answer, and no other version can continue it.
+#[test]
+#[should_panic(expected = "the preempted answer has failed")]
+fn a_preempted_answer_outlives_the_workers_of_its_version() {
+    let mut harness = create_harness(0);
+    submit_flex(&mut harness, 0, "batch", 0, 0);
+    harness.advance_milliseconds(10);
+    let attempt = harness.get_last_plan_request().1.attempt;
+    harness.prefill_attempt(attempt, 0);
+    harness.receive_tokens(0, attempt, 0, &[1], false);
+    harness.receive(
+        get_decode(0),
+        Message::Aborted(attempt, AbortReason::Preempted),
+    );
+    // No scheduler plans it again.
+    harness.advance_milliseconds(12_000);
+    assert!(
+        !harness
+            .events
+            .contains(&Observed::Failed(Failure::RetriesExhausted)),
+        "the preempted answer has failed"
+    );
+}

@@ -424,6 +424,17 @@ fn a_cancelled_flex_request_that_never_started_is_refunded() {
 
 #[test]
 fn a_pause_does_not_extend_the_window() {
+    check_window_after_pause(true);
+}
+
+/// Known issue: only the writer of an entry announces its expiry.
+#[test]
+#[should_panic(expected = "an expired charge counts")]
+fn a_pause_does_not_extend_the_window_of_a_stopped_gateway() {
+    check_window_after_pause(false);
+}
+
+fn check_window_after_pause(is_writer_running: bool) {
     let [mut writer, mut reader] = [1, 2].map(|seed| create_gateway(seed, [1, 0, 0, 0]));
     let relay_updates = |writer: &mut Harness, reader: &mut Harness| {
         for command in std::mem::take(&mut writer.commands) {
@@ -437,10 +448,16 @@ fn a_pause_does_not_extend_the_window() {
     reader.now += Duration::from_secs(20);
     relay_updates(&mut writer, &mut reader);
     reader.advance_milliseconds(43_000);
-    writer.advance_milliseconds(63_000);
-    relay_updates(&mut writer, &mut reader);
+    if is_writer_running {
+        writer.advance_milliseconds(63_000);
+        relay_updates(&mut writer, &mut reader);
+    }
     reader.receive_heartbeat(0, true);
-    assert_eq!(admit_choice(&mut reader, 2, 0), Observed::Admitted);
+    assert_eq!(
+        admit_choice(&mut reader, 2, 0),
+        Observed::Admitted,
+        "an expired charge counts"
+    );
 }
 
 #[test]
