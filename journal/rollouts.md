@@ -155,6 +155,7 @@ of the mix takes up to 3 minutes to follow during a rollout. A canary with a fix
   when a scheduler restarts left a race with a worker that starts at that moment. Now the traffic rules bind each label to its first worker's id, and that exit is gone.
   A binding that expires without workers would fail after a power loss, when the wrong worker can load first, so only an operator releases one.
   Of two concurrent bindings the earlier holds, so a scheduler with an empty disk loses to any gateway's copy, which precedes that gateway's requests.
+  A released label was first bound again to any connected worker. A tester (a model) paused a scheduler, which then bound it to workers that had stopped. Now only a new connection binds it.
 - **A restarted scheduler ended long drains** with its first ping, before it knew of the rollout. A drain now keeps its longest timeout.
 - **The cache policy check assumed one block size**, and reported leaks in 4 of 500 seeds.
 - **A restarted scheduler reversed a rollout**, because it ranked the versions' growth by the order of their connections. A worker's first

@@ -413,3 +413,19 @@ fn a_session_with_many_turns_in_one_block_keeps_its_version() {
         assert_eq!(fleet.select_version(&[(1, 20)], None), Some(OLD));
     }
 }
+
+#[test]
+fn a_connection_from_before_a_release_does_not_bind_the_label() {
+    let mut harness = Fleet::new([1, 1]).harness;
+    let (label, mut rules) = (
+        "kvfleet-sim@new",
+        harness.scheduler.get_traffic_rules().clone(),
+    );
+    assert!(rules.get_label_owner(label).is_some());
+    rules.release_label(label, 0);
+    harness.receive_message(GATEWAY, Message::TrafficRules(rules.into()));
+    assert_eq!(
+        harness.scheduler.get_traffic_rules().get_label_owner(label),
+        None
+    );
+}

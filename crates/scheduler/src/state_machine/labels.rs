@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{DeploymentId, Message, NetworkCommand, NodeInfo, TrafficRules};
+use kvfleet_protocol::{DeploymentId, Message, NetworkCommand, NodeInfo, Timestamp, TrafficRules};
 
 use super::Scheduler;
 
@@ -23,21 +23,17 @@ impl Scheduler {
         if !self.traffic_rules.merge_rules(rules) {
             return;
         }
-        let (own_id, unix_milliseconds) = (self.get_own_id(), self.get_unix_milliseconds());
+        let own_id = self.get_own_id();
         let mut conflicting_workers = Vec::new();
         for (worker, state) in self.fleet.get_workers().iter() {
             let entry = &self.fleet.get_deployments()[state.deployment];
-            // A label that is released while it has workers stays theirs.
-            if state.is_connected() {
-                (self.traffic_rules).bind_label(&entry.label, entry.id, unix_milliseconds);
-            }
             if entry.id != own_id
                 && self.traffic_rules.get_label_owner(&entry.label) != Some(entry.id)
             {
                 conflicting_workers.push((worker, state.id));
             }
         }
-        // They reconnect, and are then told the reason.
+        // Only a new connection binds a released label, because an old one may be that of a stopped worker.
         for (worker, id) in conflicting_workers {
             self.outputs.push_back(NetworkCommand::Reset(id));
             self.remove_worker(worker);
@@ -46,13 +42,14 @@ impl Scheduler {
     }
 
     /// Binds the label of `peer` to its weights and settings. Fails if it is bound to others.
-    pub(super) fn claim_label(&mut self, peer: &NodeInfo) -> Result<(), String> {
+    pub(super) fn claim_label(&mut self, now: Timestamp, peer: &NodeInfo) -> Result<(), String> {
         let (label, id) = (peer.deployment.to_string(), peer.deployment.get_id());
         let owner = self.traffic_rules.get_label_owner(&label);
         if owner == Some(id) {
             return Ok(());
         }
         let mut rules = self.traffic_rules.clone();
+        let unix_milliseconds = (self.clock_origin + (now - Timestamp::ZERO)).as_millis() as u64;
         if owner.is_some() {
             if id != self.get_own_id() {
                 return Err(format!(
@@ -62,18 +59,14 @@ impl Scheduler {
                 ));
             }
             // The operator has restarted this scheduler with the new weights under the old label.
-            rules.release_label(&label, self.get_unix_milliseconds());
+            rules.release_label(&label, unix_milliseconds);
         }
-        rules.bind_label(&label, id, self.get_unix_milliseconds());
+        rules.bind_label(&label, id, unix_milliseconds);
         self.merge_traffic_rules(&rules);
         Ok(())
     }
 
     fn get_own_id(&self) -> DeploymentId {
         self.config.model.get_deployment().get_id()
-    }
-
-    fn get_unix_milliseconds(&self) -> u64 {
-        (self.clock_origin + Duration::from_nanos(self.last_tick_at.0)).as_millis() as u64
     }
 }

@@ -118,8 +118,8 @@ impl Scheduler {
     }
 
     fn add_worker(&mut self, now: Timestamp, peer: &NodeInfo, first_seen_at: Option<Timestamp>) {
-        if let Err(reason) =
-            validation::validate_deployment(&peer.deployment).and_then(|()| self.claim_label(peer))
+        if let Err(reason) = validation::validate_deployment(&peer.deployment)
+            .and_then(|()| self.claim_label(now, peer))
         {
             tracing::warn!(worker = ?peer.name, reason, "refusing a worker");
             self.refused_workers.insert(peer.id, now);
