@@ -38,6 +38,18 @@ Older journal entries use the former names:
 Scans found no unused public item, no comment that records history, and no test without an assertion. Nearly all of
 the 320 pairs of similar functions share only their shape. The code that names 0.2.0 or 0.3.0 reads stored data.
 
+## Changes to existing tests
+
+Every change to an existing test, checker or limit from d49e10d9 to 89f84fb3 was read. These check less than before:
+
+| Commit | Change |
+| --- | --- |
+| 3e8b3d8d | The accounting check compares a client's cached tokens with its request's own record, not with the merged one that is billed. Only a unit test covers the merged count |
+| ecaa53e7 | The stream checker does not report a request whose restart claim was granted, so it trusts the token in that claim |
+| 1f18af07 | Two rate limit tests allow 31 ms for a lost receipt, instead of 29 ms |
+| 50cce75a | A follow-up must avoid a holder with a backlog from other domains only if it has no local prefill worker |
+| 0ed91052 | The rate of an unused slow link need not return to the prior. A new test requires a probe to end the refusals |
+
 ## Left
 
 | Finding | Reason |
