@@ -83,7 +83,17 @@ and the pool has 180. Refusing only the most expensive ones would still refuse 3
 seeds 101 to 103 are 100, 100 and 99.4% good in that window.
 
 **At 400+600**, one simulation of seed 101 was cut to 55 s, so it scores only that dip: 95.4% good. All 30,024 requests of the backlog completed, at 1.63 attempts
-for each request of those 55 s. The full run was not done.
+for each request of those 55 s. The full runs are one each, with `benchmarks/recovery.py SCENARIO --simulate --prefill 400 --seeds 101` on `db98ded7`:
+
+| Scenario | Result |
+| --- | --- |
+| `outage` | 99.06% of new arrivals are good, and 94.3% in the dip. The backlog ends in 83 s against a bound of 70, at 1.24 attempts |
+| `zone` | 95% of two thirds of the ceiling, and 94% after the return. No answer with a live gateway fails. The p99 stall is 14.7 s, as is its bound |
+| `zone-retries` | 94% and 92%. The p99 stall is 15.0 s. The longest is 119.5 s, and was not traced |
+| `zone-relief-retries` | 100% of new arrivals are good |
+| `pause` | All 30,047 requests around it complete |
+| `deadlines` | 79 of 20,718 admitted requests miss, and 90.4% of the feasible ones are admitted |
+| `overload` | The slowest refusal takes 14 ms |
 
 **Real processes.** Twelve clusters side by side on 32 cores had only 50 to 59% good arrivals, and at load 2 refusals of up to 142 ms. That was the host:
 three clusters on the same machine agree with the simulator. [The performance page](../docs/performance.md#recovery-and-deadlines) has those runs.

@@ -121,6 +121,10 @@ the dead gateway's 296 requests did not complete. Good input tokens were 90 to 9
 Chosen: ignore the bucket, and charge no overdraft, while the fleet has fewer workers than within the last minute. Such a fleet refuses
 new requests anyway. It broke none of the frozen seeds in `outages.rs`.
 
+**The share of the ceiling.** On seeds 101 to 104, simulated, the survivors reach 86, 97, 89 and 97% of two thirds of the ceiling. That ceiling assumes that no cache was lost.
+Good requests use 98, 100, 97 and 98% of the survivors' prefill rate, so the rest is cache misses, not idle or wasted time. The script's second share is
+wrong with retries: it subtracts the cached tokens of late requests too.
+
 ## Three seeds that lack capacity
 
 7300926, 8119152 and 9320012 have one or two prefill workers, 30 s deadlines and load 2 until their faults end. The faults leave a backlog and a cold cache.
@@ -165,6 +169,9 @@ so at most three quarters of it are excluded. With at most half, 9320012 failed 
 
 Seed 7300926 completes 26 in each of 24 histories, and needs 25. Its one prefill worker is offered more cold prompts than it can compute.
 Seed 1000728 stays an expected failure: under `local-cache`, workers abort 3,600 attempts for a lack of DRAM, which that baseline does not reserve.
+
+Of the new seeds 25000000..25004000, 3,998 pass. 25000853 and 25001530 miss the recovery check in one of eight histories each. Both have zones, elastic workers and
+the `feedback` controller. Their causes were not found.
 
 ## A backlog that pins the DRAM
 
