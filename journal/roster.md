@@ -54,6 +54,8 @@ them after 4,096 to 8,192 joins. The rule reads only the merged state, so all co
 A decommissioned start had the same problem. A paused scheduler read the removal from its peers, then an older state of the worker, and restored the entry;
 the state that would undo that was lost with the connection (4 of 6 runs). A start's own decommissioning now sets the last generation of its join, which no state restores (0 of 6).
 Workers without directories can share an id and a generation, so their removal cannot be final.
+A tester (a model) found the reverse: such a worker, decommissioned and left idle, was verified again after a scheduler's restart, got the generation of its replacement
+and removed that entry, which gave a false 200. It now keeps its own generation, unless an operator is waiting for its removal.
 
 ## An original with unrecorded writes is a backup
 

@@ -353,8 +353,11 @@ fn a_scheduler_without_saved_rules_removes_workers_that_contradict_an_earlier_bi
 
 #[test]
 fn the_model_of_a_restarted_scheduler_rebinds_its_label() {
-    let mut harness = Harness::new();
-    let deployment = harness.config.model.get_deployment();
+    assert_own_label_is_rebound(Harness::new());
+}
+
+fn assert_own_label_is_rebound(mut harness: Harness) {
+    let deployment = harness.config.get_deployment();
     let (label, mut rules) = (deployment.to_string(), TrafficRules::default());
     let previous = Deployment {
         digest: 1,
@@ -412,6 +415,13 @@ fn a_session_with_many_turns_in_one_block_keeps_its_version() {
         fleet.tail_tokens += 10;
         assert_eq!(fleet.select_version(&[(1, 20)], None), Some(OLD));
     }
+}
+
+#[test]
+fn the_model_of_a_restarted_scheduler_rebinds_the_label_of_a_real_engine() {
+    let mut config = kvfleet_config::Config::default();
+    config.model.engine = kvfleet_model::EngineKind::Vllm;
+    assert_own_label_is_rebound(Harness::with_config(config));
 }
 
 #[test]

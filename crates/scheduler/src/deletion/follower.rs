@@ -65,6 +65,8 @@ pub(super) struct Follower {
     pub is_behind: bool,
     /// The worker gets the order to decommission in reply to its next state.
     pub is_decommission_requested: bool,
+    /// An operator waits for this decommissioned worker to remove its entry, whichever generation that has.
+    pub is_removal_requested: bool,
     has_first_batch: bool,
     /// The revision in its last [`kvfleet_protocol::DeletionMessage::Replaced`].
     sent_replacement: Option<u64>,
@@ -403,6 +405,12 @@ impl Follower {
             for id in self.iter_roster_ids() {
                 storage.merge_roster_entry(id, RosterEntry::new(self.name.clone(), generation));
             }
+        }
+        if self.has_no_directory() && self.is_decommissioned() && !self.is_removal_requested {
+            // The entry may be that of a later process under the same name, which this one must not remove.
+            generation = (self.get_worker_state())
+                .and_then(|state| state.verified_generation)
+                .unwrap_or(0);
         }
         let round = replica.request_round();
         Verification::Writing { round, generation }

@@ -296,11 +296,10 @@ impl Followers {
 
     /// Verifies a decommissioned worker again, which tells it the generation to remove.
     pub fn repeat_verification(&mut self, id: NodeId, replica: &mut Replica) {
-        if self
-            .followers
-            .get(&id)
-            .is_some_and(|entry| entry.is_verified)
+        if let Some(follower) = self.followers.get_mut(&id)
+            && follower.is_verified
         {
+            follower.is_removal_requested = true;
             self.start_verification(id, replica);
         }
     }
@@ -345,6 +344,8 @@ impl Followers {
             self.round_waits.remove(&(round, id));
         }
         (follower.verification, follower.is_verified) = (verification, false);
+        follower.is_removal_requested &=
+            !matches!(verification, Some(Verification::Finished { .. }));
         self.due_ids.push_back(id);
         self.deferred_ids.remove(&id);
         if let Some(round) = verification.and_then(Verification::get_round) {

@@ -67,6 +67,6 @@ impl Scheduler {
     }
 
     fn get_own_id(&self) -> DeploymentId {
-        self.config.model.get_deployment().get_id()
+        self.config.get_deployment().get_id()
     }
 }

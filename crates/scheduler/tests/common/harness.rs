@@ -54,7 +54,10 @@ pub struct Harness {
 
 impl Harness {
     pub fn new() -> Self {
-        let mut config = Config::default();
+        Self::with_config(Config::default())
+    }
+
+    pub fn with_config(mut config: Config) -> Self {
         config.scheduler.decision_history = 100;
         let now = Timestamp::ZERO + Duration::from_secs(1);
         let mut harness = Self {
@@ -94,7 +97,7 @@ impl Harness {
             name,
             incarnation,
             location: Default::default(),
-            deployment: self.config.model.get_deployment(),
+            deployment: self.config.get_deployment(),
         });
         self.handle_event(NetworkEvent::Connected {
             peer,

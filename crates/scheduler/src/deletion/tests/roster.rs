@@ -41,6 +41,11 @@ impl Schedulers {
             ..Default::default()
         };
         state.worker.get_or_insert_default().directory = directory;
+        self.verify_worker(nodes, state)
+    }
+
+    /// Connects `WORKER` with `state` to `nodes`, and returns its state after the verifications.
+    fn verify_worker(&mut self, nodes: &[usize], mut state: FollowerState) -> FollowerState {
         for &node in nodes {
             self.connect_peer(node, WORKER, Role::Decode);
             loop {
@@ -166,6 +171,26 @@ fn only_a_new_state_restores_the_entry_of_a_worker_that_has_left() {
         schedulers.apply_event(node, NetworkEvent::Disconnected(to_node_id(WORKER)));
     }
     schedulers.send_message(WORKER, 0, DeletionMessage::State(state));
+    schedulers.run_ticks();
+    assert_eq!(
+        schedulers.services[1].get_status().roster,
+        [WORKER.to_string()]
+    );
+}
+
+#[test]
+fn an_idle_decommissioned_worker_without_a_directory_does_not_remove_its_replacement() {
+    let mut schedulers = Schedulers::start_confirmed(3);
+    let mut state = schedulers.join_worker(&[0, 1, 2], DataDirectory::Absent);
+    schedulers.announce_decommission(&[0, 1, 2], state.clone());
+    assert!(schedulers.request_deletion().is_complete());
+
+    schedulers.join_worker(&[1, 2], DataDirectory::Absent);
+    for node in 0..3 {
+        schedulers.apply_event(node, NetworkEvent::Disconnected(to_node_id(WORKER)));
+    }
+    state.worker.as_mut().unwrap().is_decommissioned = true;
+    schedulers.verify_worker(&[0], state);
     schedulers.run_ticks();
     assert_eq!(
         schedulers.services[1].get_status().roster,
