@@ -81,6 +81,8 @@ fn check_recorded_frames<T: Serialize + DeserializeOwned>(name: &str, frame_coun
 
 #[test]
 fn the_recorded_frames_of_this_protocol_version_decode() {
+    check_recorded_frames::<Message>("control", 400);
+    check_recorded_frames::<SharedFetchFrame>("shared_fetch", 20);
     check_recorded_frames::<ReplyFrame>("fetch_reply", 20);
     check_recorded_frames::<PoolRequest>("pool_request", 20);
     check_recorded_frames::<PoolQuery<Vec<PoolKey>>>("pool_query", 20);
