@@ -77,10 +77,7 @@ def describe_outage(report: Report) -> str:
 
 
 def describe_loss(report: Report) -> str:
-    """The ceilings are those with no cache lost, so their shares are lower bounds.
-
-    With the hits that the survivors had, their ceiling is their prefill rate. That share is an upper bound.
-    """
+    """The ceilings are those with no cache lost, so their shares are lower bounds."""
     ceiling = report["ceiling"]["input_tokens_per_second"]
     start, after = (LOSS_START + LOSS_END) // 2, LOSS_END + RECOVERY_SECONDS
     survivor_rate = sum_counts(report, "good_input_tokens", start, LOSS_END) / (
@@ -97,13 +94,8 @@ def describe_loss(report: Report) -> str:
         plan["fleet"]["prefill_workers"] * plan["hardware"]["prefill_tokens_per_second"]
     )
     lost_tokens = counts["completed_input_tokens"] - counts["cached_tokens"]
-    computed_rate = (
-        sum_counts(report, "good_input_tokens", start, LOSS_END)
-        - sum_counts(report, "cached_tokens", start, LOSS_END)
-    ) / (LOSS_END - start)
     return (
-        f"survivors {survivor_rate / (ceiling * 2 / 3):.0%} of ceiling "
-        f"and {computed_rate / (prefill_rate * 2 / 3):.0%} of their prefill rate, "
+        f"survivors {survivor_rate / (ceiling * 2 / 3):.0%} of ceiling, "
         f"then {healed_rate / min(ceiling, offered_rate):.0%} and {compute_good_share(report, after):.1%} good, "
         f"{count_live_failures(report)} failed, "
         f"stalls p99 {stall['p99']:.1f} max {stall['max']:.1f} s "
