@@ -122,8 +122,8 @@ Chosen: ignore the bucket, and charge no overdraft, while the fleet has fewer wo
 new requests anyway. It broke none of the frozen seeds in `outages.rs`.
 
 **The share of the ceiling.** On seeds 101 to 104, simulated, the survivors reach 86, 97, 89 and 97% of two thirds of the ceiling. That ceiling assumes that no cache was lost.
-Good requests use 98, 100, 97 and 98% of the survivors' prefill rate, so the rest is cache misses, not idle or wasted time. The script's second share is
-wrong with retries: it subtracts the cached tokens of late requests too.
+Good requests use 98, 100, 97 and 98% of the survivors' prefill rate, so the rest is cache misses, not idle or wasted time. That share is
+wrong with retries, because it subtracts the cached tokens of late requests too, so the script does not print it.
 
 ## Three seeds that lack capacity
 

@@ -190,7 +190,7 @@ fn an_idle_decommissioned_worker_without_a_directory_does_not_remove_its_replace
         schedulers.apply_event(node, NetworkEvent::Disconnected(to_node_id(WORKER)));
     }
     state.worker.as_mut().unwrap().is_decommissioned = true;
-    schedulers.verify_worker(&[0], state);
+    schedulers.verify_worker(&[0, 1, 2], state);
     schedulers.run_ticks();
     assert_eq!(
         schedulers.services[1].get_status().roster,
