@@ -55,3 +55,28 @@ fn a_gateway_in_a_rack_with_at_least_half_of_the_workers_gets_a_plan() {
 fn a_gateway_in_the_smaller_rack_gets_a_plan() {
     plan_request_in_partition(2).expect("the request was refused");
 }
+
+/// A known issue: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the model whose workers reach each other was refused")]
+fn a_cut_between_the_roles_of_one_model_does_not_affect_another() {
+    let mut harness = Harness::new();
+    // The default model has the last two ports, and no requests during the cut.
+    for port in [WORKER_COUNT + 1, WORKER_COUNT + 2]
+        .into_iter()
+        .chain(1..=WORKER_COUNT)
+    {
+        if port == 1 {
+            harness.config.model.name = "large".to_owned();
+        }
+        let is_prefill = port <= WORKER_COUNT / 2 || port == WORKER_COUNT + 1;
+        harness.start_worker(port, [Role::Decode, Role::Prefill][usize::from(is_prefill)]);
+    }
+    harness.config.model = Default::default();
+    report_fetches(&mut harness, WORKER_COUNT);
+    let request = harness.create_request(&extend_chain(&[], 1, 4));
+    harness.plan_request(request).expect("there is no cut yet");
+    report_fetches(&mut harness, WORKER_COUNT / 2);
+    let request = harness.create_request(&extend_chain(&[], 2, 4));
+    (harness.plan_request(request)).expect("the model whose workers reach each other was refused");
+}
