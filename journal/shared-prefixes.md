@@ -60,6 +60,19 @@ The margin for a failed worker's readers first applied to every tenant. A tenant
 step time is still free, so no share was enforced: on 2+3 real workers, 33 of 128 requests of a tenant with 2% of the demand were refused. Now only a tenant over its
 share of the worker is refused for it, and none of the 128 are.
 
+Repeated at e1eaf0d7 against 0.4.0, one run each, with `--prefill 40 --report-delay 300ms --jitter 10% --warm-up 10m --duration 4m` unless a row differs:
+
+| Workload | 0.4.0 | e1eaf0d7 |
+| --- | --- | --- |
+| `rated`, seed 48402, load 1.15 | 99.37% good | 99.41% |
+| `hot-prefix`, seed 48401, hot for half of the scored time | 99.88% at 1.05, 99.60% at 1.10 | 97.00% at 1.25 |
+| `hot-prefix`, seed 48404, `--warm-up 4m --duration 2m --hot-start 0s --hot-end 6m` | Not run | 99.30% at 1.25 |
+| `rated` with `hardware.prefill_context_tokens=47000`, seed 48403, load 0.55, which is 95.4% of its ceiling | Not run | 99.31% |
+| `--workload random --load 0.9 --warm-up 40s --duration 40s --sweep-seeds 48500..48600`, without the other flags | A mean of 97.36% | 97.56% |
+
+With the default hot time, the decode ceiling is load 1.20, so a gain of 10% over 0.4.0 is beyond it. The gain on `random` is all from seed 48525.
+Without that, the mean is 0.02 points lower, and the worst seed loses 1.5.
+
 ## Tests whose outcome follows the history
 
 Early in a run, many follow-ups overlap their parents, so sharing changed the history of most simulator tests. Several then failed that also
