@@ -142,6 +142,16 @@ The window of 80 s is no clear gain, and would be another constant. The remainin
 workers. Each is a thirtieth of the fleet, and the drain of a pool's only worker is an outage of that version. The cost is that a real step
 of the mix takes up to 3 minutes to follow during a rollout. A canary with a fixed share does not have that effect.
 
+Seeds that were not used for tuning, at load 0.9, one run each:
+
+| Fleet | Good | Worst 60 s | Extra tokens |
+| --- | --- | --- | --- |
+| 30 elastic workers, seed 45 | 99.92% | 98.6% | 10.3% |
+| 100 elastic workers, seed 41 | 99.96%, and one answer failed | 98.9%, near the end | 11.1% |
+| 40+60, prefill first, seed 43 | 99.98% | 99.6% | 10.5% |
+| 40+60, even, a short run of 45 minutes, seed 46 | 100% | 100% | 3.9% |
+| 400+600, prefill first, a short run, seed 31, at db98ded7 | 99.98% | Over 99.4% in any 6 s | 6.5% |
+
 ## Bugs
 
 - **The last workers failed their answers.** After `worker.drain_timeout` they returned them to gateways that had nowhere to place them.
