@@ -151,6 +151,7 @@ Seeds that were not used for tuning, at load 0.9, one run each:
 | 40+60, prefill first, seed 43 | 99.98% | 99.6% | 10.5% |
 | 40+60, even, a short run of 45 minutes, seed 46 | 100% | 100% | 3.9% |
 | 400+600, prefill first, a short run, seed 31, at db98ded7 | 99.98% | Over 99.4% in any 6 s | 6.5% |
+| The same with these changes, seed 42 | 99.98% | 99.6% in 6 s | 6.6% |
 
 ## Bugs
 
