@@ -68,3 +68,29 @@ In that step to load 3, 22 admitted requests over six seeds had their first toke
 credit, but half the headroom gave 36. A trace showed that they were not admitted on credit. They had waited up to 30 ms in a
 paused scheduler's socket, and were then planned against their whole budget and old reports. The gateway now refuses an overdue plan
 that uses over 92% of the budget, which leaves 5.
+
+## Detailed rules at 6cdf2c10
+
+| Situation | Outcome |
+| --- | --- |
+| The scheduler returns a plan, and its workers accept. | The request is admitted. |
+| The scheduler refuses, workers reject four plans, or a late plan would barely meet the first-token target. | It is refused at once. |
+| At the cutoff there is a plan, and no worker has rejected the request. | It is admitted. It starts once the workers accept, or moves to others. |
+| At the cutoff there is no such plan, because a scheduler or the gateway itself has stalled. | It is admitted if the gateway has credit, and otherwise refused. |
+| The body takes longer than the cutoff to decode, such as a million token ids in gzip. | It is admitted or refused once it is decoded. A refusal can then take over 50 ms, which breaks P3: see the known issues. |
+| No scheduler has usable workers; or every scheduler's reply is 50 ms overdue and there is no credit. | It is refused at once. |
+| An HTTP thread of the gateway has had a queue for 25 ms. | Requests that wait 5 ms for that thread are refused until the overload ends, unless another tenant causes it. |
+
+**Credit** is a gateway's share of the fleet's spare prefill time and decode memory. It lets the gateway admit a
+request without a plan, which then costs the credit its whole prompt. The scheduler renews the credit at least every
+100 ms. It expires after 550 ms, or 400 ms after its first use, so it outlasts a stall of either node of under 400 ms. There is no credit:
+
+- for a tenant that is over its share of an overloaded fleet, unless the scarce resource has room: a queue under 10% of
+  `requests.first_token_target`, or over 20% of the decode memory available;
+- for a deadline shorter than `requests.first_token_target` plus `requests.token_interval_target`
+  for each of `max_tokens`, because only a scheduler can tell whether such a deadline can be met;
+- on a gateway that reaches half of the workers or fewer, or whose reservations no worker has answered
+  for 500 ms. Such a gateway does not admit on a plan alone either.
+
+If no reply comes within about 11 ms, a gateway asks the next scheduler too. A scheduler that is often late is asked last,
+unless it replies before the cutoff and the others are slower.

@@ -53,3 +53,47 @@ recomputation, which adds work.
 4. *Treating prefill as overloaded whenever its offered demand was too high.* In `decode-bound` at
    load 3 that is so while prefill is 33% busy, and nothing was split (p99 TTFT 1.29 s). Prefill now
    also needs to have no idle workers (0.48 s).
+
+## Detailed rules at 6cdf2c10
+
+A request's **budget** is the TTFT target. If an idle fleet would need longer than that to compute
+the prompt and send it over one link at the configured rate, that time is added, and the budget is
+*extended*. On a link that is much slower than configured, the measured transfer time counts instead.
+Reading cached blocks from SSD, or waiting for another request to compute them, counts like compute, up to the time
+that computing them again would take.
+An idle cluster refuses nothing that its deadline and its gateway's limits allow.
+
+1. **Feasibility** refuses a request if no plan meets its budget without making admitted work late.
+   Deadlines count too. A burst whose excess demand fits within the TTFT target is served whole.
+2. **A request with an extended budget** can join queues that are too long for any other, and then causes
+   several refusals. So it is refused if the mean prefill queue is over a quarter of the TTFT target,
+   and most recent refusals were of other requests. This does not apply while its length lacks its share,
+   or when other tenants or priorities take the demand over 125% of the capacity.
+3. **Shedding** starts when the excess demand for prefill time, decode memory or either pool's inbound
+   links no longer fits within the TTFT target. It keeps the backlog short enough for long prompts to meet their budgets,
+   and admits requests in this order:
+   1. Tenants get weighted max-min fair shares. A tenant within its share is not shed.
+   2. Within a tenant, a lower `priority` goes first. If it needs under 30% of the prefill pool, its prompts are split as
+      on an idle fleet, and the worse ones leave it a fifth of their budgets.
+   3. Prompt and answer lengths are grouped by powers of two. A group goes first while the share of its
+      requests that are admitted is below 65% of the share for all requests. So does any request that
+      costs under a quarter of the mean.
+   4. Requests that use less of the scarce resources go first. While prefill is overloaded, requests with many
+      cached tokens are preferred too, so that sessions which were admitted can continue.
+
+Decode memory causes no shedding while over half of it is available. Otherwise, demand that is over its tenant's share
+also leaves a reserve for the tenants and better priorities that are within theirs. The reserve grows with their recent
+demand, up to 10% of the memory, or up to 20% to hold eight of their longest prompts.
+
+| Request | Treatment |
+| --- | --- |
+| Retried after a worker's rejection | Skips shedding |
+| Admitted on credit | Placed like a new request, but never refused |
+| Admitted on an estimate of its length | The estimate keeps its booking and reservations until the text is tokenized. The prompt is then placed like a credited request. |
+| Resumed after a failure | Overtakes queued work as far as that stays within its target. It waits at its gateway while no plan meets its budget, or while resumed requests have used their share of a busy prefill pool. That share is 55% for a burst of about 5 s, and then 2% plus any idle time, so that a large backlog does not displace new requests. A request whose deadline has under 15 TTFT targets to spare is exempt from that share for four targets. For a minute after the loss of workers, the burst has no end. A large backlog also pins at most 55% of a worker's DRAM. Its budget is extended if an idle fleet would need over half of the TTFT target. |
+
+- That length must fit the deadline at the batch's predicted mean step time. If slow transfers delay the first token by more than
+  the TTFT target, the answer must also have that excess, up to the time of a length that 0.5% of the answers exceed.
+- No later request may slow the batch, or overtake the prefill, so much that the length no longer fits.
+- A deadline over 15 TTFT targets away does not hold against interrupted answers, or against another tenant below its max-min share
+  of the worker's memory. A nearer one does, unless the interrupted answer cannot wait. Tight deadlines are then refused until that tenant has its share.

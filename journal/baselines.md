@@ -92,3 +92,10 @@ A check on f0745404, with seed 4609 and 60 s scored after 240 s, kept the order.
 
 The gain on shared content is small because 48+72 workers are bound by decode there, and `kvfleet` is at that ceiling. On `shared-documents`, prefill alone could serve load 1.93.
 A better split moves both: 120 elastic workers reach 1.34 of a ceiling of 1.38, and `least-tokens` on 36+84 reaches 1.31 of 1.34.
+
+## Detailed rules at 6cdf2c10
+
+Beyond the paper, `mooncake`
+writes each block to only one SSD (`policy.deduplicate_ssd_writes`). It and `local-cache` also defer interrupted answers
+that have taken over 10% of a busy fleet's prefill in the last 30 s. An answer with a short deadline still goes before new
+requests until that share is 25%, and then joins only a queue that leaves them half of the TTFT target.

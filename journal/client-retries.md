@@ -145,3 +145,10 @@ The required length was exceeded by 10.1, 9.9 and 11.4% of exponential, Pareto a
 **Calibration.** With exponential lengths of mean 100 at load 1, the shortest admitted timeout is about 3.2 s. If that one misses with a chance of 10%,
 log-uniform timeouts from there to 10 s miss with 2.85%. On seeds 101 to 103, after 20 s of warm-up, 66 of 2,376 did, or 2.78%. Idle workers took 8 shorter ones, and 2 of
 those missed. The 8% in the table include the first seconds, in which no length is known.
+
+## Detailed rules at 6cdf2c10
+
+A retry is admitted while queues are short, decode memory is free and no interrupted answer waits. Otherwise it gets `over_fair_share`.
+While first attempts overload prefill, only a mostly cached one may join a queue.
+It ranks as a first attempt while retries have under 2% of the fleet, or if only other tenants or worse priorities cause the overload.
+Retries may use half of a gateway's credit.

@@ -161,3 +161,42 @@ A decision takes about 50 us instead of 12, and the profile is flat: about a doz
 role, each with calendar walks, and no prefetching. With 10,000 workers, whose reports also take
 longer, one scheduler admitted 4,500 to 8,500 requests/s instead of 30,000 (a build without LTO). That
 target is missed. Fewer candidates while nothing is scarce, and cheaper reports, were not tried.
+
+## Detailed rules at 6cdf2c10
+
+| Term | Cost |
+| --- | --- |
+| The request's TTFT `t` | `t + t² / 2τ`, where `τ` is the TTFT of a typical slow request. The square directs spare capacity to the slowest requests. |
+| A second of a decode worker | `0.2 + (2u)³`, where `u` is that worker's utilization |
+| A second of a link | The same for that link, plus `2 (2ū)³`, where `ū` is the mean utilization of all links of that role and direction |
+| A second of a shared link | The first formula for that link, times the number of workers behind it |
+| A second of an SSD | 0.4 times the first formula, with `u` at most 1 |
+| A second of prefill | The first formula for the whole pool's utilization, but at least 1, plus `w / ((1 - u) τ)` for a queueing delay `w` |
+| Overtaking a queued job | What the delay adds to that job's TTFT cost |
+| Pinned DRAM | Negligible until the worker is nearly full |
+
+**Candidates.** For each role, a decision compares about five workers, whatever the fleet's size: the two
+that hold the most of the prompt, the two least loaded and a random one. With several domains, it adds the least loaded of the domain
+and the zone that hold the prompt, and a decode worker beside each prefill candidate. If the best plan would use over
+half of its budget, the scheduler searches again with eight holders, eight least loaded and three random
+workers. A request that has already waited 1 ms in a busy scheduler starts with only the largest holder and
+the least loaded worker. Workers with slow engines or links would fill the list of the least loaded, so they are
+skipped after its first entry. If a decode candidate is too slow for the request's deadline, faster workers are added. A worker whose DRAM or decode memory cannot hold the request is no candidate. As links get busier, a follow-up is more likely to return to the workers that
+hold its blocks, because they have the least to fetch.
+
+**Sources.** Each range of blocks comes from its cheapest source, which can be the reader's own SSD.
+Ranges on different workers arrive in parallel, and the plan names a second source if one exists. A range
+that would take over a fifth of the TTFT target, or cross a shared link, is computed again if that is cheaper. If a chain has a gap,
+only the missing blocks are computed. A decode worker fetches blocks in DRAM directly from their holders.
+Blocks on a third worker's SSD come through the prefill worker, so that they are read once.
+
+**Splitting.** A split costs 10% more compute, and each segment fetches all earlier blocks from the
+one before it. So an idle fleet splits most prompts, a busy one only the longest, and a prompt with
+a long cached prefix is split only while links are cheap. An overloaded pool with no idle worker splits a prompt
+only if it would otherwise be late, and either takes one worker over three quarters of the TTFT target or has
+a length that lacks its share. `policy.split_mode = "never"` turns splitting off, for engines that cannot split.
+
+**Queue order.** Workers serve the earliest due time first, on the accelerator, the links and the SSD.
+Work is due 4% of the TTFT target after its predicted end, and later requests overtake it only within
+that slack. A request that would otherwise be refused may delay queued prefill work further, by up to
+80% of the time that its budget has to spare.

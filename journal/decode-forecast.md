@@ -64,3 +64,19 @@ It is the least loaded by far, so it received at 88% of its link rate for a seco
 1.0). With four times the price on decode ingress, that is 68%. Load 1.0 keeps its p99 TTFT (0.646
 against 0.644 s), and overload its goodput (`rated` 97.4% against 97.2%, `decode-bound` 98.6%
 against 99.5%, at load 1.5).
+
+## Detailed rules at 6cdf2c10
+
+**Decode.** A sequence may wait for memory that running ones are very likely to free in time (1.8
+standard deviations), and is admitted only if the batch will not outgrow the memory during its answer.
+In a nearly full pool the tightest fit is taken, which keeps room for long prompts. If a sequence has not started
+a quarter of the TTFT target after its predicted time, its memory counts as taken until it does, so that shorter prompts
+cannot starve it.
+
+**Shared prefixes.** A prefix is resident once, until its last reader on that worker ends. A further reader is priced by
+the step time that it adds, so the questions about one document gather, and a hot prefix mixes with other prompts on every
+worker. A batch grows until its step takes 96% of the token interval target, but exceeds the memory's size only while the
+other workers have the step time to take over its shared context.
+
+A sequence that would wait for the cheapest worker goes instead to one with over half of its memory available, if that meets
+its budget. It may then be slower, but later readers of its prompt have two workers.

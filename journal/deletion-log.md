@@ -123,3 +123,45 @@ worker must judge copies that arrive from stale peers, so it needs every retaine
 Resident memory rises for some minutes before it levels off, so a separate run sent 744,000 deletions in 7 minutes
 with a retention of 3 s. Over the last 338,000, the three schedulers grew by 0.1 to 1.1 MB, to at most 21 MB, and the
 gateway and the workers by under 0.5 MB. Release 0.2.0 would have added 23 MB on each node.
+
+## Detailed rules at 6cdf2c10
+
+| Event | Effect |
+| --- | --- |
+| A minority of the schedulers is down | Deletions get a 202. A scheduler that restarts meanwhile counts as down too, as explained below. |
+| A majority is down | Deletions get a 503. Running workers keep their hits. The scope of a deletion that was in flight is served without the cache for up to 2 s, and may be deleted when the majority returns. |
+| The log is new, or a majority of the schedulers restarts at once | Deletions are enforced, but get a 202 until the roster is confirmed. Serving and hits do not wait for that. |
+| A scheduler lists at most half as many schedulers as a new worker or gateway | The others could keep a second log, so it creates none, does not verify that node, and refuses deletions. |
+| A scheduler restarts | Its disk may be old or empty, so it counts toward a majority only once it has merged the logs of all other schedulers. After SIGTERM, its last write names a running scheduler that can confirm that the disk is current. If that one has not restarted since, a majority with it is enough. |
+| A worker starts, or reconnects after losing every scheduler | Its stored blocks are misses, and it writes nothing to its disk, until a majority has **verified** its copy of the log. That normally takes milliseconds. Without a majority it joins after 0.5 s, and caches in DRAM if it is on the roster. |
+| A worker has missed a deletion that the log has dropped, or its disk is from another cluster | It erases all of its blocks. |
+| A running node's log file is damaged | The node rewrites it from memory: at the next write if the file's length has changed, and otherwise at the next compaction. If the node restarts first, the file counts as an old one. |
+| A majority of the schedulers' disks is lost or rolled back | Deletions may be lost, and new ones stay pending. See the recovery procedure. |
+
+The log drops a deletion's record once the schedulers have run for another `pool.max_idle_age`, or up to a sixteenth longer.
+Until then the record takes about 70 bytes of memory on every node. On a node with a data directory it takes another 20 to 40
+bytes, both on disk and in memory. If a deleted salt is used again, its new blocks are lost when the record is dropped.
+The tenant's later pool values with an unknown salt, such as those of SGLang, can be lost then too.
+A few dozen bytes stay for ever for each worker that has left, each scheduler process, and each whole tenant that such a process deleted.
+The schedulers also keep an entry for each of the last 8,192 restarts of workers, at most.
+
+The deletion log moves to the new list once all listed schedulers run and have that list.
+A majority of the old list must also be running with the new list. The same steps add or remove a scheduler.
+No scheduler is removed while two listed addresses lead to the same one, as they can with stale DNS records.
+If stale records have exchanged schedulers' addresses, nodes restore the list's order within twice the time for which the records were stale.
+
+These seeds store most documents directly on workers and run about 80 requests, so each takes only about 60 ms. They restart the
+whole cluster in any order, partition it, change the list of schedulers, tear SSD writes, fill workers' volumes, and give old or
+empty disks to a minority of the schedulers. Workers start on empty disks, on clones of stopped and running workers, and on disks that those have replaced.
+In two seeds of five they have several drives, which fail, leave, return, change their order and move between workers. The seeds also
+roll back the disks of a majority or of all schedulers, or lose them all, and keep deleting during
+the recovery procedure. A seed passes if all of these hold:
+
+- From a 200 on, no covered block is on a disk other than a backup, attached or not, or in DRAM without a running request, and no later request hits one.
+- No worker that has restarted or rejoined since a 200 or 202 serves a covered document.
+- No log reports a loss unless most disks were lost or rolled back, and no answer has an unconfirmed roster unless a majority has restarted.
+- The healed cluster completes a new deletion.
+- After that, a repeated prompt of every tenant and salt hits through every gateway, whether that has restarted or not.
+
+After a restore, a deletion that no scheduler has kept must hold on each worker whose disk has its record, and return from there to
+the schedulers. Only one that no disk records is exempt.

@@ -170,3 +170,56 @@ Good share and switches in short runs, seeds 1 to 4.
 | No trend above 1.5 times the fleet's capacity | 46.4%, 0 | 79.1%, 50 |
 | A saturated pool gives no worker, even to a saturated one | 41.3%, 43 | 79.7%, 65 |
 | Noise times the root of demand over capacity (chosen) | 46.4%, 0 | 80.2%, 69 |
+
+## Detailed rules at 6cdf2c10
+
+Workers move to a pool when all of the following have been true for the **hold time**, which is 40% of the switch
+time, from 1 to 20 s:
+
+- The pool lacks its need, or a request was refused since the last switch and within the **burst time** of 7.5 hold times (30 s).
+- Moving a worker lowers the utilization of the busier pool, by more than the error of the estimate.
+- The other pool can spare the worker. A pool that is over 90% busy gives none to a pool that is not.
+- If it is a decode worker, the others have memory for its running answers, with 5% of their memory to spare.
+
+The pool grows until the two are equally busy, but not beyond 1.15 times its need. Within each domain, the least loaded elastic
+workers move first. Each zone keeps one worker of each role. A pool keeps a second until the imbalance has lasted the burst time, unless a worker
+has just left or joined. A pool that a fault has left with one worker gets a second as soon as the best split has two.
+
+The estimate averages steady traffic over up to 3 minutes, extrapolates a trend past the switch time, and follows a sudden change within seconds.
+`roles.controller` selects its input:
+
+| Value | Input |
+| --- | --- |
+| `forecast` (default) | The predicted cost of each offered request, including refused ones. A long text counts as uncached until it is tokenized. When no split could serve the load, the mix is that of the admitted requests. Clients can cancel answers, so decode work counts as at most 1.5 times what admitted requests turn out to need. |
+| `feedback` | The workers' measured utilization, the prefill queues and each pool's refusals. Policies other than `kvfleet` always use it. |
+
+The wait ends once, since the imbalance began, the prefill pool has refused as many requests as the leaving workers have answers, if the other decode workers
+cover the demand and each answer's deadline allows a pause of five first-token targets (10 s). The switch of a worker that still has requests is cancelled if the imbalance reverses, or if its
+answers no longer fit on the other decode workers, unless it is the one that refills an empty pool.
+
+It accepts proposals from only one of the schedulers that it has heard in the last 3 s. It prefers one that plans most
+requests, then one that reaches both pools, then the highest rank. That scheduler must know
+of its last switch, and `worker.min_role_time` must have passed since then. The worker then rejects new reservations:
+
+| Present role | Its running requests |
+| --- | --- |
+| Prefill | They finish, or move after `worker.drain_timeout` |
+| Decode | They finish until the time that the proposal gives. The rest then move, the smallest first, at half the link's rate. A sequence with over 100 ms of link time (140,000 tokens) gets another 60 s to finish, since moving it would stall its stream. A request stays until its first token, except that under a baseline policy an interrupted one whose first token is seconds away moves at once. |
+
+If the other pool has no worker, the minimum time does not apply and all requests move at once. Until the worker is
+empty, a proposal of its present role cancels the switch. A repeated proposal of the new role can start the migration sooner, and
+leaves the large sequences their time.
+
+| Event | Result |
+| --- | --- |
+| A new worker has no role | Within a second and without a switch, it joins a pool that has fewer than two workers, or else the pool that is further below its share. Without traffic the shares are 40:60. |
+| A worker restarts | It resumes the role that it saved in its data directory. |
+| Some workers are lost | The others are rebalanced by the rules above. |
+| A pool loses every worker, or has none on one side of a partition | After 1 to 2 s, one worker of the other pool hands its requests back to their gateways and switches at once. More follow after the hold time, unless the lost workers return. New requests get 503 until the first switch ends, about 12 s in all. Admitted requests wait for it and then continue. |
+| The prefill pool is lost, and every decode worker has an answer that would miss its deadline by moving | The switch is deferred until one has none, for at most `roles.migrate_after`. If that time would not save those answers, it is deferred for one switch time, in which the lost workers may return. The 503s, and the wait of admitted prompts, last that much longer. |
+| A zone loses every worker of one role | After the hold time, one of its other workers switches, if it has two. |
+| A pool is lost while a worker switches to the other one | The same, even if that takes the other pool's only serving worker. If that one has a fixed role, the switching worker finishes and switches back. |
+| The active scheduler fails, or the gateways leave it | Workers follow the scheduler that now plans the requests, which starts its own estimate. |
+| A scheduler is cut off from one pool | Workers ignore it while they hear a scheduler that reaches both pools. |
+| Every gateway is cut off from one pool | The pool counts as lost, and is refilled from the workers that gateways reach. This needs a request in each second. |
+| A proposal to switch is lost or ignored | After 3 s the scheduler asks another worker. |

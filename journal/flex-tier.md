@@ -160,3 +160,16 @@ The p99 TTFT of the better priority in `chat:1,chat:9:100 --load 2` on 8+12, one
 The first two gained nothing alone: the worse priority's long prompts borrow all spare time, and one job without any blocks the whole
 queue. More decode workers changed nothing either. Splitting for a priority that needs half of the pool cost the next one 6 points of the
 pool, so it applies up to 30%.
+
+## Figures at 6cdf2c10
+
+With more flex demand than fits (`simulate --prefill 40 --report-delay 300ms --jitter 10% --warm-up 10m --duration 4m --seed 4801
+--tenants chat:1,batch:5:flex --load 1.2` and the like, one run each), all other requests are good and under 0.01% of the prefill is wasted:
+
+| Other load | Its p99 TTFT, alone and with flex | Fleet's ceiling for the actual cache hits | For a perfect cache |
+| --- | --- | --- | --- |
+| 0.2 | 292, 300 ms | 98% | 45% |
+| 0.5 | 323, 336 ms | 96% | 60% |
+| 0.9 | 508, 514 ms | 94% | 83% |
+
+The last column is low because flex follow-ups come after their blocks are evicted.

@@ -33,3 +33,37 @@ The cause of the one refusal (`gateway_overload`) was not traced.
 
 The bound counts only ASCII, and only for tokenizers that keep such text unchanged. Other long words are
 tokenized, one at a time.
+
+## Detailed rules at 6cdf2c10
+
+The shares follow a reload of the API keys. An added tenant gets its reserved part at once, even if that exceeds a limit by up to an
+eighth, and a removed tenant's connections close after their next request.
+
+| Resource | Limit | One of several tenants may take |
+| --- | --- | --- |
+| Requests in progress | `gateway.max_connections`, 16,384 | Three times what stays free, so at most 3/4. The last eighth is reserved, in equal parts for all tenants. |
+| Connections, each counted for the tenant of its first completion or cache request | `gateway.max_connections` | The same |
+| Memory for bodies, with their gzip decoders, parsed JSON, rendered chats and `prompt_token_ids` | `gateway.body_memory_limit`, 256 MiB. A request that holds over 1 MiB cannot take the last quarter. | `gateway.max_body_size`, and more while half stays free. The last eighth is reserved as above. |
+| Time of the tokenizer's threads | A predicted wait of a quarter of `requests.first_token_target` | An equal share. Beyond it, a tenant can still send token ids, and texts of up to 1 KiB. |
+
+These are bounded without a refusal:
+
+| Resource | Limit | Beyond it |
+| --- | --- | --- |
+| Connections that are counted for no tenant: new ones, those without an API key, and those that wait for their 429 | 4,096, plus what tenants leave of `gateway.max_connections` | The oldest is closed. |
+| HTTP/2 streams that were not admitted, and whose client still uploads or has not read the response | 16,384 | The stream is reset. |
+| Long steps: rendering a body over 4 MiB or a slow template, and tokenizing a word over 1 MiB | Two at a time, and one for each tenant | The step waits. |
+| Time of an HTTP thread for reading, decompressing and preparing bodies | An eighth for each of several tenants | The tenant's uploads take turns, and the tokenizer's threads prepare its texts over 4 KiB. |
+| Input of an HTTP/2 connection that waits for such a turn, or for decompression | 256 KiB | The connection's further input stays in the socket, also that of other tenants behind the same proxy. |
+
+A gateway that is short of CPU refuses requests without parsing them, unless the burst is short and the fleet has spare
+capacity. While a tenant is beyond its eighth of the thread, the tenants within theirs are refused only after a wait of 25 ms.
+The gateway must still read the refused bodies, and refusals become late once it cannot. A gateway keeps freed memory for
+reuse, so its resident size stays at its peak. With the defaults and a full tokenizer cache, one of several
+tenants that exhausts all its shares takes a gateway to about 900 MiB.
+
+| The client | Result |
+| --- | --- |
+| Uploads so slowly that it falls behind 16 KiB/s by this time | 408 |
+| Sends no headers on a new connection, or stops reading (on Linux), for this long | The connection is closed. Headers that start late get at least a quarter of this time |
+| Keeps an HTTP/2 stream's flow-control window closed for this long, plus the time to read the stream's largest chunk at 16 KiB/s | The stream is reset. The timer starts once at most 4 KiB of output is waiting, and whatever else the client reads on the connection extends it. |

@@ -162,3 +162,43 @@ against 0.8 s.
 
 Block ranges stay in our own inline set. On the `rangemap` crate, three paired 40+60 simulations with identical histories took
 11.3, 13.7 and 13.0 CPU-seconds, against 10.7, 11.1 and 9.6.
+
+## Detailed rules at 6cdf2c10
+
+| Message | From | Meaning |
+| --- | --- | --- |
+| Demand | The sender | It has bytes ready. It withdraws the demand while more urgent fetches fill its link. |
+| Grant | The reader | How many bytes have arrived, and how many may be sent. A reader grants no faster than its link receives, however many workers send to it. |
+
+Bytes move in slices that take `worker.transfer_quantum` (5 ms) on the link, and blocks of 64 KiB or more are divided
+for this. A sender may send half a slice before its first grant, so a small fetch takes one round trip. A fetch that
+stalls, because of a lost packet or a paused peer, makes way for the others after about 30 ms. A sender that waits
+repeats its demand and the reader answers with a grant, so a lost message delays a request's fetch by about 0.1 s.
+
+One connection is no faster than one core. A fetch of more than 16 MiB is therefore divided into streams, each with
+its own connection, and a link above about 300 MB/s serves several streams at a time. A stream has at most a sixteenth of
+the fetch, and the streams get shorter toward its end, so that the last blocks of a prefill leave in parallel.
+
+On a machine that is short of CPU, timers are late. A worker then lengthens its slices, up to 50 ms, and so needs fewer
+messages.
+
+An estimate changes only with a measurement. A sample that disagrees with it, or a queue that forms in spite of pacing,
+starts more measurements at once, so a loaded fleet follows a change of its links within a few seconds.
+A link that delivers twice its estimate for 0.5 s without giving a sample starts again from the configured rate.
+
+A slow transfer does not always mean a slow link, so two rules limit how far samples lower an estimate:
+
+- **The peer may be slow.** No peer supplies more than four of the samples. A worker also ignores a transfer if its
+  link was over three times as fast in about the last second.
+- **The cores may be busy.** Above 1 GB/s, other work on the machine can slow a transfer for a moment. Such an estimate
+  stays at 80% or more of the highest of the last 16 samples. The configured rate counts as the first sample.
+
+A worker makes test reads of an SSD that it has not measured yet, and every 1 to 8 s while the SSD is below half of its
+best or its configured rate.
+
+Plans use 94% of a link's estimate, because a transfer needs both of its ends at the same time.
+
+- Above 1 GB/s, an estimate falls only after about 0.6 s of transfers that fill the link. Until then, plans predict
+  long fetches to end too early.
+- Plans do not count the time in which an engine reads its blocks from the worker's DRAM. With full-size blocks, the
+  simulated engine needs about 10 ms for each GB on 16 cores.

@@ -54,3 +54,24 @@ stripes. Five changes together, not measured alone, gave 23.6 us and moved the p
 bucket to the 80 us bucket: a channel in one cache line; prefetching of sources and candidates; a
 lossy table for blocks in flight, with no removal; one sweep over the stripes; and a worker's
 holdings taken from the lookup's list unless that was sampled.
+
+## Detailed rules at 6cdf2c10
+
+| Resource | Booked as | Reconciled by |
+| --- | --- | --- |
+| Prefill time | A job in a copy of the worker's queue | The reported queue, advanced by the report's age |
+| Time of each direction of a link or shared link, SSD read time | Intervals in a calendar, each with the delay after which it would be late | The reported backlog |
+| Decode memory | The mean and variance of the attended and of the resident context at 64 future steps, up to 21,000 steps ahead | The reservation, start and end of each sequence |
+| DRAM | The blocks that a request pins until its first token | Expiry |
+| Blocks in flight | The workers of each plan | Each worker's report that it has finished |
+
+A cancelled plan frees its prefill, link and SSD time and its decode memory at once.
+
+| Quantity | Learned from |
+| --- | --- |
+| Prefill and decode speed | Each worker's busy time |
+| Growth of a token's prefill time with its context | A line fitted to each worker's reports, once it differs significantly from the profile's |
+| Output lengths | The probability that an answer ends at each length, from running and ended answers. `max_tokens`, `min_tokens` and `ignore_eos` bound it for one request. With a stop string or stop token, `ignore_eos` does not. |
+| Link and SSD speed | The workers' measurements |
+| Message delay | The round trip that the gateway measures |
+| Margin for errors | 2% of the TTFT target. Each first token that misses its budget adds 2%, up to 25%, and each 500 that do not take 2% off. |

@@ -66,3 +66,48 @@ No run refused or failed a request, and only faulty workers were degraded, excep
   independent events.
 - With real processes, a worker that restarted with a wrong `--advertise` cost no hits in 30 s and stayed
   `active`: it was given homes, but no request read them yet. Joining workers are now probed.
+
+## Detailed rules at 6cdf2c10
+
+The reader of each fetch tells every scheduler its source, its size, whether it failed, and its network delay. That
+delay leaves out the time for which the source waited for its engine, its SSD or more urgent transfers. Where one block
+takes longer than a slice at `hardware.link_rate`, it also leaves out the expected wait behind blocks.
+
+A fetch is **bad** if it failed, or if its delay exceeds 120 ms plus twice the fleet's median delay. A missing block
+is not a failure. A scheduler degrades a worker that has more bad fetches than chance explains, given the share of
+bad fetches among the other workers.
+
+These rules keep healthy workers in use:
+
+- A bad fetch counts against both of its ends. The worst worker is degraded first, and its bad fetches then no
+  longer count against its peers.
+- The bad fetches must span half a second and involve two peers, so one pause or one broken pair degrades no worker.
+- Bad fetches do not count within half a second of a time in which either end was suspended for its silence. They do count if that
+  worker was suspended twice within 8 s, unless over a quarter of the workers have stalled in that time.
+- A slow fetch between domains does not count, and neither does a failed one over a link that fails for all.
+- A fault that affects all workers alike makes none of them stand out.
+- A worker whose fetches are slow while it moves over twice the mean number of bytes is busy, not faulty.
+- At most half of the workers of a role are degraded, and at most a quarter for intermittent faults.
+
+Schedulers tell healthy workers to exchange probes with a degraded or suspected worker, 10 a second in each
+direction. A probe is a fetch of padding that takes 8 ms on its reader's link, and has at most 256 KiB, or one byte between domains. It ends after 400 ms, and
+then counts as slow if its source has answered, and otherwise as failed. A source serves it after its requests if it would take
+over 40 ms on that link.
+
+The worker returns after 4 s in which its probes were about as reliable as the fleet's fetches, and most had a delay
+under 40 ms plus twice the median. It starts with 1/32 of its usual share of the work, which doubles each second.
+It also returns if no healthy worker of its role is left.
+
+No worker stands out when the decode workers cannot reach any prefill worker. A scheduler declares this state when 90% of
+such fetches in the last 2 s have failed, at least 10 of them and for at least a second. It then answers every new prompt of one block or
+more with 503, and `kvfleet status` says `The decode workers cannot fetch from the prefill workers`. The scheduler
+probes 10 random pairs a second, and admits requests again once more than a tenth succeed. Requests that were admitted before the
+state was declared can fail.
+
+If only some pairs are cut off, as when racks without domain names lose each other, plans use the pairs that still work. This starts when
+20% of the fetches fail, with the same count and duration. The scheduler groups the workers that successful fetches and probes
+have connected in the last 8 s, plans each request within one group, and refuses what that group cannot serve in time.
+A request gets a group in which its gateway reaches both roles, and requests about one document mostly get the same group. This ends after 2 s without a failed fetch.
+
+If racks of unequal size lose each other, the smaller rack's workers are degraded. Schedulers then probe pairs of them. A gateway that
+reaches no other worker of some role gets plans on the pairs that work, and no other gateway does.

@@ -186,3 +186,38 @@ I examined seed 31081 before the final run, so it is not fresh. It had fallen fr
 `deadline_too_short`. My first guess, that tiny reports inflated the sample count of the context fit, changed
 nothing. A line through two reports has no residual, so its slope passed as significant. That worker then looked 46 times too
 slow for a million tokens, stayed idle, and as the first free worker stood for its pool. With the fix the seed is 99.4% good.
+
+## Figures at 6cdf2c10
+
+[The plot](link-speeds.svg) shows the simulated capacity on `rated`, for 8+12 workers after 20 minutes of warm-up, from one
+seed. Release 0.2.0 runs on its own simulator, whose links have priorities. Each baseline has the better
+of its results on the two simulators, and `mooncake` the best of three thresholds at each speed.
+
+These single runs are of 40+60 workers after at least 45 minutes of warm-up, with seed 8201. A row with only
+a good share is an earlier phase of another row's run.
+
+| Link, GB/s | Run | Good | Over 150k tokens | p99 TTFT | Hits (perfect cache) | Network bytes for each prompt byte |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6.25 | Load 0.8 | 99.88% | 98.92% | 1.71 s | 66.7% (70.0%) | 0.53 |
+| 12.5 | Load 1.0 | 99.98% | 99.87% | 1.42 s | 67.6% (69.9%) | 0.85 |
+| 12.5 | Load 1.05 | 99.97% | | | | |
+| 12.5 | Load 1.05 with elastic roles | 99.97% | 99.72% | 1.51 s | 68.1% (69.8%) | 0.85 |
+| 12.5 | `hot-prefix` at load 1.0 | 99.99% | | | | |
+| 12.5 | Load 0.9, 5% of the workers killed | 99.93% | 99.74% | 1.42 s | 66.2% (69.7%) | 0.83 |
+| 50 | Load 1.0 | 100% | 100% | 0.69 s | 69.6% (69.7%) | 1.88 |
+| 50 | Load 1.12 (seed 8101, an earlier build) | 99.83% | 97.87% | 1.43 s | 69.3% (69.7%) | 1.75 |
+| 50 | `hot-prefix` at load 1.0 | 100% | | | | |
+| 50 | Load 1.0, 5% of the workers killed | 99.69% | 97.70% | 1.87 s | 67.7% (70.5%) | 1.75 |
+
+At 12.5 GB/s, the best baseline on this fleet is `mooncake`, which carries load 0.5. At 50 GB/s and load 3,
+`kvfleet` serves 98.9% of the ceiling. Losing 5% of the workers at load 1.0 causes refusals, because computing their
+blocks again needs slightly more prefill time than the other workers have.
+
+Slow links have a price. Hits are 2 to 3.5 points lower, and SSDs write at 90 to 100% of their rate instead of
+about 70%. `pool.placement = "divided"` avoids the further writes, and lowers the capacity at 6.25 GB/s by a third.
+
+```sh
+benchmarks/scheduling/link_speeds.py run curve --filter capacity --prefill 8 --warm-up 1200 --previous OLDER_KVFLEET
+benchmarks/scheduling/link_speeds.py summarize curve --svg journal/link-speeds.svg
+benchmarks/scheduling/link_speeds.py run table --filter 'load-'
+```

@@ -94,3 +94,10 @@ With both changes, `benchmarks/rate_limit_burst.py` on 32 cores served 100 in 29
 
 A tenth of the fault seeds has limits during the faults. The checker counts the requests that clients were served, except while a fault
 may separate gateways from schedulers, and reports a refusal that came before the limit's number of submissions.
+
+## Figures at 6cdf2c10
+
+At twice the limit for 300 s, with 3 gateways and restarts of gateways and schedulers, requests and prompt tokens reach 99.6 to 100% of
+their limits, and output tokens 97 to 100%, with 104% in the worst 60 s
+(`RATE_LIMIT_SEEDS=12 cargo test -p kvfleet-sim --test rate_limits -- --nocapture`). The output error is larger with few answers a minute,
+or when their lengths change suddenly.

@@ -33,3 +33,9 @@ Its probe runs between a worker behind it and one outside, in the same zone if p
 The probe's bytes count as unlimited, and so can only raise estimates. Otherwise each probe of a link that stays slow would also lower the estimate of its peer's idle link.
 
 In one run of the same scenario, the estimate rose from 88 kB/s to 22 MB/s between 4 and 24 s after the congestion, and none of the 313 requests from 20 s after it was refused.
+
+## Detailed rules at 6cdf2c10
+
+An engine or link under half of its nominal speed counts as slow until it is measured again. If no work does that, a scheduler orders a probe
+every 30 s, or every 2 s while it refuses requests. An idle engine then computes one synthetic prefill step or a few tokens, and a link carries padding
+within its domain for 250 ms, at background priority.

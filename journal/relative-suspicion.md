@@ -53,3 +53,12 @@ messages and none has sent one since the reservation. The request is admitted on
 what a gateway admits in a real partition.
 
 Simulated on 12+18 workers at load 1.0, a pause of 450 ms refused 34 requests before, and none after on seeds 1 to 3. On 400+600, all 53,878 requests of one run complete.
+
+## Detailed rules at 6cdf2c10
+
+- Silence does not count while the observer's own process is paused.
+- While most workers are silent, a gateway moves no answer for 2 s, and admits requests on their plans for 500 ms. A scheduler then counts silence eight times
+  slower, and grants no credit.
+- A gateway repeats a plan request or a late reservation for at most a fifth of its new requests, beyond a burst of 50.
+  It resumes at most a fifth of its open requests at a time, or 64 if that is more.
+- Orders for background copies are hints. A connection that falls behind drops them and stays open.

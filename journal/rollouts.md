@@ -178,3 +178,12 @@ Seeds that were not used for tuning, at load 0.9, one run each:
 - **Workers that no gateway could serve passed `/health`.** A worker cannot tell whether the gateways have a tokenizer's path, so they now confirm each deployment that they load.
 - **An estimate chose a version that then rejected the text**, for its context limit or its template. The gateway now submits it again to
   the versions that accept it. Offering long texts only to the largest limit would have moved sessions against the traffic rules.
+
+## Detailed rules at 6cdf2c10
+
+For 5 minutes after a version has lost a worker, and unless it is nearly idle, it gets only the new sessions for which the growing version
+has no room. Its sessions also move early if it is crowded. These count as new sessions:
+
+- A prompt with no cached block.
+- A prompt whose cached part ends where those of 8 requests in about a minute did, such as a system prompt.
+- Text that is admitted before it is tokenized, until it has some thousand tokens of its own.

@@ -136,3 +136,13 @@ rejected: if a volume was unmounted, the worker would write to the disk beneath 
 
 A revision was first saved by path, and created the id's file if that was missing. The same tester switched a symbolic link to an empty directory,
 which thus got the id, replaced the real one at the next start, and gave a false 200. It is now a rename in the open directory.
+
+## Detailed rules at 6cdf2c10
+
+`kvfleet up` confirms the roster itself if it runs all schedulers and every worker directory of its state directory, and has seen no
+other worker on the roster since the last confirmation without one. It records such a worker in the file `external-workers`, so keep
+that file if you restore the state directory.
+
+If a full volume keeps the schedulers from saving their logs, `up` reports that after 5 s and serves. Until there is space, deletions
+get a 503 and stored blocks are misses. A start that must write `generated-config.toml` or `security.sha256` fails at once:
+the first one in a directory or after an upgrade, one with a changed configuration, and every one with `--engine vllm`.

@@ -101,3 +101,20 @@ table shows only that nothing is worse. The first rows are `simulate --prefill 2
 | `packet-loss=5%` | 100.00%, 348 ms | 100.00%, 337 ms | 100.00%, 337 ms | |
 
 `simulate --seeds 0..150` passes on `1ab23a5`, with 1,466 faults.
+
+## Detailed rules at 6cdf2c10
+
+| Thread | Work |
+| --- | --- |
+| Decision thread | Keeps the workers' states and looks each request up in the index. After the planner has decided, it chooses homes for the new blocks and replies. |
+| Planner | Keeps the view of the workers' load, chooses workers and sources, and books them. While the scheduler is nearly idle, the decision thread does this itself. |
+| Relay | Exchanges messages with the workers' connections, and applies their block events to the index. |
+| Socket threads | Encode and decode messages. Gateways and workers have separate threads. |
+
+When requests queue for the planner, workers' reports wait behind them for up to 100 ms, and from 50 ms it gets them in pairs. The work for one decision or
+one report does not grow with the fleet, because a decision compares a few candidates and the fleet's totals are kept
+incrementally. The role controller and the deletion gauges visit every worker at most once a second.
+
+A worker reports to each scheduler every `worker.report_interval`. From 128 workers, a scheduler asks
+for a longer interval: 100 ms while it plans requests and 200 ms as a standby, or a quarter and a half
+of `scheduler.worker_timeout` if that is less. Between 5,000 and 10,000 workers, the first interval grows to the second.

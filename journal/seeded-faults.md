@@ -63,3 +63,28 @@ fix. So each was run with 16 latencies, 1 us apart:
 The first four are systematic, and are the ones to debug. Each seed that still fails has its own expected failure, over 1 to 12 histories.
 Matching only the kind of failure would accept a collapse. So every history must keep the promises, fail in no other way, and complete
 a minimum count of requests, which is 5 to 9% below the lowest one measured.
+
+## Detailed rules at 6cdf2c10
+
+A small fleet can miss that through overload alone. So a run of `--seeds` or `--faults` also passes if all of these hold:
+
+- None of those requests failed, unless the policy is `least-loaded`, which has no admission control.
+- At least 80% as many completed as without the faults. The limit is 50% for `least-loaded`, whose count is noisy in overload.
+- The cluster recovers from the same faults at load 0.15 with ten times the DRAM.
+
+| Kind | In `chaos` |
+| --- | --- |
+| `kill` | SIGKILL, and a restart after the duration |
+| `kill-old-disk`, `kill-empty-disk`, `kill-damaged-disk` | The same, with an earlier copy of the data directory, an empty one, or overwritten and truncated files. They apply to workers and, unlike in the simulator, to schedulers. |
+| `power-loss` | SIGKILL, while its connections to other nodes stay open and silent |
+| `pause` | SIGSTOP, then SIGCONT |
+| `drain` | SIGTERM, and a restart once the duration has passed and the node has exited. It gets SIGKILL if its next fault, or the last 25 s of the run, would come first. |
+| `partition`, `partition-inbound`, `partition-outbound` | Bytes between nodes are held until healing |
+| `reset` | Its connections to other nodes are closed |
+| `corrupt` | Bits flip in what it sends to other workers |
+| `lose-drive` | With `hardware.ssd_count` above 1: a directory is moved away, and back for a restart |
+| `full-disk`, `damage-disk` | Writes fail, or files are overwritten, under the running worker |
+| `partition-workers`, `unreachable` | Bytes to and from other workers are held; or new connections to it are closed |
+| `slow-link`, `packet-loss` | Its bytes are paced, or delayed as retransmissions would be |
+| `slow-disk` | Its disk threads are stopped with `ptrace` for all but that share of the time |
+| `stalls` | SIGSTOP and SIGCONT, repeated |

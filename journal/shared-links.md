@@ -351,3 +351,52 @@ On 32 idle cores, with `--workers 10000 --rate 30000 --blocks 30000000 --event-r
 
 **The target is still missed**, even by the last row: its planner stays at 0.95 cores. The last two rows would cost staler plans and, in one run, decisions of over 5 ms, without reaching it. The real planner is slower than the temporary
 program, probably because its inputs were last written on other cores and its plans are freed there. A planner for each zone remains the design to build.
+
+## Detailed rules at 6cdf2c10
+
+A plan tells each worker which of its sources are in other domains. The worker reports what it receives from them, and whether the
+path held it back. Schedulers add those deliveries up in intervals of 20 ms. If a link limited most of an interval's bytes,
+their sum is a sample of its rate, and otherwise a lower bound. Estimates follow a change after one to two seconds of traffic, and plans use 85% of them.
+
+Until then, an uplink is assumed to have an eighth of its workers' total rate and a zone's link a 64th, but at least the rate
+of one worker. A lower estimate returns towards that with a time constant of 10 minutes, because plans may avoid the link for good.
+`links` in a scheduler's `/status` has each direction's rate and utilization.
+
+Control messages wait in the same queues as blocks. So a reader keeps only a round trip and about 6 ms of the path's rate in flight,
+and less while its deliveries show a queue. It reports how long its pending remote blocks need, and plans treat it as busy for that time.
+
+A shared link has no priorities, so each further transfer delays the booked ones. Admission therefore keeps the backlog of a plan's busiest link short.
+
+| Request | Rule, with the default first-token target |
+| --- | --- |
+| New | From a backlog of 200 ms, a growing share gets `over_fair_share`: first that of the largest tenants, then by priority and link time. |
+| Interrupted | From 200 ms, such requests get the same limited share of the link as of a busy prefill pool. |
+| Admitted on credit | It waits for another plan while the backlog exceeds 2 s. |
+
+## Figures at 6cdf2c10
+
+These are single runs with full-size caches, on 48+72 workers unless noted. Uplinks are oversubscribed 8:1, and a zone's link has 1% of its
+workers' total rate. They score 60 s, or 15 to 20 s in the larger fleets, and end before the caches are full.
+
+```sh
+kvfleet simulate --prefill 48 --zones 3 --domain-size 20 --report-delay 300ms --jitter 10% --real-payloads=false \
+    --seed 4602 --warm-up 240s --duration 60s --load 1.1
+```
+
+| Run | Seed | Warm-up | Load (ceiling) | Good | p99 TTFT of completed | Bytes that leave a domain, per prompt byte | A zone |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `rated` | 4602 | 240 s | 1.1 (1.17) | 100.00% | 1.10 s | 0.018 | 0.000 |
+| `hot-prefix` | 4603 | 240 s | 1.0 (1.13) | 99.95% | 0.78 s | 0.015 | 0.003 |
+| `shared-documents` | 4605 | 240 s | 1.0 (1.13) | 100.00% | 0.39 s | 0.003 | 0.000 |
+| `--single-role-domains --oversubscription 4` | 4606 | 240 s | 1.0 (1.16) | 99.56% | 0.65 s | 0.972 | 0.000 |
+| One domain in each zone | 4607 | 240 s | 1.0 (1.16) | 100.00% | 0.69 s | 0.000 | 0.000 |
+| `--gateway-zones 1`, and one uplink at 25% for 30 s | 4608 | 240 s | 1.0 (1.17) | 100.00% | 0.69 s | 0.006 | 0.000 |
+| 400+600, `rated` | 4604 | 40 s | 1.1 (1.15) | 100.00% | 0.66 s | 0.029 | 0.000 |
+| 2000+3000, `rated`, `--short-run` | 4601 | 0 s | 1.0 (1.15) | 100.00% | 0.54 s | 0.003 | 0.000 |
+
+Performance compares capacities with the baselines. In three zones with
+shaped links, 24+36 real workers have a capacity of 1.11, and the simulator predicts 1.10 (25 s scored after 40 s).
+
+- In one run on three machines capped at 200 Mbit/s, the busy link was learned as 124 to 216 Mbit/s, and others as low as 51.
+  Both sides served through a cut. With that link near saturation, 91% of the requests were good before the cut, and 86% after it.
+- Among thousands of simultaneous readers of a new prefix, reordered plans can form a cycle of waits. The prefix then crosses a link about twice.
