@@ -46,3 +46,39 @@ These runs have seed 1, 60 workers and a day of 24 minutes, one run each. No run
 | Flex requests cost the others 2.5 to 4 points of hits, and 0.3 points of good share over the day. | Not traced. Their 5% of DRAM and their pins are large in a tenth of the DRAM. | None |
 | The p99 TTFT is 1.5 to 1.9 s early in the rollout, against 0.4 s before it. | Not traced. The new version has few workers then, and takes all new sessions that fit. | None |
 | Writes fall to about 2 a day in the second half of the lost hour. | Not traced. They are 15 to 20 a day from the hot prefix on, whose bytes count as demand although they need no prefill. | None |
+
+## Results
+
+`benchmarks/whole_day.py run DIRECTORY --day-seconds 1440 --seed 7303` on b85badd8: 120 workers at a peak load of 0.7, and 0.1 of flex requests. The seed was not used
+before, and each policy ran once. It is a short run, whose day is a sixtieth of a real one. `kvfleet` took 28 minutes of one core and 0.8 GB.
+
+| `kvfleet`, and the baseline | Good, % | Good tokens, % | Highest p99 TTFT of completed, s | Hits, % | Drive writes a day |
+| --- | --- | --- | --- | --- | --- |
+| Night | 100, 100 | 100, 100 | 0.34, 1.28 | 51.9, 49.4 | 0.0, 0.1 |
+| Rollout | 99.89, 99.80 | 99.75, 99.76 | 1.86, 1.93 | 34.6, 35.9 | 3.4, 5.4 |
+| After the rollout | 99.94, 100 | 99.95, 100 | 0.77, 1.30 | 34.8, 34.2 | 13.0, 9.0 |
+| Hot prefix | 94.46, 98.24 | 93.97, 98.04 | 0.45, 1.29 | 58.6, 54.5 | 18.9, 5.0 |
+| Lost zone, from 11:45 | 77.89, 83.96 | 68.42, 67.02 | 82.64, 2.98 | 38.4, 28.4 | 13.5, 5.9 |
+| Hours 13 to 15 | 99.29, 98.49 | 98.48, 95.72 | 2.04, 3.02 | 33.0, 33.7 | 4.3, 9.2 |
+| Evening | 100, 100 | 100, 99.99 | 0.59, 1.31 | 43.5, 45.0 | 0.1, 0.7 |
+| Whole day | 97.76, 98.33 | 96.79, 96.53 | | 41.4, 41.1 | 2.79, 2.78 |
+
+So `kvfleet` does not have the higher good share. It has a lower TTFT outside the rollout and the lost zone, and also completes 89.6% of the flex requests. That TTFT has split
+prefill, which vLLM lacks. The baseline has the advantage of a split of roles that was chosen for this load.
+
+Requests count at their arrival. The misses under the hot prefix are all stalls and failures, and grow towards the loss as the share of answers that are still running
+at that time does. From 11:00 on, 1,528 stall or fail, against 775, and 415 of those fail, against 538. In the 15 s after the loss, 55% of the arrivals are good, against 83%. For the
+rest of the lost hour, 87% are, against 85%.
+
+## Real processes
+
+`--real --day-seconds 360 --warm-up-days 0 --end-hour 18 --seed 7301` ran 120 workers on 32 idle cores, once, on the same commit. A local cluster has no uplinks, and no
+independent domains for the baseline. The rollout has only 60 s, and the wear budget is in its first day.
+
+| Good, % | Night | Rollout | After it | Hot prefix | Lost zone | Hours 13 to 15 | Evening | All |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Real | 100 | 97.75 | 94.68 | 83.52 | 65.24 | 99.43 | 100 | 94.31 |
+| Simulated | 100 | 97.83 | 94.64 | 75.85 | 64.85 | 98.38 | 100 | 93.65 |
+
+All 39,777 verified answers were right, no promise was broken, and the usage records matched. The real workers wrote 1.60 times their SSDs a day, and the simulated ones 2.35.
+That difference was not traced. `chaos` itself exits with an error, because under 95% of the peak hour's requests completed.
