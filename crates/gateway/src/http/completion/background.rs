@@ -148,9 +148,7 @@ impl BackgroundTask {
         relay.send_events(Bytes::copy_from_slice(&events), false);
         if let Some(mut retained) = self.retained.take() {
             while let Err(error) = self.choices.wait_until_readable(1).await {
-                Box::pin(self.change_version(&mut retained, error, record)).await?;
-                events.clear();
-                self.writer.write_start(&mut events);
+                Box::pin(self.change_version(&mut retained, error, &mut events, record)).await?;
             }
         }
         while !self.writer.usage.is_final() {
@@ -182,6 +180,7 @@ impl BackgroundTask {
         &mut self,
         retained: &mut RetainedRequest,
         error: ApiError,
+        events: &mut Vec<u8>,
         record: &mut RequestRecord,
     ) -> Result<(), ApiError> {
         let choices = &mut self.choices;
@@ -205,6 +204,9 @@ impl BackgroundTask {
         let deltas = std::iter::once(choices.requests[0].deltas.clone());
         let (tokenizer, config) = (&model.tokenizer, &model.config.model);
         self.writer = AnswerWriter::new(head, tokenizer, config, prepared, charge, deltas);
+        // The new writer must count the events that the client has, also before an error.
+        events.clear();
+        self.writer.write_start(events);
         let pending = PendingResponse::serialize_record(record.id, &model, &self.writer, unsaved);
         (unsaved
             .store

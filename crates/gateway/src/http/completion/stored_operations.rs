@@ -142,6 +142,7 @@ impl StoredResponse<'_> {
                 create_record()?,
             );
             is_flex = has_flex_tier(pending.response.as_bytes());
+            let remaining_time = pending.get_remaining_time();
             let may_be_queued = !pending.get_max_queue_time().is_zero();
             let response = (self.store, self.tenant.as_str(), self.id);
             match self
@@ -162,7 +163,7 @@ impl StoredResponse<'_> {
                         && (error.is_failure(Failure::StreamLost)
                             || error.code == Refusal::Unavailable.as_str()) =>
                 {
-                    sleep(LEASE_WAIT).await
+                    sleep(LEASE_WAIT.min(remaining_time)).await
                 }
                 Err(error) => return Err(error),
             }
