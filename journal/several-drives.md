@@ -82,3 +82,10 @@ against several absent disks had exempted connected workers, which could once ha
 | Is added, reordered or moved to another worker | Its blocks hit. A new one takes most writes until it is full. One from another cluster than most others is erased. |
 | Cannot be opened, is removed, fails a write for a reason other than space, or completes no write for 30 s | It is **lost** until the worker restarts. The worker closes it and serves from the others, and `status` and `kvfleet_drive_up` show that. The last directory is retried instead. |
 | Is lost or no longer listed | Deletions get a 202 until a worker starts with it, or you erase it and run `kvfleet decommission NAME --absent`. |
+
+## Open: a record on a drive that is outvoted
+
+Deletion seed 57008201, one of 10,000, fails. The schedulers lose their log and start another. They accept a deletion with a 202, and are then rolled back, so its only record is on one
+drive. That drive's worker starts with two more drives of the first log. The store follows the log of most drives, so it never reports the record, and other workers can keep the blocks.
+Its own blocks are erased. A worker cannot tell at its start which log is current. Reporting the union of all logs would import another cluster's deletions and truncations, and keeping the
+outvoted log in memory fails at a crash. An exact fix must leave that drive's log file unchanged until the worker is verified. It is not built.

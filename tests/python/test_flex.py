@@ -1,5 +1,6 @@
 """`service_tier: "flex"` with the official SDKs, against `kvfleet up`."""
 
+import json
 import os
 import signal
 import subprocess
@@ -189,3 +190,31 @@ def test_waiting_requests_move_to_a_new_version(tmp_path: Path) -> None:
         expected_text = client.responses.create(**response_request).output_text
         assert events.result()[-1].response.output_text == expected_text
         assert client.responses.retrieve(response.id).output_text == expected_text
+
+
+def test_a_response_cancelled_at_another_gateway_ends_when_its_version_stops(
+    tmp_path: Path,
+) -> None:
+    flags = (MEMORY_FLAG, "--gateways=2", "--set=model.version=v1")
+    with start_cluster(tmp_path, *flags) as cluster, ExitStack() as stack:
+        client = cluster.client.with_options(max_retries=0, timeout=60)
+        other = stack.enter_context(open_stream(cluster, 1, 9_000, IGNORE_EOS))
+        next(other)
+        stream = client.responses.create(
+            model=MODEL,
+            input=" ".join(map(str, range(3_000))),
+            background=True,
+            stream=True,
+            service_tier="flex",
+        )
+        url = json.loads((tmp_path / "cluster.json").read_text())["gateway_urls"][1]
+        other_client = client.with_options(base_url=f"{url}/v1")
+        other_client.responses.cancel(next(stream).response.id)
+        for role in ("prefill", "decode"):
+            worker = stack.enter_context(start_new_version(cluster, role, tmp_path))
+            stack.callback(worker.kill)
+            os.kill(cluster.process_ids[f"{role}-0"], signal.SIGTERM)
+        time.sleep(1)
+        other.close()
+        with pytest.raises(openai.APIError, match="cancelled or deleted"):
+            list(stream)

@@ -12,11 +12,27 @@ use kvfleet_sim::{PlantedBug, Scenario, add_random_faults, check_fault_run, gene
 
 #[test]
 fn a_fixed_sample_of_seeds_keeps_every_promise() {
-    for seed in 0..24 {
-        let scenario = generate_scenario(seed);
-        let report = run_scenario(&scenario);
-        check_fault_run(&scenario, &report).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
-    }
+    (0..24).for_each(check_seed);
+}
+
+fn check_seed(seed: u64) {
+    let scenario = generate_scenario(seed);
+    let report = run_scenario(&scenario);
+    check_fault_run(&scenario, &report).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+}
+
+/// A known issue: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "after healing")]
+fn seed_26009573_recovers_from_its_faults() {
+    check_seed(26_009_573);
+}
+
+/// A known issue: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "was refused after only")]
+fn no_request_is_refused_below_its_rate_limit() {
+    check_seed(26_008_850);
 }
 
 #[test]
