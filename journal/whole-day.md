@@ -63,12 +63,16 @@ before, and each policy ran once. It is a short run, whose day is a sixtieth of 
 | Evening | 100, 100 | 100, 99.99 | 0.59, 1.31 | 43.5, 45.0 | 0.1, 0.7 |
 | Whole day | 97.76, 98.33 | 96.79, 96.53 | | 41.4, 41.1 | 2.79, 2.78 |
 
-So `kvfleet` does not have the higher good share. It has a lower TTFT outside the rollout and the lost zone, and also completes 89.6% of the flex requests. That TTFT has split
+So in this run, which is [the plot](../docs/whole-day.svg), `kvfleet` does not have the higher good share. It has a lower TTFT outside the rollout and the lost zone, and also completes 89.6% of the flex requests. That TTFT has split
 prefill, which vLLM lacks. The baseline has the advantage of a split of roles that was chosen for this load.
 
 Requests count at their arrival. The misses under the hot prefix are all stalls and failures, and grow towards the loss as the share of answers that are still running
 at that time does. From 11:00 on, 1,528 stall or fail, against 775, and 415 of those fail, against 538. In the 15 s after the loss, 55% of the arrivals are good, against 83%. For the
 rest of the lost hour, 87% are, against 85%.
+
+One more run had the script's default day of 48 minutes, seed 7302 and the earlier commit ada8d773, and took 58 minutes and 1.1 GB. There the order is reversed: the whole day is 98.65% good
+against 98.19%, the lost zone 85.2% against 83.1%, the hot prefix 99.7% against 99.8%, and the rollout 99.98% against 98.95%. That fits a fixed cost of the loss, which a longer outage dilutes, but
+the seed and the build differ too. The plot was assigned to the later commit before either result was known.
 
 ## Real processes
 
