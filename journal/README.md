@@ -134,7 +134,7 @@ constants of their mechanism at one commit. Single bugs are in [bugs/](bugs).
 - [soak](soak.md): Resident memory grew for five reasons while the live heap was flat.
 - [first-complete-version](first-complete-version.md): The commands and figures against which later versions are timed.
 - [cost-of-0.4.0-fixes](cost-of-0.4.0-fixes.md): What the fixes of 0.4.0 cost on the request path.
-- [measurements](measurements.md): The builds behind the documented figures.
+- [measurements](measurements.md): The builds and runs behind the documented figures, and the figures that were not repeated.
 
 ## Reviews, all by models
 
