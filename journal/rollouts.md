@@ -93,7 +93,7 @@ Drains are long only where the version lacks room, because a long drain idles mo
 workers for all new sessions, while the other lost the decode workers that its sessions needed. With prefill first again it is 99.2%.
 Wrong guess: giving the rolled-back version new sessions before the other refuses them. That gave 88.0% in the first order, and 96.8% in the second.
 
-**Results** are in [the performance page](../docs/performance.md#rollouts).
+**Results** are in [the measurements](measurements.md#rollouts), and later ones in [the manual](../docs/performance.md#rollouts-simulated).
 
 | Run | Result |
 | --- | --- |
