@@ -26,7 +26,7 @@ capacity on all four workloads [before](#zones-simulated), and was not run on th
 | `hot-prefix` | No split | 1.075: 99.99, 99.98. 1.125: 99.58, 99.46. 1.175: 98.64, 98.20 |
 | | `mooncake` | 1.05: 99.61, 99.71. 1.1: 99.32, 99.40. 1.15: 98.85, 98.54 |
 | `shared-documents` | No split | 1.1, 1.16 and 1.22: 100, 100. 1.31: 100 on the first seed |
-| | `mooncake` | 1.07: 99.96, 99.96. 1.13: 99.97, 99.87. 1.19: 99.65, 99.14. |
+| | `mooncake` | 1.07: 99.96, 99.96. 1.13: 99.97, 99.87. 1.19: 99.65, 99.14. 1.25: 98.71, 97.73 |
 | `bursty` | No split | 1.0: 99.68, 99.63. 1.075: 99.41, 99.31 |
 | | Default | 1.05: 99.88, 99.67. 1.125: 98.75, 98.29 |
 | | `mooncake` | 0.9: 99.02, 99.32. 0.96: 98.54, 98.54. 1.02: 97.97, 97.83 |
