@@ -81,11 +81,7 @@ its worst range of prompt lengths is only 89% to 97% good.
 
 ### The same seed for every policy
 
-<<<<<<< HEAD
 [The measurements](measurements.md#zones-simulated) have the capacities. They use constant loads and the build before shedding on shared links. With it, `kvfleet`'s last passing run of each workload changed by at most 0.05 points.
-=======
-[An earlier table](measurements.md#zones-simulated) has the capacities. They use constant loads and the build before shedding on shared links. With it, `kvfleet`'s last passing run of each workload changed by at most 0.05 points.
->>>>>>> ffdc5710 (Add the baseline's capacity on shared documents, and repair three links)
 
 A check on f0745404, with seed 4609 and 60 s scored after 240 s, kept the order. The caches were not full, which favors both policies:
 

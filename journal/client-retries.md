@@ -96,11 +96,7 @@ for each request of those 55 s. The full runs are one each, with `benchmarks/rec
 | `overload` | The slowest refusal takes 14 ms |
 
 **Real processes.** Twelve clusters side by side on 32 cores had only 50 to 59% good arrivals, and at load 2 refusals of up to 142 ms. That was the host:
-<<<<<<< HEAD
 three clusters on the same machine agree with the simulator. [The measurements](measurements.md#recovery-and-deadlines) have those runs.
-=======
-three clusters on the same machine agree with the simulator. [An earlier table](measurements.md#recovery-and-deadlines) has those runs.
->>>>>>> ffdc5710 (Add the baseline's capacity on shared documents, and repair three links)
 A `chaos` run with gateway faults had been 98.53% good after healing on a busy machine. Its schedule was not kept. Three idle runs of the `gateways` scenario are 100% good.
 
 ## Retries between tenants
