@@ -1,5 +1,5 @@
 # Built from the repository's Dockerfile.
-image: kvfleet:0.5.0
+image: kvfleet:0.6.0
 imagePullSecrets: []
 
 # Has config.toml, without scheduler.addresses, and its security.admin_token again as admin-token.
