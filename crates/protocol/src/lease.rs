@@ -118,6 +118,9 @@ pub struct LeaseQuery {
     pub request: RequestId,
     pub stream: StreamKey,
     pub condition: AttachCondition,
+    /// An attempt without a token does not match while it has a gateway, since an attachment would restart it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub skips_prefill: bool,
 }
 
 /// Which lease of a stream a gateway may attach to.

@@ -71,6 +71,7 @@ impl<C> RequestManager<C> {
             request: submission.id,
             stream: terms.stream,
             condition,
+            skips_prefill: false,
         });
         let prompt_state = PromptState::Exact {
             estimate_chain: None,
@@ -99,13 +100,18 @@ impl<C> RequestManager<C> {
 
     /// Stops the answer of `stream` at any gateway, and keeps it from starting for `duration`.
     pub fn revoke_stream(&mut self, now: Timestamp, stream: StreamKey, duration: Duration) {
-        self.lease_search.queue_fence(StreamFence {
+        let fence = StreamFence {
             stream,
             fencing_token: REVOKED_FENCING_TOKEN,
             duration,
-        });
-        self.send_lease_batch(now);
+        };
+        self.broadcast_fence(now, fence);
         self.revoke_waiting_request(now, stream);
+    }
+
+    pub fn broadcast_fence(&mut self, now: Timestamp, fence: StreamFence) {
+        self.lease_search.queue_fence(fence);
+        self.send_lease_batch(now);
     }
 
     /// Has `worker` drop an answer whose outcome is stored.
@@ -190,7 +196,7 @@ impl<C> RequestManager<C> {
         self.send_lease_batch(now);
     }
 
-    fn send_lease_batch(&mut self, now: Timestamp) {
+    pub(super) fn send_lease_batch(&mut self, now: Timestamp) {
         let timeout = self.config.worker_timeout;
         (self.lease_search).send_due_batch(now, timeout, &mut self.workers, &mut self.commands);
     }
@@ -204,6 +210,7 @@ impl<C> RequestManager<C> {
         match message {
             LeaseMessage::Found { round, matches } => {
                 for (id, fencing_token) in matches {
+                    self.finish_probe(id, true);
                     if let Some(slot) = self.find_attaching_slot(id) {
                         let candidates = &mut self.requests[slot].lease.candidates;
                         candidates.push((worker, fencing_token));
@@ -262,6 +269,7 @@ impl<C> RequestManager<C> {
     }
 
     fn end_search(&mut self, now: Timestamp, id: RequestId) {
+        self.finish_probe(id, false);
         if let Some(slot) = self.find_attaching_slot(id) {
             self.requests[slot].lease.is_searching = false;
             if self.requests[slot].lease.candidates.is_empty() {

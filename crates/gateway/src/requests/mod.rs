@@ -19,6 +19,7 @@ mod execution;
 mod flex;
 mod flex_queue;
 mod interface;
+mod lease_probes;
 mod lease_search;
 mod leases;
 mod placement;
@@ -58,6 +59,8 @@ use deletions::Deletions;
 pub use deletions::{DeletedScopes, DeletionOutcome};
 use flex_queue::FlexQueue;
 pub use interface::*;
+pub use lease_probes::LeasePresence;
+use lease_probes::LeaseProbes;
 use lease_search::LeaseSearch;
 pub use leases::{Claim, LeaseTask};
 use playout::Playout;
@@ -112,6 +115,7 @@ pub struct RequestManager<C> {
     tenant_weights: BTreeMap<TenantId, NonZeroU16>,
     /// When a scheduler last said that a worker is switching to an empty pool.
     last_refill_notice_at: Timestamp,
+    lease_probes: LeaseProbes,
     lease_search: LeaseSearch,
     lease_tasks: VecDeque<LeaseTask>,
     playout: Playout,
@@ -151,6 +155,7 @@ impl<C> RequestManager<C> {
                 .max_connections
                 .div_ceil(flex::CONNECTION_DIVISOR),
             last_refill_notice_at: Timestamp::ZERO,
+            lease_probes: LeaseProbes::default(),
             lease_search: LeaseSearch::default(),
             lease_tasks: VecDeque::new(),
             playout: Playout::new(config),

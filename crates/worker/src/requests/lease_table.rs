@@ -89,7 +89,11 @@ impl LeaseTable {
             AttachCondition::HasPrefix(position) => position.is_prefix_of(&answer.lease.tokens),
             AttachCondition::IsOffered => answer.offer_count > 0,
         };
-        is_match.then_some(answer.lease.fencing_token)
+        let offset = answer.lease.tokens.len() as u32;
+        let is_skipped = query.skips_prefill
+            && answer.state == AnswerState::Running { offset }
+            && answer.orphaned_at.is_none();
+        (is_match && !is_skipped).then_some(answer.lease.fencing_token)
     }
 
     /// Keeps a copy of the deltas, and gives them their attempt's current id.
