@@ -125,6 +125,12 @@ fn write_config(mut config: Config, path: &Path) -> anyhow::Result<()> {
     {
         *tokenizer = local_path.display().to_string();
     }
+    let gateway = &mut config.gateway;
+    let store = (gateway.response_store.as_mut()).filter(|location| !location.contains("://"));
+    let usage_log = (gateway.usage_log.as_mut()).filter(|location| *location != "-");
+    for directory in store.into_iter().chain(usage_log) {
+        *directory = std::path::absolute(&directory)?.display().to_string();
+    }
     let text = config.to_toml()?;
     // A replacement needs a free block, and a restart must work on a full volume.
     if path.metadata().is_ok_and(|file| file.mode() & 0o077 == 0)
@@ -145,6 +151,25 @@ mod tests {
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
+
+    #[test]
+    fn the_directories_of_gateways_become_absolute() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, mut config) = (directory.path().join(CONFIG_FILE_NAME), Config::default());
+        let absolute = std::path::absolute("data").unwrap().display().to_string();
+        for (locations, expected) in [
+            (["data", "data"], [&*absolute, &*absolute]),
+            (["s3://bucket", "-"], ["s3://bucket", "-"]),
+        ] {
+            [config.gateway.response_store, config.gateway.usage_log] =
+                locations.map(|text| Some(text.into()));
+            write_config(config.clone(), &path).unwrap();
+            let saved: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+            let actual =
+                ["response_store", "usage_log"].map(|key| saved["gateway"][key].as_str().unwrap());
+            assert_eq!(actual, expected);
+        }
+    }
 
     #[test]
     fn a_config_file_is_replaced_only_if_its_content_or_mode_differs() {
