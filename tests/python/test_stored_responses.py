@@ -183,3 +183,29 @@ def test_an_outage_of_s3_fails_only_its_users_and_loses_nothing(tmp_path, s3_ser
             client.delete(first.id)
             with pytest.raises(openai.BadRequestError, match="was deleted"):
                 ask_question(client, "How?", second)
+
+
+def test_a_response_that_outlasts_its_retention_is_read_after_its_outcome(tmp_path):
+    flags = ("--set", "gateway.response_retention=2s")
+    with start_cluster(tmp_path, *flags) as cluster:
+        client = cluster.client.responses
+        response = client.create(
+            model=MODEL,
+            input="Hello",
+            max_output_tokens=400,
+            extra_body={"ignore_eos": True},
+        )
+        assert client.retrieve(response.id).output_text == response.output_text
+        time.sleep(3.1)
+        with pytest.raises(openai.NotFoundError):
+            client.retrieve(response.id)
+
+
+def test_earlier_responses_can_be_deleted_with_a_retention_of_0(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        first = ask_question(cluster.client.responses, DOCUMENT)
+    with start_cluster(tmp_path, "--set", "gateway.response_retention=0s") as cluster:
+        client = cluster.client.responses
+        assert not ask_question(client, "Why?", first).store
+        client.delete(first.id)
+        assert count_document_copies(tmp_path) == 0

@@ -41,7 +41,7 @@ pub struct GatewayConfig {
     /// Where all gateways keep the responses of `/v1/responses`: `s3://BUCKET/PREFIX` or a directory.
     /// `kvfleet up` uses `responses` in its state directory. Without it, none is stored.
     pub response_store: Option<String>,
-    /// How long a stored response can be read or continued. 0 turns the store off.
+    /// How long a stored response can be read or continued after its outcome. With 0, no new one is stored.
     #[serde(with = "kvfleet_model::duration")]
     pub response_retention: Duration,
     /// The directory for [usage records](tenants.md#usage-records), or `-` for standard output. Without it, none is written.

@@ -246,7 +246,7 @@ pub(crate) fn write_stored_end(
         );
     }
     if status == ResponseStatus::Failed {
-        let fields: Value = serde_json::from_slice(response).unwrap_or_default();
+        let fields: Value = parse_with_literals(response).unwrap_or_default();
         let error = ApiError {
             code: "response_failed",
             message: fields["error"]["message"]

@@ -23,6 +23,6 @@ mod thread_share;
 
 pub(crate) use completion::CompletionHandler;
 pub(crate) use record::RecordSinks;
-pub(crate) use routes::Router;
+pub(crate) use routes::{MAX_TIMEOUT_MS, Router};
 pub(crate) use server::{HttpThreads, serve_connections};
 pub(crate) use socket::grow_receive_buffer;

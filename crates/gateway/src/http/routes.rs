@@ -37,7 +37,7 @@ use crate::monitoring::GatewayStatus;
 /// The OpenAI and Anthropic SDKs send it. It is only a hint, so a value that is no count is ignored.
 const RETRY_COUNT_HEADER: &str = "x-stainless-retry-count";
 const TIMEOUT_HEADER: &str = "x-request-timeout-ms";
-const MAX_TIMEOUT_MS: u64 = 7 * 24 * 3_600_000;
+pub(crate) const MAX_TIMEOUT_MS: u64 = 7 * 24 * 3_600_000;
 
 pub(crate) struct Router {
     config: Arc<Config>,

@@ -63,6 +63,7 @@ impl TurnStorage {
         Arc::new(StoredInput {
             salt: CacheScope::hash_salt(cache_salt),
             history_bytes: history.count_bytes(),
+            parent_expires_at: history.expires_at,
             ancestors: history.recent_ids,
             items: serialize_with_literals(items).into(),
         })

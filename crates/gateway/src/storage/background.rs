@@ -2,12 +2,14 @@
 
 use anyhow::Result;
 use bytes::Bytes;
-use object_store::{ObjectStoreExt, PutPayload};
+use object_store::PutPayload;
 
 use super::records::{
-    EVENTS, INPUT, PENDING, RESPONSE, Records, TURN, Turn, encode_turn, get_path,
+    EVENTS, INPUT, Outcome, PENDING, RESPONSE, Records, TURN, get_path, log_cleanup_error,
 };
+use super::turn::{Turn, encode_turn};
 use super::{ResponseId, StoredInput};
+use crate::clock::get_unix_time;
 use crate::requests::Claim;
 
 /// Starts the content of a claim that leaves the attempt as it is.
@@ -35,10 +37,12 @@ impl Records {
         input: &StoredInput,
         record: Bytes,
     ) -> Result<()> {
-        self.open_conversation(tenant, id, input).await?;
+        self.open_conversation(tenant, id, input, get_unix_time())
+            .await?;
         let [input_path, pending_path] = [INPUT, PENDING].map(|kind| get_path(tenant, id, kind));
         futures::try_join!(
-            self.objects.put(&input_path, encode_turn(input, &[])?),
+            self.objects
+                .put(&input_path, encode_turn(input, &[], id.expires_at)?),
             self.objects.put(&pending_path, record.into())
         )?;
         Ok(())
@@ -85,21 +89,16 @@ impl Records {
         id: ResponseId,
         now: u64,
     ) -> Result<ResponseState> {
-        if now > id.expires_at {
-            return Ok(ResponseState::Absent);
-        }
         // In this order, because the pending record is deleted after the outcome is written.
         let record = match id.is_background() {
             true => self.read_object(&get_path(tenant, id, PENDING)).await?,
             false => None,
         };
-        Ok(
-            match self.read_content(&get_path(tenant, id, RESPONSE)).await? {
-                Some(response) if response.is_empty() => ResponseState::Absent,
-                Some(response) => ResponseState::Final(response),
-                None => record.map_or(ResponseState::Absent, ResponseState::Pending),
-            },
-        )
+        Ok(match self.read_outcome(tenant, id, now).await? {
+            Outcome::Removed => ResponseState::Absent,
+            Outcome::Stored(response) => ResponseState::Final(response),
+            Outcome::Missing => record.map_or(ResponseState::Absent, ResponseState::Pending),
+        })
     }
 
     pub async fn read_input(&self, tenant: &str, id: ResponseId) -> Result<Option<StoredInput>> {
@@ -111,6 +110,7 @@ impl Records {
             salt: turn.salt,
             ancestors: turn.parse_ancestors()?,
             history_bytes: 0,
+            parent_expires_at: 0,
             items: turn.items,
         }))
     }
@@ -132,12 +132,16 @@ impl Records {
             return Ok(Some(outcome).filter(|outcome| !outcome.is_empty()));
         }
         // A gateway that has completed the answer writes these first.
-        for kind in [TURN, EVENTS] {
-            self.objects
-                .put(&get_path(tenant, id, kind), PutPayload::new())
+        let clean_up = async {
+            for kind in [TURN, EVENTS] {
+                (self
+                    .objects
+                    .put(&get_path(tenant, id, kind), PutPayload::new()))
                 .await?;
-        }
-        self.delete_pending(tenant, id).await?;
+            }
+            self.delete_pending(tenant, id).await
+        };
+        log_cleanup_error(clean_up.await);
         Ok(Some(response))
     }
 

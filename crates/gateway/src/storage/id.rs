@@ -30,7 +30,7 @@ pub(crate) struct ResponseId {
     pub(super) conversation: u64,
     /// Random, except for [`CHECKSUM_MASK`] and [`BACKGROUND_FLAG`]. Its high half is the stream's secret.
     pub(super) secret: u128,
-    /// In seconds since the Unix epoch.
+    /// Its deadline plus the retention, in seconds since the Unix epoch. A turn has the exact time.
     pub(super) expires_at: u64,
     /// The length of its prompt.
     pub prompt_tokens: u32,

@@ -3,12 +3,14 @@
 
 mod background;
 mod expiry;
+mod files;
 mod id;
+mod objects;
 mod records;
 #[cfg(test)]
 mod tests;
+mod turn;
 
-use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -16,9 +18,6 @@ use anyhow::Context;
 use bytes::Bytes;
 use kvfleet_config::GatewayConfig;
 use kvfleet_protocol::{BlockKey, DeploymentId};
-use object_store::aws::AmazonS3Builder;
-use object_store::local::LocalFileSystem;
-use object_store::prefix::PrefixStore;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
@@ -27,9 +26,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) use self::background::ResponseState;
 pub(crate) use self::id::{ResponseId, derive_stream_key};
+use self::objects::Objects;
+use self::records::{CONVERSATION_DIRECTORY, MARKER_DIRECTORY, Records};
 pub(crate) use self::records::{History, ResponseStatus, StoredInput, StoredOutput};
-use self::records::{LATE_WRITE_SECONDS, Records};
-use crate::clock::get_unix_time;
+use crate::clock::{get_unix_time, to_unix_milliseconds};
 use crate::error::ApiError;
 use crate::requests::{Claim, Failure};
 
@@ -44,7 +44,6 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(250);
 /// The store's I/O runs on a thread of its own, so that it never delays a request that does not use it.
 pub(crate) struct ResponseStore {
     records: Arc<Records>,
-    retention: Duration,
     /// Present while a probe waits for its answer.
     probe_started_at: Arc<Mutex<Option<Instant>>>,
     pub runtime: Handle,
@@ -52,12 +51,13 @@ pub(crate) struct ResponseStore {
 }
 
 impl ResponseStore {
-    /// Returns `None` if `config` stores no responses. An S3 bucket need not be reachable yet.
+    /// Returns `None` if `config` has no store. An S3 bucket need not be reachable yet. With a retention of 0,
+    /// earlier responses still need their deletion and expiry.
     pub fn open(config: &GatewayConfig) -> anyhow::Result<Option<Self>> {
-        let Some(location) = config.get_response_store() else {
+        let Some(location) = &config.response_store else {
             return Ok(None);
         };
-        let records = open_records(location)
+        let records = open_records(location, config.response_retention)
             .with_context(|| format!("cannot open gateway.response_store {location:?}"))?;
         let records = Arc::new(records);
         let runtime = tokio::runtime::Builder::new_current_thread()
@@ -74,7 +74,6 @@ impl ResponseStore {
             })?;
         Ok(Some(Self {
             records,
-            retention: config.response_retention,
             probe_started_at: Arc::default(),
             runtime: handle,
             _stop_guard: stop_guard,
@@ -88,12 +87,14 @@ impl ResponseStore {
         input: &StoredInput,
         (deployment, prompt_tokens, first_key): (DeploymentId, u32, Option<&BlockKey>),
         byte_count: usize,
+        deadline: Instant,
     ) -> ResponseId {
         ResponseId {
             conversation: (input.ancestors.first())
                 .map_or_else(rand::random, |parent| parent.conversation),
             secret: u128::from(stream_secret) << 64 | u128::from(rand::random::<u64>()),
-            expires_at: get_unix_time() + self.retention.as_secs(),
+            expires_at: to_unix_milliseconds(deadline).div_ceil(1000)
+                + self.records.retention_seconds,
             prompt_tokens,
             first_key: first_key.map_or(0, |key| u128::from_le_bytes(key.0)),
             deployment_tag: deployment.to_tag(),
@@ -109,7 +110,7 @@ impl ResponseStore {
             let (records, started_at) = (self.records.clone(), self.probe_started_at.clone());
             self.runtime.spawn(async move {
                 while !matches!(
-                    timeout(HISTORY_TIMEOUT, records.send_probe()).await,
+                    timeout(HISTORY_TIMEOUT, records.objects.send_probe()).await,
                     Ok(Ok(()))
                 ) {
                     sleep(STALL_THRESHOLD).await;
@@ -164,14 +165,8 @@ impl ResponseStore {
 
     /// Returns whether the response existed. One that is in progress can no longer be stored.
     pub async fn delete_response(&self, tenant: String, id: ResponseId) -> Result<bool, ApiError> {
-        let now = get_unix_time();
-        // Otherwise a made-up id could keep its conversation from expiring.
-        let expiries =
-            now - LATE_WRITE_SECONDS..now + self.retention.as_secs() + LATE_WRITE_SECONDS;
         self.run_task(STORE_TIMEOUT, move |records| async move {
-            records
-                .delete_response(&tenant, id, expiries.contains(&id.expires_at))
-                .await
+            records.delete_response(&tenant, id, get_unix_time()).await
         })
         .await
     }
@@ -300,22 +295,9 @@ impl ResponseStore {
     }
 }
 
-fn open_records(location: &str) -> anyhow::Result<Records> {
-    if let Some(path) = location.strip_prefix("s3://") {
-        let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-        let bucket = AmazonS3Builder::from_env()
-            .with_bucket_name(bucket)
-            .build()?;
-        return Ok(Records::new(
-            Box::new(PrefixStore::new(bucket, prefix)),
-            None,
-        ));
-    }
-    std::fs::DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(location)?;
-    // Only expiry removes directories. Automatic cleanup would remove one that a concurrent call still uses.
-    let files = LocalFileSystem::new_with_prefix(location)?.with_fsync(true);
-    Ok(Records::new(Box::new(files), Some(location.into())))
+fn open_records(location: &str, retention: Duration) -> anyhow::Result<Records> {
+    Ok(Records {
+        objects: Objects::open(location, &[CONVERSATION_DIRECTORY, MARKER_DIRECTORY])?,
+        retention_seconds: retention.as_millis().div_ceil(1000) as u64,
+    })
 }

@@ -2,7 +2,7 @@
 //!
 //! | Path | Content |
 //! | --- | --- |
-//! | `conversations/NAME/ID.turn` | A [`TurnHeader`], a line break, and a JSON array of the input and output items |
+//! | `conversations/NAME/ID.turn` | A [`Turn`] |
 //! | `conversations/NAME/ID.response` | The body of `GET /v1/responses/ID` |
 //! | `conversations/NAME/ID.events` | The events of a completed background response, without the last |
 //! | `conversations/NAME/ID.pending`, `ID.input` | The options and the input of a background response, until its outcome |
@@ -11,34 +11,33 @@
 //! | `expiry/HOUR/NAME` | Nothing. See `expiry`. |
 //!
 //! `NAME` is a hash of the tenant and [`ResponseId::conversation`]. A turn, a response and its events are
-//! created only if absent, so a response has one outcome. A deletion replaces them by empty objects, which also keep
-//! a response in progress from being stored.
-
-use std::io::ErrorKind;
-use std::path::PathBuf;
+//! created only if absent, and the response last, so its creation commits the one outcome.
+//!
+//! A deletion replaces the objects by tombstones, which are empty. The first one commits it: that of the response
+//! if there is no outcome yet, and otherwise that of the turn, which all later turns need. So every reader checks both.
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::try_join_all;
-use object_store::limit::LimitStore;
+use kvfleet_protocol::TenantId;
+use object_store::PutPayload;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use sha2::{Digest, Sha256};
-use tokio::task::spawn_blocking;
 
 use super::ResponseId;
+use super::objects::{ObjectPath, Objects};
+use super::turn::{Turn, encode_turn};
+use crate::json::parse_with_literals;
 
-const FORMAT_VERSION: u32 = 1;
 /// A turn names this many ancestors, which are read at once.
 pub(super) const MAX_LISTED_ANCESTORS: usize = 64;
-/// Bounds the connections or files that are open for the store.
-const MAX_CONCURRENT_OPERATIONS: usize = 128;
-/// Waking a thread costs more than reading a cached file, but a network file system needs concurrent reads.
-const FILES_PER_TASK: usize = 8;
 /// A response can be written for this long after it or its parent has expired.
 pub(super) const LATE_WRITE_SECONDS: u64 = 3600;
+/// A tombstone outlasts the longest request, whose response it keeps from being stored.
+pub(super) const TOMBSTONE_SECONDS: u64 = crate::http::MAX_TIMEOUT_MS / 1000;
 pub(super) const SECONDS_PER_HOUR: u64 = 3600;
+pub(super) const CONVERSATION_DIRECTORY: &str = "conversations";
 pub(super) const MARKER_DIRECTORY: &str = "expiry";
 pub(super) const TURN: &str = "turn";
 pub(super) const RESPONSE: &str = "response";
@@ -55,6 +54,8 @@ pub(crate) struct StoredInput {
     pub ancestors: Vec<ResponseId>,
     /// [`History::count_bytes`].
     pub history_bytes: usize,
+    /// [`History::expires_at`], or 0 without a history.
+    pub parent_expires_at: u64,
     /// A JSON array that is not empty.
     pub items: Bytes,
 }
@@ -68,27 +69,24 @@ pub(crate) struct StoredOutput {
 }
 
 /// The `status` of a stored response.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize, strum::IntoStaticStr)]
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, strum::IntoStaticStr)]
 #[serde(rename_all = "lowercase")]
 #[strum(serialize_all = "lowercase")]
 pub(crate) enum ResponseStatus {
     Completed,
     Incomplete,
     Cancelled,
-    #[default]
     Failed,
 }
 
 impl ResponseStatus {
-    /// A `response` without a known status counts as failed.
-    pub fn parse(response: &[u8]) -> Self {
-        #[derive(Default, Deserialize)]
+    pub fn parse(response: &[u8]) -> Result<Self> {
+        #[derive(Deserialize)]
         struct Response {
             status: ResponseStatus,
         }
-        serde_json::from_slice::<Response>(response)
-            .unwrap_or_default()
-            .status
+        let response: Response = parse_with_literals(response).context("a response is damaged")?;
+        Ok(response.status)
     }
 
     /// Returns whether the answer reached its end or its token limit.
@@ -105,6 +103,8 @@ pub(crate) struct History {
     pub recent_ids: Vec<ResponseId>,
     /// A JSON array of items for each turn, the oldest first.
     pub turns: Vec<Bytes>,
+    /// Of that response, in seconds since the Unix epoch.
+    pub expires_at: u64,
 }
 
 impl History {
@@ -113,56 +113,23 @@ impl History {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-struct TurnHeader {
-    version: u32,
-    salt: u64,
-    /// The parent first.
-    ancestors: Vec<String>,
-}
-
-pub(super) struct Turn {
-    pub salt: u64,
-    ancestors: Vec<String>,
-    pub items: Bytes,
-}
-
-impl Turn {
-    pub fn decode(mut items: Bytes) -> Result<Self> {
-        let header_end = memchr::memchr(b'\n', &items).context("a turn has no header")?;
-        let header: TurnHeader = serde_json::from_slice(&items.split_to(header_end + 1))?;
-        ensure!(
-            header.version == FORMAT_VERSION,
-            "a turn has format {}, but this release reads format {FORMAT_VERSION}",
-            header.version
-        );
-        Ok(Self {
-            salt: header.salt,
-            ancestors: header.ancestors,
-            items,
-        })
-    }
-
-    pub fn parse_ancestors(&self) -> Result<Vec<ResponseId>> {
-        Option::from_iter(self.ancestors.iter().map(|id| ResponseId::parse(id)))
-            .context("a turn has an invalid ancestor")
-    }
+#[derive(Debug, PartialEq)]
+pub(super) enum Outcome {
+    /// The response may still get one.
+    Missing,
+    /// The response was deleted or has expired.
+    Removed,
+    /// Its JSON, which has a valid status.
+    Stored(Bytes),
 }
 
 pub(super) struct Records {
-    pub objects: LimitStore<Box<dyn ObjectStore>>,
-    /// The root of `objects`, if they are local files.
-    directory: Option<PathBuf>,
+    pub objects: Objects,
+    /// `gateway.response_retention`, for the responses that this gateway completes.
+    pub retention_seconds: u64,
 }
 
 impl Records {
-    pub fn new(objects: Box<dyn ObjectStore>, directory: Option<PathBuf>) -> Self {
-        Self {
-            directory,
-            objects: LimitStore::new(objects, MAX_CONCURRENT_OPERATIONS),
-        }
-    }
-
     /// Returns the JSON that is stored, or `None` if the response was deleted or has another outcome.
     pub async fn write_response(
         &self,
@@ -172,71 +139,125 @@ impl Records {
         output: StoredOutput,
         now: u64,
     ) -> Result<Option<Bytes>> {
-        let parent = input.ancestors.first();
         ensure!(
-            now <= parent.unwrap_or(&id).expires_at + LATE_WRITE_SECONDS,
-            "the conversation expired while its answer was generated"
+            now <= id.expires_at + LATE_WRITE_SECONDS,
+            "the response expired while its answer was generated"
         );
+        // A background response's input has kept its conversation from expiring.
+        if !id.is_background() {
+            self.open_conversation(tenant, id, input, now).await?;
+        }
+        let turn = encode_turn(input, &output.items, self.get_expiry(id, now))?;
         let [turn_path, events_path, response_path] =
             [TURN, EVENTS, RESPONSE].map(|kind| get_path(tenant, id, kind));
-        let create_turn = self.create_object(&turn_path, encode_turn(input, &output.items)?);
-        let create_response = self.create_object(&response_path, output.response.clone().into());
-        if !id.is_background() {
-            self.open_conversation(tenant, id, input).await?;
-            let is_stored = futures::try_join!(create_turn, create_response)? == (None, None);
-            return Ok(is_stored.then_some(output.response));
-        }
-        // The response decides the outcome, so it comes last.
-        let create_events = self.create_object(&events_path, output.events.into());
-        if futures::try_join!(create_turn, create_events)? != (None, None) {
+        let create_turn = async {
+            // A gateway that wrote the same answer earlier has given it another expiry.
+            match self.create_object(&turn_path, turn.clone()).await? {
+                Some(other) if other.is_empty() => Ok(false),
+                Some(other) => Ok(Turn::decode(other)?.items == Turn::decode(turn.into())?.items),
+                None => anyhow::Ok(true),
+            }
+        };
+        let create_events = async {
+            let creating = self.create_object(&events_path, output.events.into());
+            Ok(!id.is_background() || creating.await?.is_none())
+        };
+        if futures::try_join!(create_turn, create_events)? != (true, true) {
             return Ok(None);
         }
-        // A gateway that stored the same answer earlier may have given it another `completed_at`.
-        let response = create_response.await?.unwrap_or(output.response);
-        if !ResponseStatus::parse(&response).is_complete() {
-            return Ok(None);
+        // That gateway may have given it another `completed_at`, too.
+        let creating = self.create_object(&response_path, output.response.clone().into());
+        let response = match creating.await? {
+            Some(other) if other.is_empty() || !ResponseStatus::parse(&other)?.is_complete() => {
+                return Ok(None);
+            }
+            other => other.unwrap_or(output.response),
+        };
+        if id.is_background() {
+            log_cleanup_error(self.delete_pending(tenant, id).await);
         }
-        self.delete_pending(tenant, id).await?;
         Ok(Some(response))
     }
 
-    /// Precedes the first text of a conversation, so that a crash leaves none that would never expire.
+    /// Returns the expiry of a response whose outcome comes at `now`.
+    fn get_expiry(&self, id: ResponseId, now: u64) -> u64 {
+        match self.retention_seconds {
+            // Another gateway has accepted the response for storage.
+            0 => id.expires_at,
+            seconds => id.expires_at.min(now + seconds),
+        }
+    }
+
+    /// Precedes the first text of a response, so that a crash leaves none that would never expire.
     pub async fn open_conversation(
         &self,
         tenant: &str,
         id: ResponseId,
         input: &StoredInput,
+        now: u64,
     ) -> Result<()> {
-        match input.ancestors.is_empty() {
-            true => {
-                self.write_marker(&derive_conversation_name(tenant, id), id.expires_at)
-                    .await
-            }
-            false => Ok(()),
+        if input.ancestors.is_empty() {
+            return self
+                .mark_conversation(tenant, id, self.get_expiry(id, now))
+                .await;
         }
+        ensure!(
+            now <= input.parent_expires_at + LATE_WRITE_SECONDS,
+            "the conversation expired while its answer was generated"
+        );
+        Ok(())
     }
 
     /// Writes `payload` unless `path` exists. Returns the content of `path` if that differs from `payload`.
-    pub async fn create_object(&self, path: &Path, payload: PutPayload) -> Result<Option<Bytes>> {
-        match self
-            .objects
-            .put_opts(path, payload.clone(), PutMode::Create.into())
-            .await
-        {
-            Err(object_store::Error::AlreadyExists { .. }) => {
-                let content = self.objects.get(path).await?.bytes().await?;
-                Ok(Some(content).filter(|content| *content != Bytes::from(payload)))
-            }
-            result => Ok(result.map(|_| None)?),
+    pub async fn create_object(
+        &self,
+        path: &ObjectPath,
+        payload: PutPayload,
+    ) -> Result<Option<Bytes>> {
+        if self.objects.put_if_absent(path, payload.clone()).await? {
+            return Ok(None);
         }
+        let content = (self.read_content(path).await?)
+            .with_context(|| format!("{} was removed during a write", path.path))?;
+        Ok(Some(content).filter(|content| *content != Bytes::from(payload)))
     }
 
-    /// Has the conversation checked for expiry once `time` has passed.
-    pub async fn write_marker(&self, conversation_name: &str, time: u64) -> Result<()> {
-        let hour = time.div_ceil(SECONDS_PER_HOUR).to_string();
-        let path = Path::from_iter([MARKER_DIRECTORY, &hour, conversation_name]);
-        self.objects.put(&path, PutPayload::new()).await?;
-        Ok(())
+    async fn mark_conversation(&self, tenant: &str, id: ResponseId, time: u64) -> Result<()> {
+        let path = ObjectPath {
+            tenant: Some(TenantId::from_name(tenant)),
+            path: get_marker_path(&derive_conversation_name(tenant, id), time),
+        };
+        self.objects.put(&path, PutPayload::new()).await
+    }
+
+    pub async fn read_outcome(&self, tenant: &str, id: ResponseId, now: u64) -> Result<Outcome> {
+        if now > id.expires_at {
+            return Ok(Outcome::Removed);
+        }
+        let response = match self.read_content(&get_path(tenant, id, RESPONSE)).await? {
+            None => return Ok(Outcome::Missing),
+            Some(response) if response.is_empty() => return Ok(Outcome::Removed),
+            Some(response) => response,
+        };
+        if !ResponseStatus::parse(&response)?.is_complete() {
+            return Ok(Outcome::Stored(response));
+        }
+        Ok(
+            match self.read_content(&get_path(tenant, id, TURN)).await? {
+                // Release 0.5.0 wrote both objects at once, and was interrupted.
+                None => Outcome::Removed,
+                // The client may take this for the end of its interrupted deletion.
+                Some(turn) if turn.is_empty() => {
+                    self.erase_objects(tenant, id).await?;
+                    Outcome::Removed
+                }
+                // A damaged turn fails only the follow-ups.
+                Some(turn) => match Turn::decode(turn) {
+                    Ok(turn) if now > turn.get_expiry(id) => Outcome::Removed,
+                    _ => Outcome::Stored(response),
+                },
+            },
+        )
     }
 
     /// The ancestors may have expired.
@@ -249,17 +270,15 @@ impl Records {
         if now > id.expires_at {
             return Ok(None);
         }
-        // A background response's turn precedes its outcome, which can still be a cancellation.
         let check_outcome = async {
-            if !id.is_background() {
-                return Ok(true);
+            match self.read_object(&get_path(tenant, id, RESPONSE)).await? {
+                Some(response) => Ok(ResponseStatus::parse(&response)?.is_complete()),
+                None => Ok(false),
             }
-            let response = self.read_object(&get_path(tenant, id, RESPONSE)).await?;
-            Ok(response.is_some_and(|response| ResponseStatus::parse(&response).is_complete()))
         };
         let (is_complete, history) =
             futures::try_join!(check_outcome, self.read_turns(tenant, id))?;
-        Ok(history.filter(|_| is_complete))
+        Ok(history.filter(|history| is_complete && now <= history.expires_at))
     }
 
     async fn read_turns(&self, tenant: &str, id: ResponseId) -> Result<Option<History>> {
@@ -267,11 +286,15 @@ impl Records {
         while !next_ids.is_empty() {
             let paths = Vec::from_iter(next_ids.iter().map(|&id| get_path(tenant, id, TURN)));
             history.recent_ids.append(&mut next_ids);
-            let mut contents = self.read_objects(&paths).await?.into_iter();
+            let mut contents = self.objects.read_contents(&paths).await?.into_iter();
             while let Some(content) = contents.next() {
+                let content = content.filter(|bytes| !bytes.is_empty());
                 let Some(turn) = content.map(Turn::decode).transpose()? else {
                     return Ok(None);
                 };
+                if history.turns.is_empty() {
+                    history.expires_at = turn.get_expiry(id);
+                }
                 if contents.len() == 0 {
                     (history.salt, next_ids) = (turn.salt, turn.parse_ancestors()?);
                 }
@@ -283,119 +306,81 @@ impl Records {
         Ok(Some(history))
     }
 
-    /// Returns false if the response was deleted before, or is neither stored nor `may_be_in_progress`.
-    /// An expired response may still be an ancestor.
-    pub async fn delete_response(
-        &self,
-        tenant: &str,
-        id: ResponseId,
-        may_be_in_progress: bool,
-    ) -> Result<bool> {
+    /// Returns false if the response was deleted before, or has expired and left no object. An expired
+    /// response may still be an ancestor.
+    pub async fn delete_response(&self, tenant: &str, id: ResponseId, now: u64) -> Result<bool> {
         let [turn_path, response_path] = [TURN, RESPONSE].map(|kind| get_path(tenant, id, kind));
-        match ignore_not_found(self.objects.head(&response_path).await)? {
-            Some(response) if response.size == 0 => return Ok(false),
-            Some(_) => {}
-            None if may_be_in_progress => {
-                self.write_marker(&derive_conversation_name(tenant, id), id.expires_at)
-                    .await?
+        let response_size = self.objects.read_size(&response_path).await?;
+        if response_size.is_none() {
+            if now > id.expires_at + LATE_WRITE_SECONDS
+                && self.objects.read_size(&turn_path).await?.is_none()
+                && (self.objects.read_size(&get_path(tenant, id, INPUT)).await?).is_none()
+            {
+                return Ok(false);
             }
-            None if ignore_not_found(self.objects.head(&turn_path).await)?.is_some() => {}
-            None => return Ok(false),
+            let expires_at = id.expires_at.clamp(now, now + TOMBSTONE_SECONDS);
+            self.mark_conversation(tenant, id, expires_at).await?;
+            (self
+                .objects
+                .put_if_absent(&response_path, PutPayload::new()))
+            .await?;
         }
+        // A repetition completes an interrupted deletion.
+        self.erase_objects(tenant, id).await?;
+        Ok(response_size != Some(0))
+    }
+
+    /// A directory's store syncs a write, but not a removal, so this writes tombstones.
+    async fn erase_objects(&self, tenant: &str, id: ResponseId) -> Result<()> {
+        let erase = async |kind| {
+            (self
+                .objects
+                .put(&get_path(tenant, id, kind), PutPayload::new()))
+            .await
+        };
+        erase(TURN).await?;
+        erase(RESPONSE).await?;
         if id.is_background() {
-            // A directory's store syncs a write, but not a deletion.
-            for kind in [PENDING, INPUT, EVENTS] {
-                self.objects
-                    .put(&get_path(tenant, id, kind), PutPayload::new())
-                    .await?;
-            }
+            try_join_all([PENDING, INPUT, EVENTS].map(erase)).await?;
         }
-        // The response comes last, so that a repetition completes an interrupted deletion.
-        for path in [turn_path, response_path] {
-            self.objects.put(&path, PutPayload::new()).await?;
-        }
-        Ok(true)
+        (self
+            .objects
+            .delete_temporary_files(&get_path(tenant, id, "")))
+        .await
     }
 
-    /// A gateway that is killed during a write to a directory leaves a file, which `objects` does not list.
-    pub async fn delete_unfinished_files(&self, conversation_name: &str) -> Result<()> {
-        let Some(directory) = &self.directory else {
-            return Ok(());
-        };
-        let path = directory.join(get_conversation_path(conversation_name).as_ref());
-        match tokio::fs::remove_dir_all(path).await {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            result => Ok(result?),
-        }
-    }
-
-    /// Keeps a local directory that has an entry, such as a marker that another gateway has just written.
-    pub async fn delete_empty_directory(&self, prefix: &Path) {
-        if let Some(directory) = &self.directory {
-            let _ = tokio::fs::remove_dir(directory.join(prefix.as_ref())).await;
-        }
-    }
-
-    pub async fn send_probe(&self) -> Result<()> {
-        ignore_not_found(self.objects.head(&"probe".into()).await).map(drop)
-    }
-
-    pub async fn delete_object(&self, path: &Path) -> Result<()> {
-        ignore_not_found(self.objects.delete(path).await).map(drop)
-    }
-
-    /// The result of [`Self::read_object`] for each of `paths`.
-    async fn read_objects(&self, paths: &[Path]) -> Result<Vec<Option<Bytes>>> {
-        let Some(directory) = &self.directory else {
-            return try_join_all(paths.iter().map(|path| self.read_object(path))).await;
-        };
-        let read_file = |path| match std::fs::read(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            result => result.map(|bytes| (!bytes.is_empty()).then(|| bytes.into())),
-        };
-        let tasks = paths.chunks(FILES_PER_TASK).map(|paths| {
-            let paths = Vec::from_iter(paths.iter().map(|path| directory.join(path.as_ref())));
-            spawn_blocking(move || std::io::Result::from_iter(paths.into_iter().map(read_file)))
-        });
-        let chunks = std::io::Result::<Vec<Vec<_>>>::from_iter(try_join_all(tasks).await?)?;
-        Ok(chunks.concat())
+    pub async fn delete_object(&self, path: &ObjectPath) -> Result<()> {
+        self.objects.delete_object(path).await
     }
 
     /// Returns `None` for a deleted object too.
-    pub async fn read_object(&self, path: &Path) -> Result<Option<Bytes>> {
+    pub async fn read_object(&self, path: &ObjectPath) -> Result<Option<Bytes>> {
         Ok(self
             .read_content(path)
             .await?
             .filter(|bytes| !bytes.is_empty()))
     }
 
-    pub async fn read_content(&self, path: &Path) -> Result<Option<Bytes>> {
-        match ignore_not_found(self.objects.get(path).await)? {
-            Some(object) => Ok(Some(object.bytes().await?)),
-            None => Ok(None),
-        }
+    pub async fn read_content(&self, path: &ObjectPath) -> Result<Option<Bytes>> {
+        self.objects.read_content(path).await
     }
 }
 
-pub(super) fn encode_turn(
-    input: &StoredInput,
-    output_items: &[serde_json::Value],
-) -> Result<PutPayload> {
-    let header = TurnHeader {
-        version: FORMAT_VERSION,
-        salt: input.salt,
-        ancestors: input.ancestors.iter().map(ResponseId::to_string).collect(),
-    };
-    let output_items = String::from_iter(output_items.iter().map(|item| format!(",{item}")));
-    Ok(PutPayload::from_iter([
-        Bytes::from(serde_json::to_string(&header)? + "\n"),
-        input.items.slice(..input.items.len() - "]".len()),
-        Bytes::from(output_items + "]"),
-    ]))
+/// The outcome is committed before its cleanup, and a deletion or expiry removes what that leaves.
+pub(super) fn log_cleanup_error(result: Result<()>) {
+    if let Err(error) = result {
+        tracing::warn!("cannot remove the unused objects of a response: {error:#}");
+    }
 }
 
 pub(super) fn get_conversation_path(name: &str) -> Path {
-    Path::from_iter(["conversations", name])
+    Path::from_iter([CONVERSATION_DIRECTORY, name])
+}
+
+/// The marker that has the conversation checked for expiry once `time` has passed.
+pub(super) fn get_marker_path(conversation_name: &str, time: u64) -> Path {
+    let hour = time.div_ceil(SECONDS_PER_HOUR).to_string();
+    Path::from_iter([MARKER_DIRECTORY, &hour, conversation_name])
 }
 
 fn derive_conversation_name(tenant: &str, id: ResponseId) -> String {
@@ -406,14 +391,10 @@ fn derive_conversation_name(tenant: &str, id: ResponseId) -> String {
         .collect()
 }
 
-pub(super) fn get_path(tenant: &str, id: ResponseId, extension: &str) -> Path {
+pub(super) fn get_path(tenant: &str, id: ResponseId, extension: &str) -> ObjectPath {
     let directory = get_conversation_path(&derive_conversation_name(tenant, id));
-    format!("{directory}/{id}.{extension}").into()
-}
-
-fn ignore_not_found<T>(result: object_store::Result<T>) -> Result<Option<T>> {
-    match result {
-        Err(object_store::Error::NotFound { .. }) => Ok(None),
-        result => Ok(Some(result?)),
+    ObjectPath {
+        tenant: Some(TenantId::from_name(tenant)),
+        path: format!("{directory}/{id}.{extension}").into(),
     }
 }

@@ -1,39 +1,82 @@
-use object_store::ObjectStoreExt;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use object_store::{ObjectStoreExt, PutPayload};
 use serde_json::json;
 
-use super::expiry::{REMOVAL_DELAY_SECONDS, remove_expired};
-use super::records::{LATE_WRITE_SECONDS, MAX_LISTED_ANCESTORS};
+use super::expiry::{BATCH_MARKERS, REMOVAL_DELAY_SECONDS, remove_expired};
+use super::records::{
+    LATE_WRITE_SECONDS, MAX_LISTED_ANCESTORS, Outcome, RESPONSE, TOMBSTONE_SECONDS, TURN, get_path,
+};
 use super::*;
 
 const DAY: u64 = 86_400;
+const COMPLETED: &str = r#"{"status":"completed"}"#;
+const CANCELLED: &str = r#"{"status":"cancelled"}"#;
 
 fn create_records() -> (Records, tempfile::TempDir) {
     let directory = tempfile::tempdir().unwrap();
-    let records = open_records(directory.path().to_str().unwrap()).unwrap();
+    let records =
+        open_records(directory.path().to_str().unwrap(), Duration::from_secs(DAY)).unwrap();
     (records, directory)
 }
 
-/// Appends a turn whose input is its number, and which expires a day after `now`.
-async fn append_turn(records: &Records, history: History, now: u64) -> anyhow::Result<ResponseId> {
-    let id = ResponseId {
-        conversation: 1,
+/// Each request to this bucket takes `latency`.
+fn create_bucket_records(latency: Duration) -> Records {
+    let config = ThrottleConfig {
+        wait_get_per_call: latency,
+        wait_list_per_call: latency,
+        wait_put_per_call: latency,
+        ..ThrottleConfig::default()
+    };
+    Records {
+        objects: Objects::new(Box::new(ThrottledStore::new(InMemory::new(), config))),
+        retention_seconds: DAY,
+    }
+}
+
+fn get_file(directory: &tempfile::TempDir, id: ResponseId, kind: &str) -> PathBuf {
+    directory
+        .path()
+        .join(get_path("tenant", id, kind).path.as_ref())
+}
+
+fn create_id(conversation: u64, expires_at: u64) -> ResponseId {
+    ResponseId {
+        conversation,
         secret: rand::random(),
-        expires_at: now + DAY,
+        expires_at,
         prompt_tokens: 1,
         byte_count: 1,
         first_key: 0,
         deployment_tag: 0,
     }
-    .bind_to_tenant("tenant", false);
+    .bind_to_tenant("tenant", false)
+}
+
+/// Appends a turn whose input is its number, and which expires a day after `now`.
+async fn append_turn(records: &Records, history: History, now: u64) -> anyhow::Result<ResponseId> {
+    write_turn(records, create_id(1, now + DAY), history, now).await
+}
+
+async fn write_turn(
+    records: &Records,
+    id: ResponseId,
+    history: History,
+    now: u64,
+) -> anyhow::Result<ResponseId> {
     let input = StoredInput {
         salt: 7,
         history_bytes: 0,
+        parent_expires_at: history.expires_at,
         items: format!("[{}]", history.turns.len()).into(),
         ancestors: history.recent_ids,
     };
     let output = StoredOutput {
         items: vec![json!("a")],
-        response: "{}".into(),
+        response: COMPLETED.into(),
         events: Bytes::new(),
     };
     records
@@ -48,7 +91,7 @@ async fn read_history(records: &Records, id: ResponseId, now: u64) -> Option<His
 
 #[tokio::test]
 async fn a_history_has_every_turn_or_none() {
-    let records = Records::new(Box::new(object_store::memory::InMemory::new()), None);
+    let records = create_bucket_records(Duration::ZERO);
     let (mut history, mut ids) = (History::default(), Vec::new());
     for _ in 0..2 * MAX_LISTED_ANCESTORS + 3 {
         ids.push(append_turn(&records, history, 0).await.unwrap());
@@ -56,12 +99,7 @@ async fn a_history_has_every_turn_or_none() {
         let expected = (0..ids.len()).map(|index| format!(r#"[{index},"a"]"#));
         assert_eq!(history.turns, Vec::from_iter(expected));
     }
-    assert!(
-        records
-            .delete_response("tenant", ids[1], false)
-            .await
-            .unwrap()
-    );
+    assert!(records.delete_response("tenant", ids[1], 0).await.unwrap());
     assert!(read_history(&records, ids[0], 0).await.is_some());
     assert!(
         read_history(&records, ids[ids.len() - 1], 0)
@@ -117,7 +155,7 @@ async fn a_conversation_is_removed_only_after_its_last_response_has_expired() {
 async fn a_deletion_keeps_the_directory_of_its_conversation_until_expiry() {
     let (records, directory) = create_records();
     let id = append_turn(&records, History::default(), 0).await.unwrap();
-    assert!(records.delete_response("tenant", id, false).await.unwrap());
+    assert!(records.delete_response("tenant", id, 0).await.unwrap());
     let list_conversations = || directory.path().join("conversations").read_dir().unwrap();
     assert_eq!(list_conversations().count(), 1);
 
@@ -132,9 +170,14 @@ async fn a_turn_of_format_1_is_read_and_one_of_a_later_format_fails() {
     let (records, _directory) = create_records();
     let id = ResponseId::parse(&format!("resp_{}", "0".repeat(110))).unwrap();
     let path = format!("conversations/fc82de9e8db92faa6d3b8f3f18ae9b03/{id}.turn").into();
+    (records
+        .objects
+        .put(&get_path("tenant", id, RESPONSE), COMPLETED.into()))
+    .await
+    .unwrap();
     for version in [1, 2] {
         let turn = format!("{{\"version\":{version},\"salt\":7,\"ancestors\":[]}}\n[1]");
-        records.objects.put(&path, turn.into()).await.unwrap();
+        records.objects.store.put(&path, turn.into()).await.unwrap();
         let history = records.read_history("tenant", id, 0).await.ok();
         let actual = history.map(|history| history.unwrap().turns);
         assert_eq!(actual, (version == 1).then(|| vec!["[1]".into()]));
@@ -154,6 +197,7 @@ fn create_background_response() -> (ResponseId, StoredInput, StoredOutput) {
     let input = StoredInput {
         salt: 7,
         history_bytes: 0,
+        parent_expires_at: 0,
         items: "[1]".into(),
         ancestors: Vec::new(),
     };
@@ -193,14 +237,12 @@ async fn a_completion_that_races_a_cancellation_has_a_turn_only_if_it_wins() {
         let (id, input, output) = create_background_response();
         let cancel_response = async {
             sleep(Duration::from_millis(delay_ms)).await;
-            records
-                .abort_response("tenant", id, "cancelled".into())
-                .await
+            records.abort_response("tenant", id, CANCELLED.into()).await
         };
         let completing = records.write_response("tenant", id, &input, output, 0);
         let (stored, outcome) = tokio::try_join!(completing, cancel_response).unwrap();
         let (is_complete, outcome) = (stored.is_some(), outcome.unwrap());
-        assert_eq!(is_complete, outcome != "cancelled");
+        assert_eq!(is_complete, outcome != CANCELLED);
         assert_eq!(is_complete, read_history(&records, id, 0).await.is_some());
         assert_eq!(
             records.read_state("tenant", id, 0).await.unwrap(),
@@ -213,7 +255,7 @@ async fn a_completion_that_races_a_cancellation_has_a_turn_only_if_it_wins() {
 async fn the_turn_of_a_response_whose_cancellation_was_interrupted_has_no_history() {
     let ((records, _directory), (id, input, output)) =
         (create_records(), create_background_response());
-    let path = records::get_path("tenant", id, records::RESPONSE);
+    let path = get_path("tenant", id, RESPONSE);
     records
         .create_object(&path, r#"{"status":"cancelled"}"#.into())
         .await
@@ -251,5 +293,225 @@ async fn the_second_gateway_to_store_an_answer_gets_the_first_response() {
                 .unwrap(),
             expected
         );
+    }
+}
+
+/// Asserts that a read and a follow-up agree, and returns whether they find the response.
+async fn is_stored(records: &Records, id: ResponseId, now: u64) -> bool {
+    let outcome = records.read_outcome("tenant", id, now).await.unwrap();
+    let is_stored = matches!(outcome, Outcome::Stored(_));
+    assert_eq!(is_stored, read_history(records, id, now).await.is_some());
+    is_stored
+}
+
+#[tokio::test]
+async fn a_response_whose_turn_cannot_be_written_is_not_stored() {
+    let ((records, directory), id) = (create_records(), create_id(1, DAY));
+    std::fs::create_dir_all(get_file(&directory, id, TURN)).unwrap();
+    write_turn(&records, id, History::default(), 0)
+        .await
+        .unwrap_err();
+    assert_eq!(
+        records.read_outcome("tenant", id, 0).await.unwrap(),
+        Outcome::Missing
+    );
+}
+
+#[tokio::test]
+async fn readers_agree_on_a_response_with_one_missing_or_empty_object() {
+    let (records, directory) = create_records();
+    for (kind, is_missing) in [
+        (TURN, true),
+        (TURN, false),
+        (RESPONSE, true),
+        (RESPONSE, false),
+    ] {
+        let id = append_turn(&records, History::default(), 0).await.unwrap();
+        assert!(is_stored(&records, id, 0).await);
+        let path = get_file(&directory, id, kind);
+        match is_missing {
+            true => std::fs::remove_file(path).unwrap(),
+            false => std::fs::write(path, "").unwrap(),
+        }
+        assert!(!is_stored(&records, id, 0).await);
+        records.delete_response("tenant", id, 0).await.unwrap();
+        for kind in [TURN, RESPONSE] {
+            assert_eq!(std::fs::read(get_file(&directory, id, kind)).unwrap(), b"");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_changed_bit_of_a_turn_never_changes_a_history() {
+    let (records, directory) = create_records();
+    let id = append_turn(&records, History::default(), 0).await.unwrap();
+    let expected = read_history(&records, id, 0).await.unwrap();
+    let path = get_file(&directory, id, TURN);
+    let intact = std::fs::read(&path).unwrap();
+    for index in 0..intact.len() {
+        let mut damaged = intact.clone();
+        damaged[index] ^= 1;
+        std::fs::write(&path, damaged).unwrap();
+        if let Ok(history) = records.read_history("tenant", id, 0).await {
+            let history = history.unwrap();
+            assert_eq!(
+                (history.salt, &history.turns),
+                (expected.salt, &expected.turns)
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_response_may_have_numbers_that_are_not_finite_and_a_damaged_one_has_no_status() {
+    let ((records, directory), (id, input, mut output)) =
+        (create_records(), create_background_response());
+    output.response = r#"{"status":"completed","tools":[NaN,-Infinity]}"#.into();
+    let expected = Some(output.response.clone());
+    let stored = records
+        .write_response("tenant", id, &input, output, 0)
+        .await;
+    assert_eq!(stored.unwrap(), expected);
+    assert!(is_stored(&records, id, 0).await);
+
+    std::fs::write(get_file(&directory, id, RESPONSE), r#"{"status":"comp"#).unwrap();
+    assert!(records.read_outcome("tenant", id, 0).await.is_err());
+    assert!(records.read_history("tenant", id, 0).await.is_err());
+}
+
+#[tokio::test]
+async fn a_failed_cleanup_does_not_change_the_outcome() {
+    let ((records, directory), (id, input, output)) =
+        (create_records(), create_background_response());
+    std::fs::create_dir_all(get_file(&directory, id, records::INPUT)).unwrap();
+    let stored = records
+        .write_response("tenant", id, &input, output, 0)
+        .await;
+    assert_eq!(stored.unwrap().unwrap(), COMPLETED);
+}
+
+#[tokio::test]
+async fn reads_and_removal_count_the_retention_from_the_outcome() {
+    let (records, directory) = create_records();
+    let (deadline, outcome_time) = (5 * DAY, 2 * DAY);
+    let id = create_id(1, deadline + DAY);
+    write_turn(&records, id, History::default(), outcome_time)
+        .await
+        .unwrap();
+    remove_expired(&records, outcome_time + DAY).await.unwrap();
+    assert!(is_stored(&records, id, outcome_time + DAY).await);
+    assert!(!is_stored(&records, id, outcome_time + DAY + 1).await);
+    remove_expired(&records, outcome_time + DAY + REMOVAL_DELAY_SECONDS)
+        .await
+        .unwrap();
+    assert!(!get_file(&directory, id, TURN).exists());
+}
+
+#[tokio::test]
+async fn a_deletion_removes_the_temporary_files_of_its_response_only() {
+    let ((records, directory), id) = (create_records(), create_id(1, DAY));
+    let other_id = append_turn(&records, History::default(), 0).await.unwrap();
+    let paths = [id, other_id].map(|id| get_file(&directory, id, TURN).with_extension("turn#2"));
+    paths
+        .iter()
+        .for_each(|path| std::fs::write(path, "text").unwrap());
+    assert!(records.delete_response("tenant", id, 0).await.unwrap());
+    assert_eq!(paths.map(|path| path.exists()), [false, true]);
+}
+
+#[tokio::test]
+async fn the_deletion_of_an_id_with_a_longer_retention_holds_and_expires() {
+    let ((records, directory), now) = (create_records(), get_unix_time());
+    let id = create_id(1, now + 1000 * DAY);
+    assert!(records.delete_response("tenant", id, now).await.unwrap());
+    remove_expired(&records, now + TOMBSTONE_SECONDS)
+        .await
+        .unwrap();
+    write_turn(&records, id, History::default(), now)
+        .await
+        .unwrap();
+    assert!(!is_stored(&records, id, now).await);
+    remove_expired(&records, now + TOMBSTONE_SECONDS + DAY)
+        .await
+        .unwrap();
+    assert!(!get_file(&directory, id, RESPONSE).exists());
+}
+
+#[tokio::test]
+async fn only_the_owner_can_access_the_objects_of_a_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let conversations = directory.path().join(CONVERSATION_DIRECTORY);
+    std::fs::create_dir(&conversations).unwrap();
+    std::fs::set_permissions(&conversations, PermissionsExt::from_mode(0o755)).unwrap();
+    let records =
+        open_records(directory.path().to_str().unwrap(), Duration::from_secs(DAY)).unwrap();
+    let id = append_turn(&records, History::default(), 0).await.unwrap();
+    let turn = get_file(&directory, id, TURN);
+    for path in turn.ancestors().take(3) {
+        assert_eq!(
+            path.metadata().unwrap().permissions().mode() & 0o077,
+            0,
+            "{path:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_marker_that_cannot_be_moved_does_not_stop_expiry() {
+    let (records, directory) = create_records();
+    let first = append_turn(&records, History::default(), 0).await.unwrap();
+    let history = read_history(&records, first, 0).await.unwrap();
+    let live = append_turn(&records, history, DAY).await.unwrap();
+    let expired = create_id(2, DAY + 3600);
+    write_turn(&records, expired, History::default(), 3600)
+        .await
+        .unwrap();
+    let obstacle = directory.path().join(MARKER_DIRECTORY).join("48");
+    std::fs::write(&obstacle, "").unwrap();
+
+    remove_expired(&records, 2 * DAY).await.unwrap_err();
+    assert!(!get_file(&directory, expired, TURN).exists());
+    assert!(is_stored(&records, live, 2 * DAY).await);
+    std::fs::remove_file(obstacle).unwrap();
+    remove_expired(&records, 3 * DAY).await.unwrap();
+    assert!(!get_file(&directory, live, TURN).exists());
+}
+
+async fn write_conversations(records: &Records, count: usize) {
+    let writes = (0..count as u64).map(|conversation| {
+        write_turn(records, create_id(conversation, DAY), History::default(), 0)
+    });
+    futures::future::try_join_all(writes).await.unwrap();
+}
+
+#[tokio::test]
+async fn expiry_keeps_pace_with_the_writes_to_a_bucket() {
+    let [expired, written] = [Duration::from_millis(50); 2].map(create_bucket_records);
+    let count = 3 * BATCH_MARKERS + 200;
+    write_conversations(&expired, count).await;
+    tokio::select! {
+        biased;
+        result = remove_expired(&expired, 2 * DAY) => result.unwrap(),
+        () = write_conversations(&written, 3 * count / 2) => panic!("expiry has fallen behind"),
+    }
+    let listing = expired.objects.store.list_with_delimiter(None).await;
+    assert_eq!(listing.unwrap().common_prefixes, []);
+}
+
+#[tokio::test]
+async fn a_tenant_does_not_wait_for_the_backlog_of_another() {
+    let latency = Duration::from_millis(50);
+    let (records, id) = (create_bucket_records(latency), create_id(1, DAY));
+    let backlog = vec![get_path("other", id, TURN); 5000];
+    let write_objects = async {
+        for _ in 0..3 {
+            let path = get_path("tenant", id, TURN);
+            records.objects.put(&path, PutPayload::new()).await.unwrap();
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = records.objects.read_contents(&backlog) => panic!("the backlog has ended first"),
+        () = write_objects => {}
     }
 }

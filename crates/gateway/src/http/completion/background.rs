@@ -106,14 +106,9 @@ impl BackgroundTask {
         tokio::spawn(async move {
             let mut output = Vec::new();
             match self.generate_and_save(&mut relay, &mut record).await {
-                Ok((response, event_count)) => {
+                Ok((response, status, event_count)) => {
                     // Another gateway may have stored the same answer, with another `completed_at`.
-                    write_stored_end(
-                        &response,
-                        ResponseStatus::parse(&response),
-                        event_count,
-                        &mut output,
-                    );
+                    write_stored_end(&response, status, event_count, &mut output);
                     record.record_completion(self.writer.usage);
                     relay.send_events(self.writer.finish_output(output), true);
                 }
@@ -127,12 +122,12 @@ impl BackgroundTask {
         });
     }
 
-    /// Returns the stored response, and the number of events before the last.
+    /// Returns the stored response, its status, and the number of events before the last.
     async fn generate_and_save(
         &mut self,
         relay: &mut EventSender,
         record: &mut RequestRecord,
-    ) -> Result<(Bytes, u64), ApiError> {
+    ) -> Result<(Bytes, ResponseStatus, u64), ApiError> {
         let UnsavedResponse {
             store,
             tenant,
@@ -168,10 +163,9 @@ impl BackgroundTask {
             relay.send_events(Bytes::copy_from_slice(&events[start..]), false);
         }
         let event_count = count_events(&events);
-        Ok((
-            self.unsaved.save(&self.writer, events.into()).await?,
-            event_count,
-        ))
+        let response = self.unsaved.save(&self.writer, events.into()).await?;
+        let status = ResponseStatus::parse(&response).map_err(|_| Failure::StoreFailed)?;
+        Ok((response, status, event_count))
     }
 
     /// Moves the response to another version, if its own has stopped before any lease or claim existed.

@@ -79,6 +79,7 @@ impl ChoiceSubmitter<'_> {
             .prompt
             .get_token_count(model.config.model.block_tokens);
         let byte_count = input.items.len() + options.echoed_fields.len();
+        let deadline = self.get_failure_time(model, request);
         let id = store.create_id(
             self.stream_secret,
             input,
@@ -88,6 +89,7 @@ impl ChoiceSubmitter<'_> {
                 request.prompt.chain.first(),
             ),
             byte_count,
+            deadline,
         );
         Some(Box::new(UnsavedResponse {
             id: id.bind_to_tenant(tenant, options.is_background),
@@ -95,7 +97,7 @@ impl ChoiceSubmitter<'_> {
             tenant: tenant.clone(),
             options: options.clone(),
             created_at: get_unix_time(),
-            deadline: self.get_failure_time(model, request),
+            deadline,
         }))
     }
 }

@@ -18,6 +18,7 @@ use crate::answer::{abort_stored_response, charge_output, write_stored_end};
 use crate::error::ApiError;
 use crate::http::record::RequestRecord;
 use crate::http::response::{JsonResponse, build_json_response};
+use crate::json::parse_with_literals;
 use crate::requests::{Claim, Failure, Refusal};
 use crate::storage::{ResponseId, ResponseState, ResponseStatus, ResponseStore};
 
@@ -48,7 +49,7 @@ fn has_flex_tier(response: &[u8]) -> bool {
     struct Fields {
         service_tier: ServiceTier,
     }
-    serde_json::from_slice::<Fields>(response).is_ok_and(|fields| fields.service_tier.is_flex())
+    parse_with_literals::<Fields>(response).is_ok_and(|fields| fields.service_tier.is_flex())
 }
 
 impl CompletionHandler {
@@ -264,7 +265,8 @@ impl StoredResponse<'_> {
         first_number: u64,
         mut sender: EventSender,
     ) -> Result<(), ApiError> {
-        let (mut charge, status) = (self.charge_memory()?, ResponseStatus::parse(response));
+        let mut charge = self.charge_memory()?;
+        let status = ResponseStatus::parse(response).map_err(|_| Failure::StoreFailed)?;
         if !status.is_complete() {
             let mut events = Vec::new();
             write_stored_end(response, status, first_number, &mut events);

@@ -180,7 +180,7 @@ pub(in crate::parsing) fn adapt_request(
         item.insert("status".into(), status.into());
     }
     let previous_id = match request.previous_response_id {
-        Some(_) if config.get_response_store().is_none() => {
+        Some(_) if config.response_store.is_none() => {
             return Err(ApiError::reject_unsupported(
                 "`previous_response_id` needs gateway.response_store; send the whole conversation as `input`",
             ));

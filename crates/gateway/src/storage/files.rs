@@ -1,0 +1,130 @@
+//! Blocking access to the files of a directory store.
+//!
+//! `object_store` cannot do this job: its files have the mode that the umask allows, and an interrupted write
+//! can leave text that no deletion finds.
+
+use std::fs::{self, DirBuilder, File, Permissions};
+use std::io::{ErrorKind, Read, Result, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+use object_store::{PutMode, PutPayload};
+
+const DIRECTORY_MODE: u32 = 0o700;
+const FILE_MODE: u32 = 0o600;
+/// Precedes the number in the name of a temporary file. The listings of `object_store` omit such files.
+const TEMPORARY_SEPARATOR: char = '#';
+
+pub(super) fn ignore_not_found<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Creates the missing levels of `path` durably, for their owner only.
+pub(super) fn create_directory(path: &Path) -> Result<()> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    create_directory(get_parent(path))?;
+    (DirBuilder::new().recursive(true).mode(DIRECTORY_MODE)).create(path)?;
+    sync_parent(path)
+}
+
+/// Revokes other users' access to `path`, if it exists.
+pub(super) fn restrict_directory(path: &Path) -> Result<()> {
+    match ignore_not_found(path.metadata())? {
+        Some(metadata) if metadata.permissions().mode() & 0o077 != 0 => {
+            fs::set_permissions(path, Permissions::from_mode(DIRECTORY_MODE))
+        }
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn read_file(path: &Path) -> Result<Option<Vec<u8>>> {
+    let Some(mut file) = ignore_not_found(File::open(path))? else {
+        return Ok(None);
+    };
+    let mut content = Vec::new();
+    file.read_to_end(&mut content)?;
+    // A concurrent deletion must not yield a part of the content.
+    content.truncate(file.metadata()?.len() as usize);
+    Ok(Some(content))
+}
+
+/// Writes `path` atomically. Returns false if `mode` is `Create` and `path` exists. It is durable either way.
+pub(super) fn write_file(path: &Path, payload: &PutPayload, mode: &PutMode) -> Result<bool> {
+    create_directory(get_parent(path))?;
+    let is_exclusive = *mode == PutMode::Create;
+    let result = match payload.content_length() {
+        0 => write_empty_file(path, is_exclusive),
+        _ => write_and_rename(path, payload, is_exclusive),
+    };
+    let is_written = match result {
+        Err(error)
+            if is_exclusive
+                && matches!(error.kind(), ErrorKind::AlreadyExists | ErrorKind::NotFound)
+                && path.exists() =>
+        {
+            false
+        }
+        result => result.map(|()| true)?,
+    };
+    // The call that created an existing file may have failed before this step.
+    sync_parent(path)?;
+    Ok(is_written)
+}
+
+/// Truncating needs no free space, so a deletion succeeds on a full volume.
+fn write_empty_file(path: &Path, is_exclusive: bool) -> Result<()> {
+    let mut options = File::options();
+    options.write(true).create(true).truncate(true);
+    (options
+        .create_new(is_exclusive)
+        .mode(FILE_MODE)
+        .open(path)?)
+    .sync_all()
+}
+
+fn write_and_rename(path: &Path, payload: &PutPayload, is_exclusive: bool) -> Result<()> {
+    let mut name = path.file_name().unwrap_or_default().to_owned();
+    name.push(format!("{TEMPORARY_SEPARATOR}{}", rand::random::<u64>()));
+    let mut file = (tempfile::Builder::new().prefix(&name).rand_bytes(0))
+        .permissions(Permissions::from_mode(FILE_MODE))
+        .tempfile_in(get_parent(path))?;
+    // A deletion creates `path` and then removes the temporary files. So it finds this one, or precedes this check.
+    if is_exclusive && path.try_exists()? {
+        return Err(ErrorKind::AlreadyExists.into());
+    }
+    payload.iter().try_for_each(|part| file.write_all(part))?;
+    file.as_file().sync_all()?;
+    match is_exclusive {
+        true => file.persist_noclobber(path)?,
+        false => file.persist(path)?,
+    };
+    Ok(())
+}
+
+/// Durably removes the temporary files of every path that starts with `prefix`, in its directory.
+pub(super) fn remove_temporary_files(prefix: &Path) -> Result<()> {
+    let name_prefix = prefix.file_name().unwrap_or_default().to_string_lossy();
+    for entry in get_parent(prefix).read_dir()? {
+        let entry = entry?;
+        let name = entry.file_name();
+        if (name.to_string_lossy().strip_prefix(&*name_prefix))
+            .is_some_and(|rest| rest.contains(TEMPORARY_SEPARATOR))
+        {
+            ignore_not_found(fs::remove_file(entry.path()))?;
+        }
+    }
+    sync_parent(prefix)
+}
+
+fn get_parent(path: &Path) -> &Path {
+    path.parent().expect("the root directory exists")
+}
+
+fn sync_parent(path: &Path) -> Result<()> {
+    File::open(get_parent(path))?.sync_all()
+}

@@ -1,0 +1,230 @@
+//! The operations on a bucket or a directory, which tenants share in turns.
+
+use std::collections::{HashMap, HashSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use kvfleet_protocol::TenantId;
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
+use tokio::task::spawn_blocking;
+
+use super::files;
+
+/// Bounds the connections or files that are open for the store.
+pub(super) const MAX_CONCURRENT_OPERATIONS: usize = 128;
+/// Waking a thread costs more than reading a cached file, but a network file system needs concurrent reads.
+const FILES_PER_TASK: usize = 8;
+/// The delays before the repetitions of a conditional write, which the S3 client does not repeat after a reset.
+const RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(200)];
+
+#[derive(Clone)]
+pub(super) struct ObjectPath {
+    /// Whose share the operations take. Expiry has `None`.
+    pub tenant: Option<TenantId>,
+    pub path: Path,
+}
+
+pub(super) struct Objects {
+    pub store: Box<dyn ObjectStore>,
+    /// The root of `store`, if its objects are local files.
+    directory: Option<PathBuf>,
+    permits: Arc<Semaphore>,
+    /// Only the holder of a tenant's lock waits for `permits`, so tenants get them in round-robin order.
+    queue_locks: parking_lot::Mutex<HashMap<Option<TenantId>, Arc<Mutex<()>>>>,
+}
+
+impl Objects {
+    /// `location` is the value of `gateway.response_store`. In a directory, `private_prefixes` become
+    /// accessible to their owner only.
+    pub fn open(location: &str, private_prefixes: &[&str]) -> Result<Self> {
+        if let Some(path) = location.strip_prefix("s3://") {
+            let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+            let bucket = (AmazonS3Builder::from_env().with_bucket_name(bucket)).build()?;
+            return Ok(Self::new(Box::new(PrefixStore::new(bucket, prefix))));
+        }
+        let directory = std::path::absolute(location)?;
+        files::create_directory(&directory)?;
+        for prefix in private_prefixes {
+            files::restrict_directory(&directory.join(prefix))
+                .with_context(|| format!("cannot give its directory {prefix} the mode 0700"))?;
+        }
+        Ok(Self {
+            directory: Some(directory),
+            ..Self::new(Box::new(LocalFileSystem::new_with_prefix(location)?))
+        })
+    }
+
+    pub fn new(store: Box<dyn ObjectStore>) -> Self {
+        Self {
+            store,
+            directory: None,
+            permits: Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)),
+            queue_locks: Default::default(),
+        }
+    }
+
+    async fn acquire_permit(&self, path: &ObjectPath) -> Result<OwnedSemaphorePermit> {
+        let queue_lock = (self.queue_locks.lock().entry(path.tenant).or_default()).clone();
+        let _guard = queue_lock.lock().await;
+        Ok(self.permits.clone().acquire_owned().await?)
+    }
+
+    /// Runs `operation` on the file of `path`, or returns `None` for a bucket.
+    async fn run_on_file<T: Send + 'static>(
+        &self,
+        path: &ObjectPath,
+        operation: impl FnOnce(&std::path::Path) -> std::io::Result<T> + Send + 'static,
+    ) -> Result<Option<T>> {
+        let Some(directory) = &self.directory else {
+            return Ok(None);
+        };
+        let (file_path, permit) = (
+            directory.join(path.path.as_ref()),
+            self.acquire_permit(path).await?,
+        );
+        // The thread outlives a call that times out, and keeps its permit.
+        let task = spawn_blocking(move || {
+            let _permit = permit;
+            operation(&file_path).with_context(|| file_path.display().to_string())
+        });
+        task.await?.map(Some)
+    }
+
+    /// Returns `None` only if `path` does not exist.
+    pub async fn read_content(&self, path: &ObjectPath) -> Result<Option<Bytes>> {
+        if let Some(content) = self.run_on_file(path, files::read_file).await? {
+            return Ok(content.map(Bytes::from));
+        }
+        let _permit = self.acquire_permit(path).await?;
+        match ignore_not_found(self.store.get(&path.path).await)? {
+            Some(object) => Ok(Some(object.bytes().await?)),
+            None => Ok(None),
+        }
+    }
+
+    /// The result of [`Self::read_content`] for each of `paths`, which have one tenant.
+    pub async fn read_contents(&self, paths: &[ObjectPath]) -> Result<Vec<Option<Bytes>>> {
+        let Some(directory) = &self.directory else {
+            return try_join_all(paths.iter().map(|path| self.read_content(path))).await;
+        };
+        let tasks = paths.chunks(FILES_PER_TASK).map(|paths| {
+            let files = Vec::from_iter(paths.iter().map(|path| directory.join(path.path.as_ref())));
+            self.run_on_file(&paths[0], move |_| {
+                std::io::Result::<Vec<_>>::from_iter(
+                    files.iter().map(|path| files::read_file(path)),
+                )
+            })
+        });
+        let contents = try_join_all(tasks).await?.into_iter().flatten().flatten();
+        Ok(contents.map(|content| content.map(Bytes::from)).collect())
+    }
+
+    pub async fn read_size(&self, path: &ObjectPath) -> Result<Option<u64>> {
+        let _permit = self.acquire_permit(path).await?;
+        Ok(ignore_not_found(self.store.head(&path.path).await)?.map(|object| object.size))
+    }
+
+    pub async fn list_objects(&self, prefix: &ObjectPath) -> Result<Vec<ObjectMeta>> {
+        let _permit = self.acquire_permit(prefix).await?;
+        Ok(self.store.list(Some(&prefix.path)).try_collect().await?)
+    }
+
+    pub async fn put(&self, path: &ObjectPath, payload: PutPayload) -> Result<()> {
+        (self.write_object(path, payload, PutMode::Overwrite).await).map(drop)
+    }
+
+    /// Returns false if `path` exists. An earlier attempt of this call may have written it.
+    pub async fn put_if_absent(&self, path: &ObjectPath, payload: PutPayload) -> Result<bool> {
+        for delay in RETRY_DELAYS
+            .into_iter()
+            .filter(|_| self.directory.is_none())
+        {
+            match (self.write_object(path, payload.clone(), PutMode::Create)).await {
+                Err(_) => tokio::time::sleep(delay).await,
+                result => return result,
+            }
+        }
+        self.write_object(path, payload, PutMode::Create).await
+    }
+
+    async fn write_object(
+        &self,
+        path: &ObjectPath,
+        payload: PutPayload,
+        mode: PutMode,
+    ) -> Result<bool> {
+        let (content, file_mode) = (payload.clone(), mode.clone());
+        let write_file =
+            move |path: &std::path::Path| files::write_file(path, &content, &file_mode);
+        if let Some(is_written) = self.run_on_file(path, write_file).await? {
+            return Ok(is_written);
+        }
+        let _permit = self.acquire_permit(path).await?;
+        match self.store.put_opts(&path.path, payload, mode.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            result => Ok(result.map(|_| true)?),
+        }
+    }
+
+    pub async fn delete_object(&self, path: &ObjectPath) -> Result<()> {
+        let _permit = self.acquire_permit(path).await?;
+        ignore_not_found(self.store.delete(&path.path).await).map(drop)
+    }
+
+    /// Deletes `paths` in bulk. Returns those that may remain, and the first error.
+    pub async fn delete_objects(&self, paths: Vec<Path>) -> (HashSet<Path>, Result<()>) {
+        let (mut remaining, mut result) = (HashSet::from_iter(paths.clone()), Ok(()));
+        let mut deletions = self
+            .store
+            .delete_stream(stream::iter(paths).map(Ok).boxed());
+        while let Some(deletion) = deletions.next().await {
+            match ignore_not_found(deletion) {
+                Ok(path) => _ = path.map(|path| remaining.remove(&path)),
+                Err(error) => result = result.and(Err(error)),
+            }
+        }
+        (remaining, result)
+    }
+
+    /// Removes what interrupted writes have left of the objects whose names start with `prefix`.
+    pub async fn delete_temporary_files(&self, prefix: &ObjectPath) -> Result<()> {
+        (self
+            .run_on_file(prefix, files::remove_temporary_files)
+            .await)
+            .map(drop)
+    }
+
+    /// Removes a local directory with its temporary files. Returns false for a bucket, which has neither.
+    pub async fn delete_directory(&self, prefix: &ObjectPath) -> Result<bool> {
+        let remove =
+            |path: &std::path::Path| files::ignore_not_found(std::fs::remove_dir_all(path));
+        Ok(self.run_on_file(prefix, remove).await?.is_some())
+    }
+
+    /// Keeps a local directory that has an entry, such as a marker that another gateway has just written.
+    pub async fn delete_empty_directory(&self, prefix: &ObjectPath) {
+        _ = (self.run_on_file(prefix, |path| std::fs::remove_dir(path))).await;
+    }
+
+    /// Takes no permit, so that a busy store does not count as a stalled one.
+    pub async fn send_probe(&self) -> Result<()> {
+        ignore_not_found(self.store.head(&"probe".into()).await).map(drop)
+    }
+}
+
+fn ignore_not_found<T>(result: object_store::Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}
