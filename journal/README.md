@@ -40,6 +40,7 @@ constants of their mechanism at one commit. Single bugs are in [bugs/](bugs).
 - [wear-budget](wear-budget.md): Spending a day's SSD writes in its busiest hours gives 1.2 to 1.3 times the capacity of a flat cap.
 - [learned-value](learned-value.md): SSD admission gives nearly all of the gain, and needs turn counts that outlast an eviction.
 - [deletion](deletion.md): An epoch in the keys keeps later requests from naming a deleted block.
+- [cluster-identity](cluster-identity.md): One stale address joined two clusters. The log's id and the list of schedulers tell them apart, and neither suffices alone.
 - [deletion-log](deletion-log.md): Deletions cannot be rebuilt from the workers that happen to connect. They need a replicated log, but no leader.
 - [roster](roster.md): File times cannot reveal a restored disk, so every start counts as possibly old.
 

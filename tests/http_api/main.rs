@@ -5,6 +5,7 @@ mod body_memory;
 mod cache_policies;
 mod choices;
 mod client;
+mod cluster_identity;
 #[path = "../common/mod.rs"]
 mod common;
 mod connections;

@@ -11,8 +11,9 @@ use tokio::net::lookup_host;
 use tokio::sync::{Mutex, Notify, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::cluster_identity::ClusterGuard;
 use crate::control::{ControlContext, ControlEvent, Origin, spawn_control_task};
-use crate::handshake::{Connector, HandshakeRequest, is_mismatch};
+use crate::handshake::{Connector, HandshakeRequest, HandshakeResponse, is_mismatch};
 #[cfg(test)]
 use crate::stale_dns_tests::lookup_host;
 
@@ -115,6 +116,7 @@ pub(crate) enum Target {
 pub(crate) struct DialerContext {
     pub connector: Connector,
     pub handshake: HandshakeRequest,
+    pub cluster: Arc<ClusterGuard>,
     pub pacer: DialPacer,
     pub scheduler_claims: SchedulerClaims,
     pub control: Arc<ControlContext>,
@@ -258,11 +260,14 @@ async fn open_connection(
     };
     let handshake = async {
         let mut connection = shared.connector.connect(address, &shared.handshake).await?;
-        let peer = connection.read_handshake_response().await?.node;
-        io::Result::Ok((connection, peer))
+        let response = connection.read_handshake_response().await?;
+        io::Result::Ok((connection, response))
     };
-    let (mut connection, peer) = timeout(RedialSchedule::ATTEMPT_TIMEOUT, handshake).await??;
-    check_identity(target, &peer)?;
+    let (mut connection, response) = timeout(RedialSchedule::ATTEMPT_TIMEOUT, handshake).await??;
+    check_identity(target, &response.node)?;
+    // The listener uses the connection only after the confirmation below, so one check covers both sides.
+    check_cluster(target, &response, shared)?;
+    let peer = response.node;
     let claim = Arc::new(PeerClaim {
         peer: peer.clone(),
         address,
@@ -290,6 +295,27 @@ fn check_identity(target: &Target, peer: &NodeInfo) -> io::Result<()> {
         _ => return Ok(()),
     };
     Err(io::Error::new(io::ErrorKind::InvalidData, message))
+}
+
+fn check_cluster(
+    target: &Target,
+    response: &HandshakeResponse,
+    shared: &DialerContext,
+) -> io::Result<()> {
+    let Some(identity) = &response.cluster else {
+        return Ok(());
+    };
+    let Target::Scheduler { address, .. } = target else {
+        return shared.cluster.check_worker(identity);
+    };
+    let address = address.borrow();
+    match &shared.handshake {
+        HandshakeRequest::Control { node, .. } if *node == response.node => {
+            shared.cluster.record_own_address(&address);
+            Ok(())
+        }
+        _ => (shared.cluster).check_scheduler(&address, response.node.id, identity),
+    }
 }
 
 #[cfg(test)]

@@ -7,7 +7,9 @@ use std::task::{self, Poll, ready};
 
 use anyhow::{Context, Result, ensure};
 use kvfleet_config::{Config, NodeOptions};
-use kvfleet_protocol::{Message, NetworkCommand, NetworkEvent, NodeId, NodeInfo, Role};
+use kvfleet_protocol::{
+    ClusterId, DeletionMessage, Message, NetworkCommand, NetworkEvent, NodeId, NodeInfo, Role,
+};
 use prometheus_client::registry::Registry;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -16,6 +18,7 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::advertised_address::resolve_advertised_address;
+use crate::cluster_identity::ClusterGuard;
 use crate::control::{
     ConnectionId, ControlContext, ControlEvent, DROPPABLE_QUEUE_DIVISOR, OpenedConnection, Origin,
 };
@@ -70,15 +73,17 @@ pub struct Endpoint {
 impl Endpoint {
     /// Starts listening and, unless `role` is `Scheduler`, dials the schedulers.
     pub async fn bind(config: &Config, options: &NodeOptions, role: Role) -> Result<Self> {
-        Self::bind_and_dial(config, options, role, role != Role::Scheduler).await
+        Self::bind_and_dial(config, options, role, role != Role::Scheduler, None).await
     }
 
     /// Starts listening and, with `dials_schedulers`, dials every listed scheduler, even itself.
+    /// `log` is the id of the deletion log on a scheduler's disk.
     pub async fn bind_and_dial(
         config: &Config,
         options: &NodeOptions,
         role: Role,
         dials_schedulers: bool,
+        log: Option<ClusterId>,
     ) -> Result<Self> {
         let default_port = match role {
             Role::Scheduler => DEFAULT_SCHEDULER_PORT,
@@ -93,11 +98,18 @@ impl Endpoint {
              (create it with `kvfleet certs`)"
         );
         let flag_addresses = options.schedulers.clone();
-        let select_schedulers = move |config: &Config| match dials_schedulers {
-            false => Ok(Vec::new()),
-            true => select_scheduler_addresses(config, &flag_addresses),
+        // Returns the listed addresses, and those that this node dials.
+        let select_schedulers = move |config: &Config| {
+            let listed = select_scheduler_addresses(config, &flag_addresses);
+            match dials_schedulers {
+                false => Ok((listed.unwrap_or_default(), Vec::new())),
+                true => listed.map(|listed| (listed.clone(), listed)),
+            }
         };
-        let (address_sender, scheduler_addresses) = watch::channel(select_schedulers(config)?);
+        let (listed_addresses, addresses) = select_schedulers(config)?;
+        let cluster = ClusterGuard::new(role == Role::Scheduler, log, &listed_addresses);
+        let cluster = Arc::new(cluster);
+        let (address_sender, scheduler_addresses) = watch::channel(addresses);
         // A reload cannot change it, because it decides how blocks are stored.
         let encryption = config.transport.encryption;
         let (credential_sender, credentials) =
@@ -125,6 +137,7 @@ impl Endpoint {
                 config,
                 credentials,
                 info.clone(),
+                cluster.clone(),
                 is_loopback,
                 limits.max_pool_connections,
             ),
@@ -137,6 +150,7 @@ impl Endpoint {
         (listener_context.acceptor.pool_permits).add_reload_hook(&options.reloader)?;
         let dialer_context = Arc::new(DialerContext {
             connector,
+            cluster: cluster.clone(),
             pacer: Default::default(),
             scheduler_claims: Default::default(),
             handshake: HandshakeRequest::Control {
@@ -151,15 +165,16 @@ impl Endpoint {
             if let Some(directory) = &config.security.certificate_directory {
                 verify_node_certificate(directory)?;
             }
-            let (addresses, credentials) = (
+            let ((listed_addresses, addresses), credentials) = (
                 select_schedulers(config)?,
                 Credentials::load(&config.security, encryption)?,
             );
             let (address_sender, credential_sender) =
                 (address_sender.clone(), credential_sender.clone());
-            let (runtime, waker) = (runtime.clone(), waker.clone());
+            let (runtime, waker, cluster) = (runtime.clone(), waker.clone(), cluster.clone());
             Ok(Box::new(move || {
                 credential_sender.send_replace(credentials);
+                cluster.set_addresses(&listed_addresses);
                 address_sender.send_replace(addresses);
                 runtime.spawn(async move { waker.send(ControlEvent::SchedulersChanged).await });
             }))
@@ -194,6 +209,11 @@ impl Endpoint {
 
     pub fn get_info(&self) -> &NodeInfo {
         &self.info
+    }
+
+    /// A scheduler calls this when its deletion log has been created, received or merged.
+    pub fn set_cluster_id(&self, log: Option<ClusterId>) {
+        self.dialer_context.cluster.set_log(log);
     }
 
     pub fn get_listen_address(&self) -> SocketAddr {
@@ -401,6 +421,13 @@ impl Endpoint {
         if let Some((peer, messages)) = &mut self.received
             && let Some(message) = messages.next()
         {
+            // A cluster creates its log only once a gateway or a worker has connected.
+            if let Message::Deletion(deletion) = &message
+                && let DeletionMessage::Records(batch) = &**deletion
+                && self.info.role != Role::Scheduler
+            {
+                self.dialer_context.cluster.set_log(batch.cluster);
+            }
             return Some(NetworkEvent::Received(*peer, message));
         }
         if let Some(peer) = self.closed_peers.pop() {

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 
+use crate::cluster_identity::{ClusterGuard, ClusterIdentity};
 use crate::connection::Connection;
 use crate::credentials::{Credentials, CurrentCredentials, PoolGrant};
 use crate::model_identity::ModelIdentity;
@@ -55,6 +56,9 @@ pub struct HandshakeResponse {
     pub node: NodeInfo,
     /// The tenant of a pool client.
     pub tenant: Option<String>,
+    /// For the dialer of a control connection. Release 0.5.0 sends none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) cluster: Option<ClusterIdentity>,
 }
 
 /// Opens connections to nodes.
@@ -200,6 +204,7 @@ pub(crate) struct Acceptor {
     credentials: CurrentCredentials,
     info: NodeInfo,
     model: ModelIdentity,
+    cluster: Arc<ClusterGuard>,
     is_loopback: bool,
     pub pool_permits: TenantQuota,
 }
@@ -209,6 +214,7 @@ impl Acceptor {
         config: &Config,
         credentials: CurrentCredentials,
         info: NodeInfo,
+        cluster: Arc<ClusterGuard>,
         is_loopback: bool,
         max_pool_connections: usize,
     ) -> Self {
@@ -216,6 +222,7 @@ impl Acceptor {
             credentials,
             model: (&config.model).into(),
             info,
+            cluster,
             is_loopback,
             pool_permits: TenantQuota::new(
                 max_pool_connections,
@@ -287,8 +294,11 @@ impl Acceptor {
                     Peer::Pool { tenant } => Some(tenant.clone()),
                     _ => None,
                 };
-                let node = self.info.clone();
-                connection.queue_frame(&Ok::<_, String>(HandshakeResponse { node, tenant }))?;
+                connection.queue_frame(&Ok::<_, String>(HandshakeResponse {
+                    node: self.info.clone(),
+                    tenant,
+                    cluster: matches!(peer, Peer::Control(_)).then(|| self.cluster.get_identity()),
+                }))?;
                 Ok((connection, peer))
             }
             Err(reason) => {
@@ -372,6 +382,7 @@ mod tests {
             config,
             watch::channel(credentials).1,
             info,
+            ClusterGuard::new(false, None, &[]).into(),
             true,
             max_pool_connections,
         )

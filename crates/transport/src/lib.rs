@@ -9,6 +9,7 @@ mod block_memory;
 mod buffer;
 mod certificates;
 mod cipher;
+mod cluster_identity;
 mod connection;
 mod control;
 mod credentials;

@@ -108,7 +108,9 @@ class LocalPods:
         roots = f"/etc/kvfleet|/opt/kvfleet|/var/(lib|run)/kvfleet|{ACCOUNT_PATH}"
         text = re.sub(roots, lambda match: f"{pod.directory}{match[0]}", text)
         text = re.sub(
-            r"([\w-]+)\.kvfleet:", lambda match: f"{self.pods[match[1]].address}:", text
+            r"([\w-]+)\.kvfleet\.serving:",
+            lambda match: f"{self.pods[match[1]].address}:",
+            text,
         )
         return re.sub(r"\[::]|127\.0\.0\.1", pod.address, text)
 

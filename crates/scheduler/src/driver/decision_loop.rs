@@ -220,6 +220,7 @@ impl DecisionLoop {
             self.state.next_overview_at = now + OVERVIEW_INTERVAL;
             self.overview.send_replace(self.scheduler.get_overview());
             let deletions = self.scheduler.get_deletions_mut();
+            (self.gateways).set_cluster_id(deletions.get_log_view().cluster);
             deletions.set_scheduler_count(self.gateways.count_schedulers());
             deletions.set_address_count(self.gateways.count_scheduler_addresses());
         }

@@ -56,8 +56,10 @@ pub async fn run_scheduler(
     let rules = traffic_rules::read_rules(data_directory.as_deref());
     let admin =
         AdminServer::bind(options.admin_listen, &config.security, &options.reloader).await?;
+    let cluster_id = (saved_log.as_ref()).and_then(|log| log.metadata.get_state().get_cluster_id());
+    let has_disk = saved_log.is_some();
     let mut endpoint =
-        Endpoint::bind_and_dial(&config, &options, Role::Scheduler, saved_log.is_some()).await?;
+        Endpoint::bind_and_dial(&config, &options, Role::Scheduler, has_disk, cluster_id).await?;
     let mut socket_threads = SocketThreads::default();
     let relay_runtime = socket_threads.start_threads(&endpoint)?;
     tracing::info!(

@@ -1,8 +1,8 @@
-{{/* The schedulers in rank order, as $.prefix + host + ":" + $.port. */}}
+{{/* The schedulers in rank order, as $.prefix + host + ":" + $.port. The namespace tells the lists of two releases with one name apart. */}}
 {{- define "kvfleet.schedulers" -}}
 {{- $name := .root.Release.Name -}}
 {{- range $index := until (int .root.Values.scheduler.replicas) -}}
-{{ if $index }},{{ end }}{{ $.prefix }}{{ $name }}-scheduler-{{ $index }}.{{ $name }}:{{ $.port }}
+{{ if $index }},{{ end }}{{ $.prefix }}{{ $name }}-scheduler-{{ $index }}.{{ $name }}.{{ $.root.Release.Namespace }}:{{ $.port }}
 {{- end -}}
 {{- end }}
 
