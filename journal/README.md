@@ -75,6 +75,7 @@ constants of their mechanism at one commit. Single bugs are in [bugs/](bugs).
 - [request-parsing](request-parsing.md): Escapes and token ids dominate parsing, and another JSON library does not help.
 - [interface-costs](interface-costs.md): Loops over all tenants and a quadratic pool call stayed hidden until inputs were a thousand times larger.
 - [stream-leases](stream-leases.md): A decode worker keeps each answer, so that another gateway can attach to it.
+- [background-recovery](background-recovery.md): Heartbeats and entries in the response store let any gateway restart a lost background response.
 - [stored-responses](stored-responses.md): Conversations live in an object store, and an id carries what admission needs.
 - [api-adapters](api-adapters.md): Four APIs become one request and one event stream, and several choices are admitted as estimates.
 - [tokenizer](tokenizer.md): A cache by prefix matters more than the tokenizer's speed.

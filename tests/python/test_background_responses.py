@@ -181,6 +181,7 @@ def test_a_response_has_an_outcome_although_nobody_attaches(tmp_path):
         signal_node("gateway-0", signal.SIGKILL)
         assert wait_for_outcome(clients[1], response.id).usage.output_tokens == 80
 
+        # No decode worker remains, so the last gateway cannot start it again.
         response = create_response(clients[1], token_count=80, timeout_ms=4000)
         for name in ("gateway-1", "decode-0"):
             signal_node(name, signal.SIGKILL)

@@ -3,6 +3,8 @@
 //! Each token has one delta, which arrives before it. The tokens alone decide what the client gets, so
 //! a delta whose token was lost with its worker is replaced by that of the next attempt.
 
+use std::ops::Range;
+
 use parking_lot::Mutex;
 use serde_json::{Map, Value};
 
@@ -11,10 +13,9 @@ pub(crate) struct DeltaQueue(Mutex<QueueState>);
 
 #[derive(Default)]
 struct QueueState {
-    /// The deltas that the HTTP task has read. They stay for the lease of a later attempt.
-    taken_count: usize,
     /// The tokens that the driver has passed on.
     token_count: usize,
+    /// They stay for the lease of a later attempt, and for each writer of a background response.
     deltas: Vec<String>,
 }
 
@@ -45,14 +46,10 @@ impl DeltaQueue {
         state.token_count <= state.deltas.len()
     }
 
-    /// Returns the fields of a choice with the next `token_count` recorded tokens. Their log
+    /// Returns the fields of a choice with the recorded tokens in `range`. Their log
     /// probabilities are joined, and of any other field the last value counts.
-    pub fn take_fields(&self, token_count: usize) -> Map<String, Value> {
-        let deltas: Vec<_> = {
-            let state = &mut *self.0.lock();
-            state.taken_count += token_count;
-            state.deltas[state.taken_count - token_count..state.taken_count].to_vec()
-        };
+    pub fn read_fields(&self, range: Range<usize>) -> Map<String, Value> {
+        let deltas = self.0.lock().deltas[range].to_vec();
         let (mut fields, mut logprobs) = (Map::new(), Map::new());
         for delta in deltas {
             let mut delta: Map<_, _> = serde_json::from_str(&delta).unwrap_or_default();
@@ -90,11 +87,11 @@ mod tests {
         let queue = DeltaQueue::default();
         queue.insert_deltas(0, create_deltas(&["a", "b", "lost"]));
         assert!(queue.record_tokens(2));
-        assert_eq!(queue.take_fields(1)["text"], "a");
+        assert_eq!(queue.read_fields(0..1)["text"], "a");
         queue.insert_deltas(2, create_deltas(&["c"]));
         assert!(queue.record_tokens(1));
         assert_eq!(
-            Value::from(queue.take_fields(2)),
+            Value::from(queue.read_fields(1..3)),
             json!({"text": "c", "logprobs": {"tokens": ["b", "c"]}})
         );
         assert!(!queue.record_tokens(1));

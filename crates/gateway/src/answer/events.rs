@@ -131,6 +131,8 @@ pub(super) struct EventDecoder {
     text: AnswerText,
     /// Replaces `text` if the engine formats the answer.
     deltas: Option<Arc<DeltaQueue>>,
+    /// The deltas that have been read.
+    delta_count: usize,
     /// The text of the last event.
     event_text: String,
     /// The ids of the last event, and then those that wait for their text.
@@ -155,6 +157,7 @@ impl EventDecoder {
                 && !options.text.includes_stop_text,
             text: AnswerText::new(tokenizer, options.text.clone()),
             deltas,
+            delta_count: 0,
             event_text: String::new(),
             token_ids: Vec::new(),
             event_id_count: 0,
@@ -189,7 +192,9 @@ impl EventDecoder {
                 }),
             };
         };
-        let mut fields = deltas.take_fields(tokens.len());
+        let start = self.delta_count;
+        self.delta_count += tokens.len();
+        let mut fields = deltas.read_fields(start..self.delta_count);
         let reasoning_tokens = fields.remove("reasoning_tokens");
         AnswerEvent {
             choice_index: self.choice_index,

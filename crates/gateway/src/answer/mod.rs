@@ -4,6 +4,7 @@
 //! every API. An [`AnswerFormat`] writes them: `choices` for completions and chats, `responses` and
 //! `messages` for the APIs of those names.
 
+mod background;
 mod choices;
 mod deltas;
 mod event_ids;
@@ -24,6 +25,9 @@ use kvfleet_transport::QuotaCharge;
 use serde_json::Value;
 use smallvec::SmallVec;
 
+pub(crate) use self::background::{
+    AnswerTemplate, BackgroundWriter, START_EVENT_COUNT, check_generation, parse_sequence_number,
+};
 use self::choices::ChoicesFormat;
 pub(crate) use self::deltas::DeltaQueue;
 use self::event_ids::EventIdWriter;
@@ -32,7 +36,9 @@ use self::events::{AnswerEvent, EventDecoder};
 pub(crate) use self::events::{Completion, Usage, get_finish_reason_name};
 use self::messages::MessagesFormat;
 use self::responses::ResponsesFormat;
-pub(crate) use self::responses::{abort_stored_response, leaves_outcome_open, write_stored_end};
+pub(crate) use self::responses::{
+    abort_stored_response, create_stored_error, write_final_event, write_numbered_error,
+};
 pub(crate) use self::text::AnswerText;
 use crate::api::Api;
 use crate::error::ApiError;
@@ -71,12 +77,6 @@ trait AnswerFormat: Send {
     fn has_diverged(&self) -> bool {
         false
     }
-
-    /// Appends the events that need no token, unless they are written.
-    fn write_start(&mut self, _output: &mut Vec<u8>) {}
-
-    /// Appends the response object so far, which is in progress or has failed with `error`.
-    fn write_unfinished_response(&self, _error: Option<&ApiError>, _output: &mut Vec<u8>) {}
 
     /// Returns what to store of the response, after its last event.
     fn build_stored_output(&self) -> Option<StoredOutput> {
@@ -177,8 +177,7 @@ impl AnswerWriter {
                 break;
             }
         }
-        // The stored events of a background response must not depend on how its tokens were batched.
-        if self.is_streaming && !self.is_background && output.len() == start {
+        if self.is_streaming && output.len() == start {
             output.extend_from_slice(EMPTY_COMMENT);
         }
     }
@@ -193,16 +192,6 @@ impl AnswerWriter {
 
     pub fn has_diverged(&self) -> bool {
         self.format.has_diverged()
-    }
-
-    pub fn write_start(&mut self, output: &mut Vec<u8>) {
-        self.format.write_start(output);
-    }
-
-    pub fn build_unfinished_response(&self, error: Option<&ApiError>) -> Bytes {
-        let mut output = Vec::new();
-        self.format.write_unfinished_response(error, &mut output);
-        output.into()
     }
 
     /// Follows the last tokens and, if the response is stored, its saving.

@@ -23,14 +23,14 @@ const COMPLETED: &str = "completed";
 const INCOMPLETE: &str = "incomplete";
 const FAILED: &str = "failed";
 /// The events that start a stream. Like its last event, each has the whole response object.
-const START_EVENTS: [&str; 2] = ["created", IN_PROGRESS];
+pub(super) const START_EVENTS: [&str; 2] = ["created", IN_PROGRESS];
 
 pub(super) struct ResponsesFormat {
     options: Arc<RequestOptions>,
     model_name: String,
     created_at: u64,
     items: ItemList,
-    events: EventWriter,
+    pub events: EventWriter,
     stored_id: Option<ResponseId>,
     /// The result of `build_response` after the last event.
     final_response: Value,
@@ -52,7 +52,7 @@ impl ResponsesFormat {
             model_name: model.name.clone(),
             created_at,
             items: ItemList::default(),
-            events: EventWriter { id, event_count: 0 },
+            events: EventWriter { id, next_number: 0 },
             stored_id,
             final_response: Value::Null,
         }
@@ -92,6 +92,28 @@ impl ResponsesFormat {
             set_failure(&mut response, error);
         }
         response
+    }
+
+    /// Returns the JSON of the response so far, which is in progress or has failed with `error`.
+    pub fn serialize_unfinished_response(&self, error: Option<&ApiError>) -> Bytes {
+        let mut output = Vec::new();
+        self.write_response(&self.build_unfinished_response(error), &mut output);
+        output.into()
+    }
+
+    /// Appends the events that need no token, unless they are written.
+    pub fn write_start(&mut self, output: &mut Vec<u8>) {
+        if self.events.next_number == 0 {
+            let response = self.build_response(IN_PROGRESS, None);
+            for name in START_EVENTS {
+                self.write_response_event(name, &response, output);
+            }
+        }
+    }
+
+    /// Appends the event that precedes `response.failed`.
+    pub fn write_failure(&mut self, error: &ApiError, output: &mut Vec<u8>) {
+        write_numbered_error(error, self.events.take_sequence_number(), output);
     }
 
     fn write_response(&self, response: &Value, output: &mut Vec<u8>) {
@@ -139,27 +161,6 @@ impl AnswerFormat for ResponsesFormat {
         }
     }
 
-    fn get_max_event_tokens(&self, _choice_index: usize) -> usize {
-        if self.options.is_background {
-            1
-        } else {
-            usize::MAX
-        }
-    }
-
-    fn write_start(&mut self, output: &mut Vec<u8>) {
-        if self.events.event_count == 0 {
-            let response = self.build_response(IN_PROGRESS, None);
-            for name in START_EVENTS {
-                self.write_response_event(name, &response, output);
-            }
-        }
-    }
-
-    fn write_unfinished_response(&self, error: Option<&ApiError>, output: &mut Vec<u8>) {
-        self.write_response(&self.build_unfinished_response(error), output);
-    }
-
     fn build_stored_output(&self) -> Option<StoredOutput> {
         let items = self.final_response["output"].as_array()?.clone();
         let mut response = Vec::new();
@@ -183,11 +184,7 @@ impl AnswerFormat for ResponsesFormat {
 
     /// OpenAI's client raises only for an event with the key `error`. Others wait for `response.failed`.
     fn write_error(&mut self, error: &ApiError, output: &mut Vec<u8>) {
-        if self.options.is_background && leaves_outcome_open(error) {
-            // The next number belongs to the next event of the answer.
-            return write_numbered_error(error, self.events.event_count - 1, output);
-        }
-        write_numbered_error(error, self.events.take_sequence_number(), output);
+        self.write_failure(error, output);
         self.write_response_event(FAILED, &self.build_unfinished_response(Some(error)), output);
     }
 
@@ -202,7 +199,7 @@ fn set_failure(response: &mut Value, error: &ApiError) {
     response["error"] = json!({"code": "server_error", "message": error.message});
 }
 
-fn write_numbered_error(error: &ApiError, sequence_number: u64, output: &mut Vec<u8>) {
+pub(crate) fn write_numbered_error(error: &ApiError, sequence_number: u64, output: &mut Vec<u8>) {
     let data = json!({
         "type": "error",
         "sequence_number": sequence_number,
@@ -212,13 +209,6 @@ fn write_numbered_error(error: &ApiError, sequence_number: u64, output: &mut Vec
         "error": Api::Responses.format_error(error)["error"],
     });
     write_error_event(error, &data, output);
-}
-
-/// Returns whether `error` ends only this gateway's part in a background response, whose status is another matter.
-pub(crate) fn leaves_outcome_open(error: &ApiError) -> bool {
-    [Failure::Superseded, Failure::Revoked, Failure::StoreFailed]
-        .into_iter()
-        .any(|failure| error.is_failure(failure))
 }
 
 /// Returns the JSON of `response` as failed with `error`, or else as cancelled.
@@ -231,33 +221,26 @@ pub(crate) fn abort_stored_response(response: &[u8], error: Option<&ApiError>) -
     Some(serialize_with_literals(&response).into())
 }
 
-/// Appends the events that end the stream of the stored `response`.
-pub(crate) fn write_stored_end(
+/// Returns the error of the failed `response`, which keeps only its message.
+pub(crate) fn create_stored_error(response: &[u8]) -> ApiError {
+    let fields: Value = parse_with_literals(response).unwrap_or_default();
+    ApiError {
+        code: "response_failed",
+        message: fields["error"]["message"]
+            .as_str()
+            .unwrap_or_default()
+            .into(),
+        ..Failure::StreamLost.into()
+    }
+}
+
+/// Appends the last event of the stream of the stored `response`, which is not cancelled.
+pub(crate) fn write_final_event(
     response: &[u8],
     status: ResponseStatus,
-    mut sequence_number: u64,
+    sequence_number: u64,
     output: &mut Vec<u8>,
 ) {
-    if status == ResponseStatus::Cancelled {
-        return write_numbered_error(
-            &Failure::Revoked.into(),
-            sequence_number.saturating_sub(1),
-            output,
-        );
-    }
-    if status == ResponseStatus::Failed {
-        let fields: Value = parse_with_literals(response).unwrap_or_default();
-        let error = ApiError {
-            code: "response_failed",
-            message: fields["error"]["message"]
-                .as_str()
-                .unwrap_or_default()
-                .into(),
-            ..Failure::StreamLost.into()
-        };
-        write_numbered_error(&error, sequence_number, output);
-        sequence_number += 1;
-    }
     start_named_event(&format!("response.{}", <&str>::from(status)), output);
     write_field("sequence_number", sequence_number, output);
     output.extend_from_slice(br#","response":"#);
@@ -266,15 +249,15 @@ pub(crate) fn write_stored_end(
 }
 
 /// Numbers the events of a stream, and writes those of its items.
-struct EventWriter {
+pub(super) struct EventWriter {
     id: RequestId,
-    event_count: u64,
+    pub next_number: u64,
 }
 
 impl EventWriter {
     fn take_sequence_number(&mut self) -> u64 {
-        self.event_count += 1;
-        self.event_count - 1
+        self.next_number += 1;
+        self.next_number - 1
     }
 
     fn start_event(&mut self, name: &str, output: &mut Vec<u8>) {

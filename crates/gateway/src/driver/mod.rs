@@ -5,6 +5,7 @@ pub(crate) mod mailbox;
 mod progress;
 mod submitter;
 
+use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -25,7 +26,7 @@ use crate::credentials::warn_of_unknown_tenants;
 use crate::models::{ModelDiscovery, Tokenizers};
 use crate::monitoring::{AttemptSpans, GatewayStatus, REPORT_INTERVAL, Reporter};
 use crate::requests::{
-    DeletedScopes, DeletionOutcome, LeaseTask, Output, RequestEvent, RequestManager,
+    DeletedScopes, DeletionOutcome, LeasePresence, LeaseTask, Output, RequestEvent, RequestManager,
 };
 
 /// The most inputs of one kind that are handled before the other kinds get a turn.
@@ -54,6 +55,7 @@ pub(crate) struct Driver {
     reporter: Reporter,
     spans: AttemptSpans,
     deletions: Slab<oneshot::Sender<DeletionOutcome>>,
+    lease_probes: HashMap<RequestId, oneshot::Sender<LeasePresence>>,
     lease_tasks: Option<mpsc::UnboundedSender<LeaseTask>>,
     models: ModelDiscovery,
 }
@@ -85,6 +87,7 @@ impl Driver {
                 reporter,
                 spans: AttemptSpans::default(),
                 deletions: Slab::new(),
+                lease_probes: HashMap::new(),
                 lease_tasks: None,
                 models,
             },
@@ -274,6 +277,11 @@ impl Driver {
             Command::RevokeStream(stream, duration) => {
                 self.manager.revoke_stream(now, stream, duration)
             }
+            Command::BroadcastFence(fence) => self.manager.broadcast_fence(now, fence),
+            Command::ProbeLease(query, sender) => {
+                self.lease_probes.insert(query.request, sender);
+                self.manager.probe_lease(now, query);
+            }
             Command::SetTenants(tenants) => self.manager.set_tenants(&tenants),
             Command::Trace(id, parent) => self.spans.start_request(id, parent),
             Command::Cancel(id) => {
@@ -290,6 +298,9 @@ impl Driver {
     fn dispatch_outputs(&mut self, now: Timestamp) {
         while let Some((id, outcome)) = self.manager.poll_deletion_outcome() {
             _ = self.deletions.remove(id as usize).send(outcome);
+        }
+        while let Some((id, presence)) = self.manager.poll_probe_result() {
+            _ = (self.lease_probes.remove(&id)).map(|sender| sender.send(presence));
         }
         while let Some((task, sender)) = self
             .manager

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use kvfleet_config::{Reloader, TenantConfig};
 use kvfleet_protocol::{
-    AttachCondition, Clock, DeletionRequest, LeaseTerms, NodeId, OutputLimits, Prompt, RequestId,
-    StreamKey, TenantId,
+    AttachCondition, Clock, DeletionRequest, LeaseQuery, LeaseTerms, NodeId, OutputLimits, Prompt,
+    RequestId, StreamFence, StreamKey, StreamPosition, TenantId,
 };
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -23,7 +23,7 @@ use crate::credentials::warn_of_unknown_tenants;
 use crate::error::ApiError;
 use crate::models::{ModelCatalog, Tokenizers};
 use crate::monitoring::{GatewayStatus, SpanParent};
-use crate::requests::{CachedPrefix, DeletionOutcome, Failure, Submission};
+use crate::requests::{CachedPrefix, DeletionOutcome, Failure, LeasePresence, Submission};
 
 /// How the state machine opens a request.
 #[derive(Clone, Copy, PartialEq)]
@@ -50,6 +50,8 @@ pub(super) enum Command {
     FinishClaim(RequestId, Result<u32, Failure>),
     DeclineOffer(NodeId, StreamKey),
     RevokeStream(StreamKey, Duration),
+    BroadcastFence(StreamFence),
+    ProbeLease(LeaseQuery, oneshot::Sender<LeasePresence>),
     StartRequest(
         RequestId,
         Option<Arc<Prompt>>,
@@ -117,6 +119,23 @@ impl Submitter {
 
     pub fn revoke_stream(&self, stream: StreamKey, duration: Duration) {
         _ = self.commands.send(Command::RevokeStream(stream, duration));
+    }
+
+    pub fn broadcast_fence(&self, fence: StreamFence) {
+        _ = self.commands.send(Command::BroadcastFence(fence));
+    }
+
+    /// See [`LeaseQuery::skips_prefill`].
+    pub async fn probe_lease(&self, stream: StreamKey, skips_prefill: bool) -> LeasePresence {
+        let query = LeaseQuery {
+            request: RequestId(rand::random()),
+            stream,
+            condition: AttachCondition::HasPrefix(StreamPosition::default()),
+            skips_prefill,
+        };
+        let (sender, receiver) = oneshot::channel();
+        _ = self.commands.send(Command::ProbeLease(query, sender));
+        receiver.await.unwrap_or(LeasePresence::Unknown)
     }
 
     /// `stop_text` is needed if the gateway applies a stop condition, and `deltas` if the engine

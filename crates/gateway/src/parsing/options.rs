@@ -45,21 +45,20 @@ pub(crate) struct SavedOptions {
 }
 
 impl SavedOptions {
-    pub fn restore_options(self, input: StoredInput) -> RequestOptions {
+    pub fn restore_options(&self) -> RequestOptions {
         RequestOptions {
             api: Api::Responses,
             choice_count: 1,
             is_streaming: true,
             is_background: true,
-            stored_input: Some(Arc::new(input)),
-            text: self.text,
+            text: self.text.clone(),
             priority: self.priority,
             service_tier: self.service_tier,
             salt: self.salt,
             cache_policy: self.cache_policy,
             is_prewarm: self.is_prewarm,
             is_engine_formatted: self.is_engine_formatted,
-            echoed_fields: self.echoed_fields,
+            echoed_fields: self.echoed_fields.clone(),
             primary_eos_token_id: self.primary_eos_token_id,
             ..RequestOptions::default()
         }

@@ -2,21 +2,16 @@
 
 use anyhow::Result;
 use bytes::Bytes;
+use futures::future::try_join_all;
 use object_store::PutPayload;
 
 use super::records::{
-    EVENTS, INPUT, Outcome, PENDING, RESPONSE, Records, TURN, get_path, log_cleanup_error,
+    EVENTS, INPUT, Outcome, PENDING, PROMPT, RESPONSE, Records, TURN, get_path, log_cleanup_error,
 };
 use super::turn::{Turn, encode_turn};
-use super::{ResponseId, StoredInput};
+use super::{ResponseId, ResponseStore, STORE_TIMEOUT, StoredInput};
 use crate::clock::get_unix_time;
-use crate::requests::Claim;
-
-/// Starts the content of a claim that leaves the attempt as it is.
-const ATTACH_CLAIM: &str = "attach";
-/// The results of such a claim: its gateway has the answer, or a restart has overtaken it.
-const CONFIRMED: &str = "confirmed";
-const VOID: &str = "void";
+use crate::error::ApiError;
 
 /// What the store has of a response.
 #[derive(Debug, PartialEq)]
@@ -36,24 +31,28 @@ impl Records {
         id: ResponseId,
         input: &StoredInput,
         record: Bytes,
+        prompt: Bytes,
     ) -> Result<()> {
         self.open_conversation(tenant, id, input, get_unix_time())
             .await?;
-        let [input_path, pending_path] = [INPUT, PENDING].map(|kind| get_path(tenant, id, kind));
+        let [input_path, pending_path, prompt_path] =
+            [INPUT, PENDING, PROMPT].map(|kind| get_path(tenant, id, kind));
         futures::try_join!(
             self.objects
                 .put(&input_path, encode_turn(input, &[], id.expires_at)?),
-            self.objects.put(&pending_path, record.into())
+            self.objects.put(&pending_path, record.into()),
+            self.objects.put(&prompt_path, prompt.into())
         )?;
         Ok(())
     }
 
-    /// Returns whether the response is still pending. Otherwise `record` is not kept.
+    /// Returns whether the response is still pending. Otherwise `record` and `prompt` are not kept.
     pub async fn replace_pending(
         &self,
         tenant: &str,
         id: ResponseId,
         record: Bytes,
+        prompt: Bytes,
         now: u64,
     ) -> Result<bool> {
         let is_pending = async || -> Result<bool> {
@@ -63,10 +62,11 @@ impl Records {
             ))
         };
         if is_pending().await? {
-            (self
-                .objects
-                .put(&get_path(tenant, id, PENDING), record.into()))
-            .await?;
+            for (kind, content) in [(PROMPT, prompt), (PENDING, record)] {
+                self.objects
+                    .put(&get_path(tenant, id, kind), content.into())
+                    .await?;
+            }
             // Whoever writes an outcome after this check deletes the record after that write.
             if is_pending().await? {
                 return Ok(true);
@@ -77,10 +77,10 @@ impl Records {
     }
 
     pub async fn delete_pending(&self, tenant: &str, id: ResponseId) -> Result<()> {
-        for kind in [INPUT, PENDING] {
-            self.delete_object(&get_path(tenant, id, kind)).await?;
-        }
-        Ok(())
+        let paths = [INPUT, PROMPT, PENDING].map(|kind| get_path(tenant, id, kind));
+        try_join_all(paths.iter().map(|path| self.delete_object(path)))
+            .await
+            .map(drop)
     }
 
     pub async fn read_state(
@@ -120,20 +120,24 @@ impl Records {
     }
 
     /// Stores the failed or cancelled `response` unless there is an outcome. Returns the one outcome, or
-    /// `None` after a deletion.
+    /// `None` after a deletion. `events` is empty unless the caller has those of a failed response.
     pub async fn abort_response(
         &self,
         tenant: &str,
         id: ResponseId,
         response: Bytes,
+        events: Bytes,
     ) -> Result<Option<Bytes>> {
+        let events_path = get_path(tenant, id, EVENTS);
+        let has_events = !events.is_empty()
+            && (self.create_object(&events_path, events.into()).await?).is_none();
         let path = get_path(tenant, id, RESPONSE);
         if let Some(outcome) = self.create_object(&path, response.clone().into()).await? {
             return Ok(Some(outcome).filter(|outcome| !outcome.is_empty()));
         }
         // A gateway that has completed the answer writes these first.
         let clean_up = async {
-            for kind in [TURN, EVENTS] {
+            for kind in [TURN].into_iter().chain((!has_events).then_some(EVENTS)) {
                 (self
                     .objects
                     .put(&get_path(tenant, id, kind), PutPayload::new()))
@@ -144,62 +148,51 @@ impl Records {
         log_cleanup_error(clean_up.await);
         Ok(Some(response))
     }
+}
 
-    /// Must succeed before the holder of `fencing_token` sends or stores any token. Returns false if a
-    /// restart has overtaken the claim.
-    pub async fn confirm_claim(
-        &self,
-        tenant: &str,
-        id: ResponseId,
-        fencing_token: u32,
-    ) -> Result<bool> {
-        Ok(fencing_token == 0
-            || self
-                .settle_claim(tenant, id, fencing_token, CONFIRMED)
-                .await?)
+impl ResponseStore {
+    /// Returns whether the response has an outcome or a tombstone. No clock takes part.
+    pub async fn has_outcome(&self, tenant: String, id: ResponseId) -> Result<bool, ApiError> {
+        Ok(self.load_size(tenant, id, RESPONSE).await?.is_some())
     }
 
-    /// Returns whether the claim has `result`. Its first result stays.
-    async fn settle_claim(
+    pub async fn load_events_size(
         &self,
-        tenant: &str,
+        tenant: String,
         id: ResponseId,
-        fencing_token: u32,
-        result: &'static str,
-    ) -> Result<bool> {
-        let path = get_path(tenant, id, &format!("claim-{fencing_token}-result"));
-        Ok(self.create_object(&path, result.into()).await?.is_none())
+    ) -> Result<usize, ApiError> {
+        Ok(self.load_size(tenant, id, EVENTS).await?.unwrap_or(0) as usize)
     }
 
-    /// Returns the fencing token that `claim` has taken, or `None` if another claim precludes it.
-    /// A restart overtakes the attachments that are not confirmed, since their clients have no token from them.
-    pub async fn write_claim(
+    async fn load_size(
         &self,
-        tenant: &str,
+        tenant: String,
         id: ResponseId,
-        claim: Claim,
-    ) -> Result<Option<u32>> {
-        let (mut fencing_token, content) = match claim {
-            Claim::Attach { fencing_token } => (fencing_token, ATTACH_CLAIM),
-            Claim::Restart { fencing_token } => (fencing_token, "restart"),
-        };
-        let is_restart = content != ATTACH_CLAIM;
-        if is_restart && !self.confirm_claim(tenant, id, fencing_token).await? {
-            return Ok(None);
-        }
-        // The number tells this claim from another one if the store's client repeats the write.
-        let payload = PutPayload::from(format!("{content} {}", rand::random::<u64>()));
-        loop {
-            fencing_token += 1;
-            let path = get_path(tenant, id, &format!("claim-{fencing_token}"));
-            let Some(other) = self.create_object(&path, payload.clone()).await? else {
-                return Ok(Some(fencing_token));
-            };
-            if !other.starts_with(ATTACH_CLAIM.as_bytes())
-                || (is_restart && !self.settle_claim(tenant, id, fencing_token, VOID).await?)
-            {
-                return Ok(None);
-            }
-        }
+        kind: &'static str,
+    ) -> Result<Option<u64>, ApiError> {
+        self.run_task(STORE_TIMEOUT, move |records| async move {
+            (records.objects.read_size(&get_path(&tenant, id, kind))).await
+        })
+        .await
+    }
+
+    /// Returns `None` once the response has an outcome, and for a response of release 0.5.0.
+    pub async fn load_prompt(
+        &self,
+        tenant: String,
+        id: ResponseId,
+    ) -> Result<Option<Bytes>, ApiError> {
+        self.run_task(STORE_TIMEOUT, move |records| async move {
+            records.read_object(&get_path(&tenant, id, PROMPT)).await
+        })
+        .await
+    }
+
+    /// The response must have an outcome, or an id that no client has.
+    pub async fn delete_pending(&self, tenant: String, id: ResponseId) -> Result<(), ApiError> {
+        self.run_task(STORE_TIMEOUT, move |records| async move {
+            records.delete_pending(&tenant, id).await
+        })
+        .await
     }
 }

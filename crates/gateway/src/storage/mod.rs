@@ -2,10 +2,12 @@
 //! kept in an object store that all gateways share. See `journal/stored-responses.md`.
 
 mod background;
+mod claims;
 mod expiry;
 mod files;
 mod id;
 mod objects;
+mod owners;
 mod records;
 #[cfg(test)]
 mod tests;
@@ -25,16 +27,21 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) use self::background::ResponseState;
+pub(crate) use self::claims::ClaimHolder;
 pub(crate) use self::id::{ResponseId, derive_stream_key};
 use self::objects::Objects;
+use self::owners::{OWNER_DIRECTORY, Owners};
+pub(crate) use self::owners::{OrphanEntry, OwnerId, Ownership};
 use self::records::{CONVERSATION_DIRECTORY, MARKER_DIRECTORY, Records};
 pub(crate) use self::records::{History, ResponseStatus, StoredInput, StoredOutput};
 use crate::clock::{get_unix_time, to_unix_milliseconds};
 use crate::error::ApiError;
-use crate::requests::{Claim, Failure};
+use crate::requests::Failure;
 
 /// The longest wait for the store in one call, retries included.
-const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the calls for a background response are repeated while the store fails.
+pub(crate) const MAX_OUTAGE: Duration = Duration::from_secs(3600);
 
 /// The same for a history, whose request may hold reservations meanwhile.
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -44,6 +51,7 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(250);
 /// The store's I/O runs on a thread of its own, so that it never delays a request that does not use it.
 pub(crate) struct ResponseStore {
     records: Arc<Records>,
+    owners: Arc<Owners>,
     /// Present while a probe waits for its answer.
     probe_started_at: Arc<Mutex<Option<Instant>>>,
     pub runtime: Handle,
@@ -64,6 +72,8 @@ impl ResponseStore {
             .enable_all()
             .build()?;
         runtime.spawn(expiry::remove_expired_periodically(records.clone()));
+        let owners = Owners::new();
+        runtime.spawn(owners.clone().exchange_heartbeats(records.clone()));
         let (handle, stop) = (runtime.handle().clone(), CancellationToken::new());
         let stop_guard = stop.clone().drop_guard();
         std::thread::Builder::new()
@@ -74,6 +84,7 @@ impl ResponseStore {
             })?;
         Ok(Some(Self {
             records,
+            owners,
             probe_started_at: Arc::default(),
             runtime: handle,
             _stop_guard: stop_guard,
@@ -176,12 +187,16 @@ impl ResponseStore {
         &self,
         tenant: String,
         id: ResponseId,
-        (input, record): (Arc<StoredInput>, Bytes),
+        (input, record, prompt): (Arc<StoredInput>, Bytes, Bytes),
         deadline: Instant,
     ) -> Result<(), ApiError> {
         self.run_task(
             STORE_TIMEOUT.min(deadline - Instant::now()),
-            move |records| async move { records.write_pending(&tenant, id, &input, record).await },
+            move |records| async move {
+                records
+                    .write_pending(&tenant, id, &input, record, prompt)
+                    .await
+            },
         )
         .await
     }
@@ -192,9 +207,10 @@ impl ResponseStore {
         tenant: String,
         id: ResponseId,
         record: Bytes,
+        prompt: Bytes,
     ) -> Result<(), ApiError> {
         let replacing = self.run_task(STORE_TIMEOUT, move |records| async move {
-            (records.replace_pending(&tenant, id, record, get_unix_time())).await
+            (records.replace_pending(&tenant, id, record, prompt, get_unix_time())).await
         });
         replacing
             .await?
@@ -231,47 +247,12 @@ impl ResponseStore {
         tenant: String,
         id: ResponseId,
         response: Bytes,
+        events: Bytes,
     ) -> Result<Option<Bytes>, ApiError> {
         self.run_task(STORE_TIMEOUT, move |records| async move {
-            records.abort_response(&tenant, id, response).await
+            records.abort_response(&tenant, id, response, events).await
         })
         .await
-    }
-
-    /// Returns the fencing token that `claim` has taken.
-    pub async fn save_claim(
-        &self,
-        tenant: String,
-        id: ResponseId,
-        claim: Claim,
-    ) -> Result<u32, Failure> {
-        let saving = self.run_task(STORE_TIMEOUT, move |records| async move {
-            records.write_claim(&tenant, id, claim).await
-        });
-        saving
-            .await
-            .map_err(|_| Failure::StoreFailed)?
-            .ok_or(Failure::Superseded)
-    }
-
-    /// See [`Records::confirm_claim`]. A failed store is tried again until `deadline`, because the
-    /// caller may be the only one that has the answer.
-    pub async fn confirm_claim(
-        &self,
-        tenant: String,
-        id: ResponseId,
-        fencing_token: u32,
-        deadline: Instant,
-    ) -> Result<(), ApiError> {
-        let confirming = self.run_task(deadline - Instant::now(), move |records| async move {
-            loop {
-                match records.confirm_claim(&tenant, id, fencing_token).await {
-                    Ok(is_confirmed) => return Ok(is_confirmed),
-                    Err(_) => sleep(STALL_THRESHOLD).await,
-                }
-            }
-        });
-        (confirming.await?.then_some(())).ok_or(Failure::Superseded.into())
     }
 
     fn run_task<T, F, S>(
@@ -297,7 +278,10 @@ impl ResponseStore {
 
 fn open_records(location: &str, retention: Duration) -> anyhow::Result<Records> {
     Ok(Records {
-        objects: Objects::open(location, &[CONVERSATION_DIRECTORY, MARKER_DIRECTORY])?,
+        objects: Objects::open(
+            location,
+            &[CONVERSATION_DIRECTORY, MARKER_DIRECTORY, OWNER_DIRECTORY],
+        )?,
         retention_seconds: retention.as_millis().div_ceil(1000) as u64,
     })
 }

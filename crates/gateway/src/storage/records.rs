@@ -4,10 +4,12 @@
 //! | --- | --- |
 //! | `conversations/NAME/ID.turn` | A [`Turn`] |
 //! | `conversations/NAME/ID.response` | The body of `GET /v1/responses/ID` |
-//! | `conversations/NAME/ID.events` | The events of a completed background response, without the last |
-//! | `conversations/NAME/ID.pending`, `ID.input` | The options and the input of a background response, until its outcome |
-//! | `conversations/NAME/ID.claim-N` | The kind of the [`crate::requests::Claim`] that took fencing token N |
+//! | `conversations/NAME/ID.events` | The events of a completed or failed background response, without the last |
+//! | `conversations/NAME/ID.pending`, `ID.input`, `ID.prompt` | The options, the input and the tokenized prompt of a background response, until its outcome |
+//! | `conversations/NAME/ID.claim-N` | The kind and the owner of the [`crate::requests::Claim`] that took fencing token N |
 //! | `conversations/NAME/ID.claim-N-result` | Whether that claim was confirmed, or a restart overtook it |
+//! | `conversations/NAME/ID.generation-N` | A fencing token under which the answer began again from its prompt |
+//! | `owners/` | See `owners`. |
 //! | `expiry/HOUR/NAME` | Nothing. See `expiry`. |
 //!
 //! `NAME` is a hash of the tenant and [`ResponseId::conversation`]. A turn, a response and its events are
@@ -44,6 +46,7 @@ pub(super) const RESPONSE: &str = "response";
 pub(super) const EVENTS: &str = "events";
 pub(super) const PENDING: &str = "pending";
 pub(super) const INPUT: &str = "input";
+pub(super) const PROMPT: &str = "prompt";
 
 /// The request's part of a turn.
 #[derive(Debug, PartialEq)]
@@ -341,7 +344,7 @@ impl Records {
         erase(TURN).await?;
         erase(RESPONSE).await?;
         if id.is_background() {
-            try_join_all([PENDING, INPUT, EVENTS].map(erase)).await?;
+            try_join_all([PENDING, INPUT, PROMPT, EVENTS].map(erase)).await?;
         }
         (self
             .objects

@@ -11,6 +11,7 @@ use super::records::{
     LATE_WRITE_SECONDS, MAX_LISTED_ANCESTORS, Outcome, RESPONSE, TOMBSTONE_SECONDS, TURN, get_path,
 };
 use super::*;
+use crate::requests::Claim;
 
 const DAY: u64 = 86_400;
 const COMPLETED: &str = r#"{"status":"completed"}"#;
@@ -212,7 +213,12 @@ fn create_background_response() -> (ResponseId, StoredInput, StoredOutput) {
 #[tokio::test]
 async fn only_attachments_may_follow_each_other_from_one_fencing_token() {
     let ((records, _directory), (id, ..)) = (create_records(), create_background_response());
-    let write_claim = async |claim| records.write_claim("tenant", id, claim).await.unwrap();
+    let write_claim = async |claim| {
+        records
+            .write_claim("tenant", id, claim, (rand::random(), OwnerId(1)))
+            .await
+            .unwrap()
+    };
     let attach = async |fencing_token| write_claim(Claim::Attach { fencing_token }).await;
     let restart = async |fencing_token| write_claim(Claim::Restart { fencing_token }).await;
     let confirm = async |token| records.confirm_claim("tenant", id, token).await.unwrap();
@@ -231,13 +237,58 @@ async fn only_attachments_may_follow_each_other_from_one_fencing_token() {
 }
 
 #[tokio::test]
+async fn the_holder_has_the_last_restart_or_confirmed_attachment() {
+    let ((records, _directory), (id, ..)) = (create_records(), create_background_response());
+    let write_claim = async |claim, nonce| {
+        let writing = records.write_claim("tenant", id, claim, (nonce, OwnerId(nonce)));
+        writing.await.unwrap()
+    };
+    let read_holder = async || {
+        let holder = records.read_holder("tenant", id).await.unwrap()?;
+        Some((holder.fencing_token, holder.owner?.0))
+    };
+    for fencing_token in 0..12 {
+        let expected = (fencing_token > 0).then_some((fencing_token, fencing_token.into()));
+        write_claim(
+            Claim::Attach { fencing_token },
+            u64::from(fencing_token) + 1,
+        )
+        .await;
+        assert_eq!(read_holder().await, expected);
+        (records.confirm_claim("tenant", id, fencing_token + 1).await).unwrap();
+    }
+    // The second call repeats one whose result was lost.
+    for _ in 0..2 {
+        assert_eq!(
+            write_claim(Claim::Restart { fencing_token: 12 }, 99).await,
+            Some(13)
+        );
+    }
+    assert_eq!(read_holder().await, Some((13, 99)));
+}
+
+#[tokio::test]
+async fn a_generation_that_is_written_late_does_not_replace_a_later_one() {
+    let ((records, _directory), (id, ..)) = (create_records(), create_background_response());
+    for fencing_token in [5, 2, 5] {
+        (records.write_generation("tenant", id, fencing_token).await).unwrap();
+    }
+    for (fencing_token, expected) in [(1, 0), (2, 2), (4, 2), (5, 5), (9, 5)] {
+        let reading = records.read_generation("tenant", id, fencing_token);
+        assert_eq!(reading.await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
 async fn a_completion_that_races_a_cancellation_has_a_turn_only_if_it_wins() {
     let (records, _directory) = create_records();
     for delay_ms in 0..20 {
         let (id, input, output) = create_background_response();
         let cancel_response = async {
             sleep(Duration::from_millis(delay_ms)).await;
-            records.abort_response("tenant", id, CANCELLED.into()).await
+            records
+                .abort_response("tenant", id, CANCELLED.into(), Bytes::new())
+                .await
         };
         let completing = records.write_response("tenant", id, &input, output, 0);
         let (stored, outcome) = tokio::try_join!(completing, cancel_response).unwrap();

@@ -1,155 +1,178 @@
-//! Runs a background response in a task of its own, from its start or from another gateway's lease.
-//!
-//! Each token has its own events, so their sequence numbers depend only on the tokens, and a gateway that
-//! attaches finds them by writing the answer again.
+//! Runs a background response in a task of its own, until the response has an outcome or another gateway has it.
 
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http_body_util::Either;
-use kvfleet_model::build_prompt;
-use kvfleet_protocol::{AttachCondition, DeploymentId, Namespace, OutputLimits, RequestId};
-use serde::{Deserialize, Serialize};
+use kvfleet_protocol::{Backoff, OutputLimits, Prompt};
+use tokio::sync::{SemaphorePermit, watch};
+use tokio::time::{sleep, timeout, timeout_at};
 
-use super::choices::{ChoiceSubmitter, Choices};
-use super::relay::{EventSender, count_events, create_relay};
+use super::choices::Choices;
+use super::memory::StoreBuffers;
+use super::pending::{PendingResponse, SavedPrompt};
+use super::relay::{AnswerLog, EventSender, create_relay};
 use super::resubmission::RetainedRequest;
 use super::stored::UnsavedResponse;
 use super::stream::build_relay_response;
-use super::{CompletionHandler, RequestHead, Response};
-use crate::answer::{AnswerHead, AnswerWriter, leaves_outcome_open, write_stored_end};
+use super::{Answer, CompletionHandler, MemoryCharge, Response};
+use crate::answer::{AnswerHead, AnswerTemplate, BackgroundWriter, Usage};
 use crate::api::Api;
-use crate::clock::{get_time_until, to_unix_milliseconds};
 use crate::error::ApiError;
-use crate::http::record::{AnswerId, RequestRecord};
+use crate::http::record::RequestRecord;
 use crate::http::response::build_json_response;
-use crate::http::resumption::refuse_other_deployment;
-use crate::models::ServedModel;
-use crate::parsing::SavedOptions;
-use crate::preparation::PreparedRequest;
+use crate::parsing::RequestOptions;
 use crate::requests::{Claim, Failure};
-use crate::storage::{ResponseId, ResponseStatus, ResponseStore};
+use crate::storage::{MAX_OUTAGE, Ownership, ResponseState, ResponseStatus, STORE_TIMEOUT};
 
-const RECORD_VERSION: u32 = 1;
+const STORE_BACKOFF: Backoff = Backoff {
+    min: Duration::from_millis(100),
+    max: Duration::from_secs(2),
+};
+/// How long an error may wait for the store beyond the failure time. It is half of the least delivery margin.
+const NOTICE_MARGIN: Duration = Duration::from_millis(12);
+/// The time that a gateway has to commit an outcome that it has begun to write.
+const COMMIT_WAIT: Duration = Duration::from_secs(2);
+/// A flex response without progress looks for its cancellation at this interval while it has a reader.
+const OUTCOME_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Without a reader, it does so after this many intervals.
+const UNREAD_POLL_INTERVALS: u32 = 30;
+/// About the size of the events of one token, and of its text in the last events and in the turn.
+const SAVED_BYTES_PER_TOKEN: usize = 300;
+/// Writing the events of this many tokens takes under a millisecond.
+const TOKENS_PER_STEP: usize = 256;
 
-/// What another gateway needs of a background response, besides its input and its lease.
-#[derive(Serialize, Deserialize)]
-pub(super) struct PendingResponse {
-    version: u32,
-    /// Since the Unix epoch.
-    deadline_ms: u64,
-    request_id: RequestId,
-    created_at: u64,
-    prompt_tokens: u32,
-    deployment: DeploymentId,
-    model: String,
-    options: SavedOptions,
-    /// The JSON of the response before its first token.
-    pub response: String,
-}
-
-impl PendingResponse {
-    fn serialize_record(
-        request_id: RequestId,
-        model: &ServedModel,
-        writer: &AnswerWriter,
-        unsaved: &UnsavedResponse,
-    ) -> Bytes {
-        let pending = Self {
-            version: RECORD_VERSION,
-            deadline_ms: to_unix_milliseconds(unsaved.deadline),
-            request_id,
-            created_at: unsaved.created_at,
-            prompt_tokens: writer.usage.prompt_tokens,
-            deployment: model.deployment,
-            model: model.config.model.name.clone(),
-            options: unsaved.options.to_saved(),
-            response: String::from_utf8_lossy(&writer.build_unfinished_response(None)).into(),
-        };
-        (serde_json::to_vec(&pending).expect("the fields are plain data")).into()
-    }
-
-    pub fn parse(record: &[u8]) -> Result<Self, ApiError> {
-        match serde_json::from_slice::<Self>(record) {
-            Ok(pending) if pending.version == RECORD_VERSION => Ok(pending),
-            _ => {
-                tracing::warn!("a pending response does not have format {RECORD_VERSION}");
-                Err(Failure::StoreFailed.into())
-            }
-        }
-    }
-
-    pub fn get_remaining_time(&self) -> Duration {
-        get_time_until(self.deadline_ms)
-    }
-
-    /// Returns how long the response may wait for spare capacity, and so have no lease.
-    pub fn get_max_queue_time(&self) -> Duration {
-        self.get_remaining_time() * u32::from(self.options.service_tier.is_flex())
-    }
-}
+type StoredOutcome = (Bytes, ResponseStatus);
 
 pub(super) struct BackgroundTask {
     /// It has one.
-    choices: Choices,
-    writer: AnswerWriter,
-    unsaved: Box<UnsavedResponse>,
+    pub choices: Choices,
+    /// Its options have no input, which is in the store.
+    pub unsaved: Box<UnsavedResponse>,
+    pub template: AnswerTemplate,
+    pub ownership: Ownership,
+    /// For the fields that the response repeats.
+    pub charge: MemoryCharge,
+    pub buffers: Arc<StoreBuffers>,
     /// Present for a flex request without a token.
-    retained: Option<Box<RetainedRequest>>,
+    pub retained: Option<Box<RetainedRequest>>,
+}
+
+/// The part of a [`BackgroundTask`] that talks to the store and the reader.
+struct AnswerSaver {
+    unsaved: Box<UnsavedResponse>,
+    log: watch::Sender<AnswerLog>,
+    buffers: Arc<StoreBuffers>,
 }
 
 impl BackgroundTask {
-    pub fn spawn(mut self, mut relay: EventSender, mut record: RequestRecord) {
+    pub fn spawn(self, reader: Option<EventSender>, mut record: RequestRecord) {
+        let Self {
+            mut choices,
+            unsaved,
+            template,
+            ownership,
+            charge,
+            buffers,
+            retained,
+        } = self;
         record.release_connection();
+        let (log, _) = watch::channel(AnswerLog {
+            template: template.into(),
+            tokens: Vec::new(),
+            completion: None,
+            failure: None,
+            end: None,
+        });
+        let charge = Arc::new(charge);
+        if let Some(reader) = reader {
+            let (relaying, charge) = (reader.relay_answer(log.subscribe()), charge.clone());
+            tokio::spawn(async move { (relaying.await, drop(charge)) });
+        }
+        let saver = AnswerSaver {
+            unsaved,
+            log,
+            buffers,
+        };
         tokio::spawn(async move {
-            let mut output = Vec::new();
-            match self.generate_and_save(&mut relay, &mut record).await {
-                Ok((response, status, event_count)) => {
-                    // Another gateway may have stored the same answer, with another `completed_at`.
-                    write_stored_end(&response, status, event_count, &mut output);
-                    record.record_completion(self.writer.usage);
-                    relay.send_events(self.writer.finish_output(output), true);
-                }
-                Err(error) => {
-                    let error = self.save_failure(&error).await.err().unwrap_or(error);
-                    self.writer.write_error(&error, &mut output);
-                    record.record_error(&error);
-                    relay.send_error_events(self.writer.finish_output(output));
-                }
+            let failure = tokio::select! {
+                result = saver.collect_tokens(&mut choices, retained, &mut record) => result.err(),
+                () = saver.wait_for_other_outcome() => Some(Failure::Revoked.into()),
+            };
+            let fencing_token = get_claimed_token(&choices);
+            drop(choices);
+            let finishing = saver.finish_response(failure, fencing_token, record);
+            if Box::pin(finishing).await {
+                saver.unsaved.store.end_ownership(ownership).await;
             }
+            drop(charge);
         });
     }
+}
 
-    /// Returns the stored response, its status, and the number of events before the last.
-    async fn generate_and_save(
-        &mut self,
-        relay: &mut EventSender,
+fn get_claimed_token(choices: &Choices) -> u32 {
+    (choices.requests.first()).map_or(0, |request| {
+        request.read_progress(|progress| progress.claimed_token)
+    })
+}
+
+/// Returns whether `error` ends only this gateway's part in the response, whose status is another matter.
+fn leaves_outcome_open(error: &ApiError) -> bool {
+    [Failure::Superseded, Failure::Revoked, Failure::StoreFailed]
+        .into_iter()
+        .any(|failure| error.is_failure(failure))
+}
+
+/// Repeats `call` while the store fails, for up to [`MAX_OUTAGE`]. This gateway may be the only one that
+/// has the answer.
+async fn retry_store<T, F: Future<Output = Result<T, ApiError>>>(
+    call: impl Fn() -> F,
+) -> Result<T, ApiError> {
+    let (started_at, mut retry_count) = (Instant::now(), 0);
+    loop {
+        match call().await {
+            Err(error)
+                if error.is_failure(Failure::StoreFailed) && started_at.elapsed() < MAX_OUTAGE => {}
+            result => return result,
+        }
+        sleep(STORE_BACKOFF.compute_delay(retry_count, rand::random())).await;
+        retry_count += 1;
+    }
+}
+
+fn remove_input(options: &RequestOptions) -> Arc<RequestOptions> {
+    let mut options = options.clone();
+    options.stored_input = None;
+    options.into()
+}
+
+impl AnswerSaver {
+    fn get_template(&self) -> Arc<AnswerTemplate> {
+        self.log.borrow().template.clone()
+    }
+
+    /// Returns once the log has the whole answer.
+    async fn collect_tokens(
+        &self,
+        choices: &mut Choices,
+        retained: Option<Box<RetainedRequest>>,
         record: &mut RequestRecord,
-    ) -> Result<(Bytes, ResponseStatus, u64), ApiError> {
-        let UnsavedResponse {
-            store,
-            tenant,
-            id,
-            deadline,
-            ..
-        } = &*self.unsaved;
-        let fencing_token =
-            self.choices.requests[0].read_progress(|progress| progress.claimed_token);
-        (store.confirm_claim(tenant.clone(), *id, fencing_token, *deadline)).await?;
-        let mut events = Vec::new();
-        self.writer.write_start(&mut events);
-        relay.send_events(Bytes::copy_from_slice(&events), false);
-        if let Some(mut retained) = self.retained.take() {
-            while let Err(error) = self.choices.wait_until_readable(1).await {
-                Box::pin(self.change_version(&mut retained, error, &mut events, record)).await?;
+    ) -> Result<(), ApiError> {
+        let fencing_token = get_claimed_token(choices);
+        if fencing_token > 0 {
+            Box::pin(self.confirm_claim(fencing_token)).await?;
+        }
+        if let Some(mut retained) = retained {
+            while let Err(error) = choices.wait_until_readable(1).await {
+                Box::pin(self.change_version(choices, &mut retained, error, record)).await?;
             }
         }
-        while !self.writer.usage.is_final() {
-            let request = &self.choices.requests[0];
+        loop {
             let (tokens, outcome) = poll_fn(|context| {
-                request.poll_progress(context, |progress| {
+                choices.requests[0].poll_progress(context, |progress| {
                     (
                         std::mem::take(&mut progress.tokens),
                         progress.outcome.take(),
@@ -157,207 +180,346 @@ impl BackgroundTask {
                 })
             })
             .await;
-            let start = events.len();
-            self.writer
-                .write_tokens(0, &tokens, outcome.transpose()?, &mut events);
-            relay.send_events(Bytes::copy_from_slice(&events[start..]), false);
+            self.log.send_modify(|log| {
+                log.tokens.extend(tokens);
+                log.completion = outcome.clone().and_then(Result::ok);
+            });
+            if let Some(outcome) = outcome {
+                return outcome.map(drop);
+            }
         }
-        let event_count = count_events(&events);
-        let response = self.unsaved.save(&self.writer, events.into()).await?;
-        let status = ResponseStatus::parse(&response).map_err(|_| Failure::StoreFailed)?;
-        Ok((response, status, event_count))
+    }
+
+    async fn confirm_claim(&self, fencing_token: u32) -> Result<(), ApiError> {
+        let UnsavedResponse {
+            store, tenant, id, ..
+        } = &*self.unsaved;
+        let confirming = || store.confirm_claim(tenant.clone(), *id, fencing_token);
+        let generation = retry_store(confirming).await?;
+        (self.log).send_modify(|log| Arc::make_mut(&mut log.template).generation = generation);
+        Ok(())
+    }
+
+    /// A waiting flex response has no lease, through which a cancellation at another gateway would reach it.
+    async fn wait_for_other_outcome(&self) {
+        let UnsavedResponse {
+            store,
+            tenant,
+            id,
+            options,
+            ..
+        } = &*self.unsaved;
+        if !options.service_tier.is_flex() {
+            return std::future::pending().await;
+        }
+        let (mut token_count, mut idle_count) = (0, 0);
+        loop {
+            sleep(OUTCOME_POLL_INTERVAL).await;
+            let last_count = std::mem::replace(&mut token_count, self.log.borrow().tokens.len());
+            idle_count = (idle_count + 1) * u32::from(token_count == last_count);
+            if idle_count > 0
+                && (self.log.receiver_count() > 0 || idle_count % UNREAD_POLL_INTERVALS == 0)
+                && matches!(store.has_outcome(tenant.clone(), *id).await, Ok(true))
+            {
+                return;
+            }
+        }
     }
 
     /// Moves the response to another version, if its own has stopped before any lease or claim existed.
     /// Otherwise it fails with `error`.
     async fn change_version(
-        &mut self,
+        &self,
+        choices: &mut Choices,
         retained: &mut RetainedRequest,
         error: ApiError,
-        events: &mut Vec<u8>,
         record: &mut RequestRecord,
     ) -> Result<(), ApiError> {
-        let choices = &mut self.choices;
         if !choices.requests[0].read_progress(|progress| progress.has_never_started) {
             return Err(error);
         }
-        let (model, prepared, charge) =
+        let (model, prepared, _) =
             (retained.resubmit_choices(error, &record.meter, choices)).await?;
-        let unsaved = &mut self.unsaved;
-        unsaved.options = prepared.options.clone();
-        record.prompt_tokens = (prepared.prompt).get_token_count(model.config.model.block_tokens);
-        choices.requests[0].set_lease(unsaved.id.create_lease_terms(&unsaved.tenant));
-        let head = AnswerHead {
-            id: record.id,
-            stored_id: Some(unsaved.id),
-            created_at: unsaved.created_at,
-            prompt_tokens: record.prompt_tokens,
-        };
-        let submitter = retained.create_submitter(&record.meter);
-        submitter.start_choices(choices, &model, &prepared).await?;
-        let deltas = std::iter::once(choices.requests[0].deltas.clone());
-        let (tokenizer, config) = (&model.tokenizer, &model.config.model);
-        self.writer = AnswerWriter::new(head, tokenizer, config, prepared, charge, deltas);
-        // The new writer must count the events that the client has, also before an error.
-        events.clear();
-        self.writer.write_start(events);
-        let pending = PendingResponse::serialize_record(record.id, &model, &self.writer, unsaved);
-        (unsaved
-            .store
-            .replace_pending(unsaved.tenant.clone(), unsaved.id, pending))
-        .await
-    }
-
-    /// Fails unless `error` becomes the outcome, or is none by its nature.
-    async fn save_failure(&mut self, error: &ApiError) -> Result<(), ApiError> {
-        if leaves_outcome_open(error) {
-            return Ok(());
-        }
         let UnsavedResponse {
             store, tenant, id, ..
         } = &*self.unsaved;
-        let response = self.writer.build_unfinished_response(Some(error));
-        // A gateway that is cut off must not fail an answer that another one continues.
-        let fencing_token =
-            self.choices.requests[0].read_progress(|progress| progress.claimed_token);
-        store
-            .save_claim(tenant.clone(), *id, Claim::Restart { fencing_token })
-            .await?;
-        let outcome = store
-            .abort_response(tenant.clone(), *id, response.clone())
-            .await?;
-        (outcome == Some(response))
-            .then_some(())
-            .ok_or(Failure::Superseded.into())
+        record.prompt_tokens = (prepared.prompt).get_token_count(model.config.model.block_tokens);
+        choices.requests[0].set_lease(id.create_lease_terms(tenant));
+        let submitter = retained.create_submitter(&record.meter);
+        submitter.start_choices(choices, &model, &prepared).await?;
+        let prompt = serialize_prompt(choices, (prepared.prompt, prepared.limits));
+        let template = AnswerTemplate {
+            head: AnswerHead {
+                prompt_tokens: record.prompt_tokens,
+                ..self.get_template().head
+            },
+            model,
+            options: remove_input(&prepared.options),
+            deltas: choices.requests[0].deltas.clone(),
+            generation: 0,
+        };
+        let pending = PendingResponse::serialize_record(&template, &self.unsaved);
+        self.log.send_modify(|log| log.template = template.into());
+        retry_store(|| store.replace_pending(tenant.clone(), *id, pending.clone(), prompt.clone()))
+            .await
     }
+
+    /// Stores the answer or else its `failure`, and tells the reader. Returns whether that is the outcome.
+    async fn finish_response(
+        &self,
+        failure: Option<ApiError>,
+        fencing_token: u32,
+        mut record: RequestRecord,
+    ) -> bool {
+        let mut saving = pin!(self.save_outcome(failure.as_ref(), fencing_token));
+        // The reader gets an error by the deadline, even while the store keeps the outcome waiting.
+        let notice_at = self.get_notice_time(failure.as_ref());
+        let mut result = timeout_at(notice_at.into(), &mut saving).await;
+        if result.is_err()
+            && let Some(error) = failure.as_ref().filter(|error| !leaves_outcome_open(error))
+        {
+            (self.log).send_modify(|log| log.failure = Some(error.clone()));
+            result = timeout(COMMIT_WAIT, &mut saving).await;
+        }
+        let result = match result {
+            Ok(result) => result,
+            Err(_) => {
+                let error = failure.clone().unwrap_or(Failure::StoreFailed.into());
+                self.log.send_modify(|log| log.end = Some(Err(error)));
+                saving.await
+            }
+        };
+        match &result {
+            Ok((_, Ok(usage))) => record.record_completion(*usage),
+            Ok((_, Err(error))) | Err(error) => record.record_error(error),
+        }
+        // The usage record precedes the last event.
+        drop(record);
+        let is_stored = result.is_ok();
+        self.log.send_modify(|log| {
+            if log.end.is_none() {
+                if let Ok((_, Err(error))) = &result {
+                    log.failure = Some(error.clone());
+                }
+                log.end = Some(result.map(|(outcome, _)| outcome));
+            }
+        });
+        is_stored
+    }
+
+    /// A deadline that has passed without a failure is from another gateway's wall clock.
+    fn get_notice_time(&self, failure: Option<&ApiError>) -> Instant {
+        let (now, deadline) = (Instant::now(), self.unsaved.deadline);
+        let is_late = failure.is_some_and(|error| error.is_failure(Failure::DeadlineExceeded));
+        match deadline < now && !is_late {
+            true => now + STORE_TIMEOUT,
+            false => deadline.max(now) + NOTICE_MARGIN,
+        }
+    }
+
+    /// Returns the outcome that this gateway has stored, with the answer's usage or error.
+    async fn save_outcome(
+        &self,
+        failure: Option<&ApiError>,
+        fencing_token: u32,
+    ) -> Result<(StoredOutcome, Result<Usage, ApiError>), ApiError> {
+        let error = match failure {
+            Some(error) if error.is_failure(Failure::Revoked) => {
+                return Err(self.explain_other_outcome().await);
+            }
+            Some(error) if leaves_outcome_open(error) => return Err(error.clone()),
+            Some(error) => error.clone(),
+            None => match retry_store(|| self.save_answer()).await? {
+                Some((outcome, usage)) => return Ok((outcome, Ok(usage))),
+                // A lost gateway has written part of another generation, which cannot be replaced.
+                None => {
+                    sleep(COMMIT_WAIT).await;
+                    Failure::RetriesExhausted.into()
+                }
+            },
+        };
+        let UnsavedResponse {
+            store, tenant, id, ..
+        } = &*self.unsaved;
+        // A gateway that is cut off must not fail an answer that another one continues.
+        (store.save_claim(tenant.clone(), *id, Claim::Restart { fencing_token })).await?;
+        let outcome = retry_store(|| self.save_failure(&error)).await?;
+        Ok((outcome, Err(error)))
+    }
+
+    /// Returns `None` if the response has no outcome, and the turn or the events of another answer.
+    async fn save_answer(&self) -> Result<Option<(StoredOutcome, Usage)>, ApiError> {
+        let UnsavedResponse {
+            store, tenant, id, ..
+        } = &*self.unsaved;
+        let (writer, events, _permit) = self.write_events().await;
+        let events = Bytes::from(events);
+        let input = store.load_input(tenant.clone(), *id).await?;
+        let has_input = input.is_some();
+        let mut saved = Err(Failure::Revoked.into());
+        if let Some(input) = input {
+            let content = (input.into(), writer.build_stored_output(events.clone()));
+            let deadline = Instant::now() + STORE_TIMEOUT;
+            saved = (store.save_response(tenant.clone(), *id, content, deadline)).await;
+        }
+        let response = match saved {
+            Err(error) if error.is_failure(Failure::Revoked) => {
+                match store.load_state(tenant.clone(), *id).await? {
+                    ResponseState::Pending(_) if has_input => return Ok(None),
+                    // The first gateway is still writing the input.
+                    ResponseState::Pending(_) => return Err(Failure::StoreFailed.into()),
+                    // An earlier call or another gateway has stored this answer.
+                    ResponseState::Final(response)
+                        if parse_status(&response)?.is_complete()
+                            && store.load_events(tenant.clone(), *id).await? == Some(events) =>
+                    {
+                        response
+                    }
+                    _ => return Err(self.explain_other_outcome().await),
+                }
+            }
+            saved => saved?,
+        };
+        let status = parse_status(&response)?;
+        Ok(Some(((response, status), writer.usage)))
+    }
+
+    async fn save_failure(&self, error: &ApiError) -> Result<StoredOutcome, ApiError> {
+        let UnsavedResponse {
+            store, tenant, id, ..
+        } = &*self.unsaved;
+        let (mut writer, mut events, _permit) = self.write_events().await;
+        writer.write_failure(error, &mut events);
+        let response = writer.build_failed_response(error);
+        let aborting = store.abort_response(tenant.clone(), *id, response.clone(), events.into());
+        match aborting.await? == Some(response.clone()) {
+            true => Ok((response, ResponseStatus::Failed)),
+            false => Err(self.explain_other_outcome().await),
+        }
+    }
+
+    /// Returns the error for the reader of a response that this gateway can no longer store. Unless that was
+    /// cancelled or deleted, the reader finds its end by resuming the stream.
+    async fn explain_other_outcome(&self) -> ApiError {
+        let UnsavedResponse {
+            store, tenant, id, ..
+        } = &*self.unsaved;
+        match store.load_state(tenant.clone(), *id).await {
+            Ok(ResponseState::Absent) => Failure::Revoked.into(),
+            Ok(ResponseState::Final(response))
+                if parse_status(&response).ok() == Some(ResponseStatus::Cancelled) =>
+            {
+                Failure::Revoked.into()
+            }
+            Ok(_) => Failure::Superseded.into(),
+            Err(error) => error,
+        }
+    }
+
+    /// Returns the events of all tokens in the log, and the permit for their memory and that of the input.
+    async fn write_events(&self) -> (BackgroundWriter, Vec<u8>, SemaphorePermit<'_>) {
+        let event_bytes = self.log.borrow().tokens.len() * SAVED_BYTES_PER_TOKEN;
+        let byte_count = event_bytes + self.unsaved.id.byte_count as usize;
+        let permit = self
+            .buffers
+            .reserve_bytes(&self.unsaved.tenant, byte_count)
+            .await;
+        let mut events = Vec::with_capacity(event_bytes);
+        let mut writer = self.get_template().create_writer(&mut events);
+        let mut write_step = || {
+            let log = self.log.borrow();
+            writer.write_next_tokens(&log.tokens, log.completion, TOKENS_PER_STEP, &mut events);
+            writer.is_behind(&log.tokens, log.completion)
+        };
+        while write_step() {
+            tokio::task::yield_now().await;
+        }
+        (writer, events, permit)
+    }
+}
+
+pub(super) fn parse_status(response: &[u8]) -> Result<ResponseStatus, ApiError> {
+    ResponseStatus::parse(response).map_err(|_| Failure::StoreFailed.into())
+}
+
+/// `choices` must be admitted.
+fn serialize_prompt(choices: &Choices, (prompt, limits): (Arc<Prompt>, OutputLimits)) -> Bytes {
+    let (deployment, epoch_token) =
+        choices.requests[0].read_progress(|progress| (progress.deployment, progress.epoch_token));
+    let saved = SavedPrompt {
+        deployment,
+        prompt,
+        limits,
+        epoch_token,
+    };
+    saved.serialize_record()
 }
 
 impl CompletionHandler {
     /// Responds as soon as any gateway can find the response. Its one choice must be admitted.
     pub(super) async fn start_background_response(
         &self,
-        model: &ServedModel,
         choices: Choices,
-        (writer, unsaved, retained): (
-            AnswerWriter,
-            Box<UnsavedResponse>,
-            Option<Box<RetainedRequest>>,
-        ),
+        answer: Answer,
         mut record: RequestRecord,
     ) -> Response {
-        let response = writer.build_unfinished_response(None);
-        let pending = PendingResponse::serialize_record(record.id, model, &writer, &unsaved);
-        if let Err(error) = unsaved.save_pending(pending).await {
+        let mut unsaved = answer.unsaved.expect("a background response is stored");
+        let template = AnswerTemplate {
+            head: AnswerHead {
+                id: record.id,
+                stored_id: Some(unsaved.id),
+                created_at: unsaved.created_at,
+                prompt_tokens: record.prompt_tokens,
+            },
+            model: choices.model.clone().expect("an answer has a model"),
+            options: remove_input(&unsaved.options),
+            deltas: choices.requests[0].deltas.clone(),
+            generation: 0,
+        };
+        let prompt = unsaved.prompt.take().expect("the response has not started");
+        let pending = PendingResponse::serialize_record(&template, &unsaved);
+        let mut ownership = (unsaved.store).create_ownership(&unsaved.tenant, unsaved.id, true);
+        if let Err(error) = futures::try_join!(
+            unsaved.save_pending(pending, serialize_prompt(&choices, prompt)),
+            unsaved.store.save_ownership(&ownership, unsaved.deadline)
+        ) {
             return record
                 .respond_with_error(Api::Responses, &error)
                 .map(Either::Left);
         }
-        let (sender, receiver) = create_relay(0);
-        let is_polled = unsaved.options.is_polled;
+        ownership.publish_response();
+        unsaved.options = template.options.clone();
+        let (response, reader) = match unsaved.options.is_polled {
+            true => {
+                let response = build_json_response(template.build_initial_response());
+                (response.map(Either::Left), None)
+            }
+            false => {
+                let (sender, receiver) = create_relay(0);
+                let response = build_relay_response(self.config.gateway.client_timeout, receiver);
+                (response.map(Either::Right), Some(sender))
+            }
+        };
         BackgroundTask {
             choices,
-            writer,
+            charge: self.charge_echoed_fields(&unsaved),
+            buffers: self.body_memory.store_buffers.clone(),
             unsaved,
-            retained,
+            template,
+            ownership,
+            retained: answer.retained,
         }
-        .spawn(sender, record);
-        match is_polled {
-            true => build_json_response(response).map(Either::Left),
-            false => build_relay_response(self.config.gateway.client_timeout, receiver)
-                .map(Either::Right),
-        }
+        .spawn(reader, record);
+        response
     }
 
-    /// Takes the response over from whichever gateway has it.
-    pub(super) async fn attach_background_response(
-        &self,
-        (store, tenant, id): (&Arc<ResponseStore>, &str, ResponseId),
-        pending: PendingResponse,
-        condition: AttachCondition,
-        record: &mut RequestRecord,
-    ) -> Result<BackgroundTask, ApiError> {
-        let mut versions = self
-            .get_catalog()
-            .resolve_name(Some(&pending.model))
-            .into_iter()
-            .flatten();
-        let model = (versions.find(|model| model.deployment == pending.deployment))
-            .ok_or_else(refuse_other_deployment)?;
-        let mut charge = self.body_memory.create_charge(tenant);
-        self.body_memory
-            .grow_charge(&mut charge, id.byte_count as usize)?;
-        let input = store
-            .load_input(tenant.to_owned(), id)
-            .await?
-            .ok_or(Failure::StreamLost)?;
-        let (arrived_at, timeout) = (Instant::now(), pending.get_remaining_time());
-        // The lease has the prompt and the limits.
-        let prepared = PreparedRequest {
-            options: Arc::new(pending.options.restore_options(input)),
-            limits: OutputLimits::default(),
-            prompt: Arc::new(build_prompt(
-                Namespace::default(),
-                &[],
-                model.config.model.block_tokens,
-            )),
-            prompt_token_ids: None,
+    /// It cannot fail, since the response has been accepted.
+    pub(super) fn charge_echoed_fields(&self, unsaved: &UnsavedResponse) -> MemoryCharge {
+        let mut charge = match unsaved.options.service_tier.is_flex() {
+            true => self.body_memory.create_flex_charge(&unsaved.tenant),
+            false => self.body_memory.create_charge(&unsaved.tenant),
         };
-        let submitter = ChoiceSubmitter {
-            handler: self,
-            head: &RequestHead {
-                api: Api::Responses,
-                tenant: tenant.to_owned(),
-                timeout: Some(timeout),
-                ..RequestHead::default()
-            },
-            id: record.id,
-            meter: &record.meter,
-            request_nonce: 0,
-            stream_secret: 0,
-            arrived_at,
-            cutoff_extension: Duration::ZERO,
-        };
-        let request = submitter.attach_choice(
-            0,
-            &model,
-            &prepared,
-            Some(id.create_lease_terms(tenant)),
-            condition,
-        );
-        request.wait_for_admission().await?;
-        record.prompt_tokens = pending.prompt_tokens;
-        record.answer_id = Some(AnswerId {
-            first_request: pending.request_id,
-            request_digest: None,
-        });
-        let unsaved = Box::new(UnsavedResponse {
-            id,
-            store: store.clone(),
-            tenant: tenant.to_owned(),
-            options: prepared.options.clone(),
-            created_at: pending.created_at,
-            deadline: arrived_at + timeout,
-        });
-        let head = AnswerHead {
-            id: pending.request_id,
-            stored_id: Some(id),
-            created_at: pending.created_at,
-            prompt_tokens: pending.prompt_tokens,
-        };
-        let deltas = std::iter::once(request.deltas.clone());
-        let writer = AnswerWriter::new(
-            head,
-            &model.tokenizer,
-            &model.config.model,
-            prepared,
-            charge,
-            deltas,
-        );
-        Ok(BackgroundTask {
-            choices: request.into(),
-            writer,
-            unsaved,
-            retained: None,
-        })
+        charge.resize(unsaved.options.echoed_fields.len());
+        charge
     }
 }

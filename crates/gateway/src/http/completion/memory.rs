@@ -1,11 +1,13 @@
 //! Shares `gateway.body_memory_limit` among tenants.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use kvfleet_config::{Config, Reloader};
 use kvfleet_protocol::RefusalReason;
 use kvfleet_transport::{QuotaCharge, QuotaError, TenantQuota};
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 
 use crate::error::ApiError;
 use crate::requests::Refusal;
@@ -16,10 +18,33 @@ pub(super) const LARGE_BODY_BYTES: usize = 1 << 20;
 /// Flex requests have this multiple of the limit. Most keep both their body and its token ids.
 const FLEX_LIMIT_FACTOR: usize = 2;
 
+/// [`StoreBuffers`] have the limit divided by this.
+const STORE_BUFFER_DIVISOR: u64 = 4;
+
+/// Bounds the inputs and events of background responses that are on their way to or from the store. They
+/// belong to accepted work and are soon freed, so their tasks wait instead of being refused.
+pub(super) struct StoreBuffers {
+    limit_bytes: u32,
+    free_bytes: Semaphore,
+    /// Only the holder of a tenant's lock waits for `free_bytes`, so tenants take turns.
+    queue_locks: parking_lot::Mutex<HashMap<String, Arc<Mutex<()>>>>,
+}
+
+impl StoreBuffers {
+    /// A `byte_count` above the limit takes all of it.
+    pub async fn reserve_bytes(&self, tenant: &str, byte_count: usize) -> SemaphorePermit<'_> {
+        let queue_lock = (self.queue_locks.lock().entry(tenant.into()).or_default()).clone();
+        let _guard = queue_lock.lock().await;
+        let byte_count = byte_count.min(self.limit_bytes as usize) as u32;
+        (self.free_bytes.acquire_many(byte_count).await).expect("the semaphore is never closed")
+    }
+}
+
 /// Bytes counted against the limit until this is dropped.
 pub(crate) type MemoryCharge = QuotaCharge;
 
 pub(crate) struct BodyMemory {
+    pub(super) store_buffers: Arc<StoreBuffers>,
     quota: TenantQuota,
     /// Flex requests hold memory for minutes, so they take none from the others.
     flex_quota: TenantQuota,
@@ -32,7 +57,13 @@ pub(crate) struct BodyMemory {
 impl BodyMemory {
     pub fn new(config: &Config, total_bytes: Arc<AtomicI64>) -> Self {
         let limit_bytes = config.gateway.body_memory_limit.as_u64();
+        let buffer_bytes = u32::try_from(limit_bytes / STORE_BUFFER_DIVISOR).unwrap_or(u32::MAX);
         Self {
+            store_buffers: Arc::new(StoreBuffers {
+                limit_bytes: buffer_bytes,
+                free_bytes: Semaphore::new(buffer_bytes as usize),
+                queue_locks: Default::default(),
+            }),
             total_bytes: total_bytes.clone(),
             quota: TenantQuota::new(limit_bytes as usize, &config.security.api_keys, total_bytes),
             flex_quota: TenantQuota::new(

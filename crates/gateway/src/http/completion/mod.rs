@@ -3,13 +3,16 @@
 mod background;
 mod choices;
 mod memory;
+mod pending;
 mod reattachment;
+mod recovery;
 mod relay;
 mod resubmission;
 mod steps;
 mod stored;
 mod stored_operations;
 mod stream;
+mod takeover;
 mod tokens;
 mod upload;
 mod versions;
@@ -345,28 +348,21 @@ impl CompletionHandler {
             }
             answer.writer.set_last_event_id(*last_id);
         }
-        let mut response =
-            if let Some(unsaved) = answer.unsaved.take_if(|_| answer.writer.is_background) {
-                Box::pin(self.start_background_response(
-                    &model,
-                    choices,
-                    (answer.writer, unsaved, answer.retained),
-                    record,
-                ))
-                .await
-            } else if answer.writer.is_streaming {
-                let client_timeout = self.config.gateway.client_timeout;
-                build_stream_response(client_timeout, choices, answer, record).map(Either::Right)
-            } else {
-                match write_whole_answer(&choices, answer, &mut record).await {
-                    Ok(body) => build_json_response(body).map(Either::Left),
-                    Err(error) => {
-                        return record
-                            .respond_with_error(head.api, &error)
-                            .map(Either::Left);
-                    }
+        let mut response = if answer.writer.is_background {
+            Box::pin(self.start_background_response(choices, answer, record)).await
+        } else if answer.writer.is_streaming {
+            let client_timeout = self.config.gateway.client_timeout;
+            build_stream_response(client_timeout, choices, answer, record).map(Either::Right)
+        } else {
+            match write_whole_answer(&choices, answer, &mut record).await {
+                Ok(body) => build_json_response(body).map(Either::Left),
+                Err(error) => {
+                    return record
+                        .respond_with_error(head.api, &error)
+                        .map(Either::Left);
                 }
-            };
+            }
+        };
         insert_resumption_headers(response.headers_mut(), &model, epoch_token, max_tokens);
         if is_version_final {
             insert_version_header(&mut response, &model);
@@ -469,7 +465,7 @@ async fn write_whole_answer(
         writer.write_tokens(index, &tokens, Some(completion), &mut output);
     }
     if let Some(unsaved) = unsaved {
-        unsaved.save(&writer, Bytes::new()).await?;
+        unsaved.save(&writer).await?;
     }
     writer.write_end(&mut output);
     record.record_completion(writer.usage);

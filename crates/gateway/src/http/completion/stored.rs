@@ -6,6 +6,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use kvfleet_protocol::{OutputLimits, Prompt};
 
 use super::choices::ChoiceSubmitter;
 use crate::answer::AnswerWriter;
@@ -21,23 +22,20 @@ pub(super) struct UnsavedResponse {
     pub id: ResponseId,
     pub store: Arc<ResponseStore>,
     pub tenant: String,
-    /// They have a `stored_input`.
+    /// They have a `stored_input`, unless the response is a background response that has started.
     pub options: Arc<RequestOptions>,
+    /// Present until then for a background response.
+    pub prompt: Option<(Arc<Prompt>, OutputLimits)>,
     pub created_at: u64,
     pub deadline: Instant,
 }
 
 impl UnsavedResponse {
-    /// `writer` must have all its tokens. `events` is [`crate::storage::StoredOutput::events`].
-    pub fn save(
-        &self,
-        writer: &AnswerWriter,
-        events: Bytes,
-    ) -> BoxFuture<'static, Result<Bytes, ApiError>> {
-        let mut output = writer
+    /// `writer` must have all its tokens.
+    pub fn save(&self, writer: &AnswerWriter) -> BoxFuture<'static, Result<Bytes, ApiError>> {
+        let output = writer
             .build_stored_output()
             .expect("only the Responses API has a stored input");
-        output.events = events;
         (self.store)
             .save_response(
                 self.tenant.clone(),
@@ -48,12 +46,12 @@ impl UnsavedResponse {
             .boxed()
     }
 
-    pub async fn save_pending(&self, record: Bytes) -> Result<(), ApiError> {
+    pub async fn save_pending(&self, record: Bytes, prompt: Bytes) -> Result<(), ApiError> {
         (self.store)
             .save_pending(
                 self.tenant.clone(),
                 self.id,
-                (self.get_input(), record),
+                (self.get_input(), record, prompt),
                 self.deadline,
             )
             .await
@@ -96,6 +94,7 @@ impl ChoiceSubmitter<'_> {
             store,
             tenant: tenant.clone(),
             options: options.clone(),
+            prompt: (options.is_background).then(|| (request.prompt.clone(), request.limits)),
             created_at: get_unix_time(),
             deadline,
         }))

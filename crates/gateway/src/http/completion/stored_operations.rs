@@ -1,37 +1,47 @@
 //! What any gateway can do with the id of a response: read, resume, adopt, cancel and delete it.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::StatusCode;
 use http_body_util::Either;
-use kvfleet_protocol::{AttachCondition, LEASE_DURATION, NodeId, ServiceTier, StreamPosition};
+use kvfleet_protocol::{
+    AttachCondition, Backoff, LEASE_DURATION, NodeId, ServiceTier, StreamPosition,
+};
+use memchr::memmem;
 use serde_json::json;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
-use super::background::PendingResponse;
-use super::relay::{EventSender, count_events, create_relay};
+use super::background::parse_status;
+use super::pending::PendingResponse;
+use super::relay::{EVENT_END, EventSender, create_relay};
 use super::stream::build_relay_response;
 use super::{CompletionHandler, MemoryCharge, Response, insert_version_header};
-use crate::answer::{abort_stored_response, charge_output, write_stored_end};
+use crate::answer::{
+    START_EVENT_COUNT, abort_stored_response, charge_output, check_generation, create_stored_error,
+    parse_sequence_number, write_final_event, write_numbered_error,
+};
 use crate::error::ApiError;
 use crate::http::record::RequestRecord;
 use crate::http::response::{JsonResponse, build_json_response};
 use crate::json::parse_with_literals;
-use crate::requests::{Claim, Failure, Refusal};
+use crate::requests::{Claim, Failure, LeasePresence, Refusal};
 use crate::storage::{ResponseId, ResponseState, ResponseStatus, ResponseStore};
 
-/// A background response has no lease before its attempt starts, so a resumption searches for this long.
-const LEASE_WAIT: Duration = Duration::from_secs(2);
-const LEASE_SEARCH_INTERVAL: Duration = Duration::from_millis(100);
+/// The wait of a reader between two searches for a lease.
+const READER_BACKOFF: Backoff = Backoff {
+    min: Duration::from_millis(25),
+    max: Duration::from_secs(1),
+};
 
 /// A response of one tenant, which may not exist.
 pub(in crate::http) struct StoredResponse<'a> {
-    handler: &'a CompletionHandler,
-    store: &'a Arc<ResponseStore>,
-    tenant: String,
-    id: ResponseId,
+    pub(super) handler: &'a CompletionHandler,
+    pub(super) store: &'a Arc<ResponseStore>,
+    pub(super) tenant: String,
+    pub(super) id: ResponseId,
 }
 
 enum CurrentState {
@@ -71,12 +81,22 @@ impl CompletionHandler {
 
 impl StoredResponse<'_> {
     pub async fn read_response(&self) -> Result<JsonResponse, ApiError> {
-        let charge = self.charge_memory()?;
+        let charge = self.charge_memory(self.id.byte_count as usize)?;
         let body = match self.load_state().await? {
             CurrentState::Pending(pending) => pending.response.into(),
-            CurrentState::Final(response) => response.into(),
+            CurrentState::Final(response) => response,
         };
-        Ok(build_json_response(charge_output(body, charge)))
+        self.build_charged_response(body, charge)
+    }
+
+    /// `charge` is for the request's part of `body`, and grows by the output.
+    fn build_charged_response(
+        &self,
+        body: Bytes,
+        mut charge: MemoryCharge,
+    ) -> Result<JsonResponse, ApiError> {
+        (self.handler.body_memory).grow_charge(&mut charge, body.len())?;
+        Ok(build_json_response(charge_output(body.into(), charge)))
     }
 
     pub async fn delete_response(&self) -> Result<JsonResponse, ApiError> {
@@ -108,18 +128,20 @@ impl StoredResponse<'_> {
                 "only a response with `background: true` can be cancelled; close the connection of any other",
             ));
         }
-        let charge = self.charge_memory()?;
+        let charge = self.charge_memory(self.id.byte_count as usize)?;
         let outcome = match self.load_state().await? {
             CurrentState::Pending(pending) => self.abort_response(&pending, None).await?,
             CurrentState::Final(response) => response,
         };
-        Ok(build_json_response(charge_output(outcome.into(), charge)))
+        self.build_charged_response(outcome, charge)
     }
 
-    /// Streams the events from the sequence number `first_number` on.
+    /// Streams the events from the sequence number `first_number` on. Waits while the answer has no token
+    /// and another gateway has it, or while it has no lease, unless the client disconnects.
     pub async fn resume_stream(
         &self,
         first_number: u64,
+        disconnection: &CancellationToken,
         create_record: impl Fn() -> Result<RequestRecord, ApiError>,
     ) -> Result<Response, ApiError> {
         if !self.id.is_background() {
@@ -128,45 +150,38 @@ impl StoredResponse<'_> {
             ));
         }
         let (sender, receiver) = create_relay(first_number);
-        let started_at = Instant::now();
-        let mut is_flex;
-        loop {
+        let (mut reader, mut search_count, mut is_flex) = (Some(sender), 0, false);
+        while let Some(sender) = &reader {
             let pending = match self.load_state().await? {
                 CurrentState::Pending(pending) => *pending,
                 CurrentState::Final(response) => {
                     is_flex = has_flex_tier(&response);
-                    break self.replay_events(&response, first_number, sender).await?;
+                    let _charge = self.charge_memory(response.len())?;
+                    let replaying = self.replay_events(&response, sender);
+                    let events = (disconnection.run_until_cancelled(replaying).await)
+                        .ok_or(Failure::StreamLost)?;
+                    sender.send_chunk(events?, true).await;
+                    break;
                 }
             };
-            let (condition, mut record) = (
-                AttachCondition::HasPrefix(StreamPosition::default()),
-                create_record()?,
-            );
-            is_flex = has_flex_tier(pending.response.as_bytes());
-            let remaining_time = pending.get_remaining_time();
-            let may_be_queued = !pending.get_max_queue_time().is_zero();
-            let response = (self.store, self.tenant.as_str(), self.id);
-            match self
-                .handler
-                .attach_background_response(response, pending, condition, &mut record)
-                .await
-            {
-                Ok(task) => break task.spawn(sender, record),
-                Err(error)
-                    if error.is_failure(Failure::StreamLost)
-                        && started_at.elapsed() < LEASE_WAIT =>
-                {
-                    sleep(LEASE_SEARCH_INTERVAL).await;
+            is_flex = pending.options.service_tier.is_flex();
+            let result = match self.probe_lease(true).await {
+                // A later connection may have the stream.
+                _ if disconnection.is_cancelled() => return Err(Failure::StreamLost.into()),
+                LeasePresence::Present => {
+                    let condition = AttachCondition::HasPrefix(StreamPosition::default());
+                    (self.attach_answer(pending, condition, &mut reader, create_record()?)).await
                 }
                 // A waiting response whose version has stopped is about to get another.
-                Err(error)
-                    if may_be_queued
-                        && (error.is_failure(Failure::StreamLost)
-                            || error.code == Refusal::Unavailable.as_str()) =>
-                {
-                    sleep(LEASE_WAIT.min(remaining_time)).await
+                LeasePresence::Unknown if !is_flex => return Err(Refusal::Unavailable.into()),
+                _ => Err(Failure::StreamLost.into()),
+            };
+            match result {
+                Err(error) if error.is_failure(Failure::StreamLost) => {
+                    sleep(READER_BACKOFF.compute_delay(search_count, rand::random())).await;
+                    search_count += 1;
                 }
-                Err(error) => return Err(error),
+                result => result?,
             }
         }
         let client_timeout = self.handler.config.gateway.client_timeout;
@@ -190,25 +205,27 @@ impl StoredResponse<'_> {
         worker: NodeId,
         create_record: impl Fn() -> Result<RequestRecord, ApiError>,
     ) -> Result<(), ApiError> {
-        match self.load_state().await {
-            Ok(CurrentState::Pending(pending)) => {
-                let (response, mut record) = (
-                    (self.store, self.tenant.as_str(), self.id),
-                    create_record()?,
-                );
-                let attaching = self.handler.attach_background_response(
-                    response,
-                    *pending,
-                    AttachCondition::IsOffered,
-                    &mut record,
-                );
-                attaching.await?.spawn(create_relay(0).0, record);
+        let (store, tenant, id) = (self.store, &self.tenant, self.id);
+        match store.load_state(tenant.clone(), id).await? {
+            ResponseState::Pending(record) => {
+                let (pending, condition) =
+                    (PendingResponse::parse(&record)?, AttachCondition::IsOffered);
+                return (self.attach_answer(pending, condition, &mut None, create_record()?)).await;
             }
-            Err(error) if error.status != StatusCode::NOT_FOUND => return Err(error),
-            _ => (self.handler.submitter)
-                .decline_offer(worker, self.id.derive_stream_key(&self.tenant)),
+            // The attempt starts before its gateway has written the record.
+            ResponseState::Absent if !store.has_outcome(tenant.clone(), id).await? => {}
+            _ => (self.handler.submitter).decline_offer(worker, id.derive_stream_key(tenant)),
         }
         Ok(())
+    }
+
+    /// See [`kvfleet_protocol::LeaseQuery::skips_prefill`].
+    pub(super) async fn probe_lease(&self, skips_prefill: bool) -> LeasePresence {
+        let stream = self.id.derive_stream_key(&self.tenant);
+        self.handler
+            .submitter
+            .probe_lease(stream, skips_prefill)
+            .await
     }
 
     pub async fn save_claim(&self, claim: Claim) -> Result<u32, Failure> {
@@ -217,14 +234,14 @@ impl StoredResponse<'_> {
             .await
     }
 
-    /// A response that is pending after its deadline fails here, since its gateway may be lost.
+    /// A response that is pending after its deadline fails here if no gateway and no worker has it.
     async fn load_state(&self) -> Result<CurrentState, ApiError> {
         let pending = match self.store.load_state(self.tenant.clone(), self.id).await? {
             ResponseState::Absent => return Err(reject_id()),
             ResponseState::Final(response) => return Ok(CurrentState::Final(response)),
             ResponseState::Pending(record) => PendingResponse::parse(&record)?,
         };
-        if !pending.get_remaining_time().is_zero() {
+        if !pending.get_remaining_time().is_zero() || self.may_be_running(&pending).await? {
             return Ok(CurrentState::Pending(Box::new(pending)));
         }
         let error = Failure::DeadlineExceeded.into();
@@ -234,7 +251,7 @@ impl StoredResponse<'_> {
     }
 
     /// Without an `error`, the response is cancelled. Returns the one outcome.
-    async fn abort_response(
+    pub(super) async fn abort_response(
         &self,
         pending: &PendingResponse,
         error: Option<&ApiError>,
@@ -243,7 +260,7 @@ impl StoredResponse<'_> {
             .ok_or(Failure::StoreFailed)?;
         let outcome = self
             .store
-            .abort_response(self.tenant.clone(), self.id, response)
+            .abort_response(self.tenant.clone(), self.id, response, Bytes::new())
             .await?;
         if error.is_none() {
             self.revoke_lease(pending.get_max_queue_time());
@@ -259,35 +276,73 @@ impl StoredResponse<'_> {
         );
     }
 
+    /// Returns the events of the stored `response` that the client of `sender` lacks.
     async fn replay_events(
         &self,
         response: &[u8],
-        first_number: u64,
-        mut sender: EventSender,
-    ) -> Result<(), ApiError> {
-        let mut charge = self.charge_memory()?;
-        let status = ResponseStatus::parse(response).map_err(|_| Failure::StoreFailed)?;
-        if !status.is_complete() {
-            let mut events = Vec::new();
-            write_stored_end(response, status, first_number, &mut events);
-            sender.send_error_events(charge_output(events, charge));
-            return Ok(());
+        sender: &EventSender,
+    ) -> Result<Bytes, ApiError> {
+        let (status, first_number) = (parse_status(response)?, sender.first_number);
+        let mut output = Vec::new();
+        if status == ResponseStatus::Cancelled {
+            let error = Failure::Revoked.into();
+            write_numbered_error(&error, first_number.saturating_sub(1), &mut output);
+            return Ok(output.into());
         }
-        let events = self.store.load_events(self.tenant.clone(), self.id).await?;
-        let mut events = Vec::from(events.ok_or_else(reject_id)?);
-        write_stored_end(response, status, count_events(&events), &mut events);
-        self.handler
-            .body_memory
-            .grow_charge(&mut charge, events.len())?;
-        sender.send_events(charge_output(events, charge), true);
-        Ok(())
+        let (store, tenant, id) = (self.store, &self.tenant, self.id);
+        let event_bytes = store.load_events_size(tenant.clone(), id).await?;
+        let buffers = &self.handler.body_memory.store_buffers;
+        // For the stored events, and for their copy until that is charged.
+        let _permit = buffers
+            .reserve_bytes(tenant, 2 * event_bytes + response.len())
+            .await;
+        let events = (store.load_events(tenant.clone(), id).await?)
+            .filter(|events| status.is_complete() || ends_with_error(events));
+        let next_number = match events {
+            Some(events) => copy_missing_events(&events, sender, &mut output)?,
+            None if status.is_complete() => return Err(reject_id()),
+            // The gateway that had the tokens was lost.
+            None => {
+                write_numbered_error(&create_stored_error(response), first_number, &mut output);
+                first_number + 1
+            }
+        };
+        if next_number >= first_number {
+            write_final_event(response, status, next_number, &mut output);
+        }
+        output.shrink_to_fit();
+        let charge = self.charge_memory(output.len())?;
+        Ok(charge_output(output, charge))
     }
 
-    fn charge_memory(&self) -> Result<MemoryCharge, ApiError> {
+    fn charge_memory(&self, byte_count: usize) -> Result<MemoryCharge, ApiError> {
         let memory = &self.handler.body_memory;
         let mut charge = memory.create_charge(&self.tenant);
-        memory
-            .grow_charge(&mut charge, self.id.byte_count as usize)
-            .map(|()| charge)
+        memory.grow_charge(&mut charge, byte_count).map(|()| charge)
     }
+}
+
+fn find_last_event(events: &[u8]) -> &[u8] {
+    let last_end = memmem::rfind_iter(events, EVENT_END).nth(1);
+    &events[last_end.map_or(0, |end| end + EVENT_END.len())..]
+}
+
+fn ends_with_error(events: &[u8]) -> bool {
+    find_last_event(events).starts_with(b"event: error\n")
+}
+
+/// Appends those of the stored `events` that the client of `sender` lacks. Returns the number after theirs.
+fn copy_missing_events(
+    events: &[u8],
+    sender: &EventSender,
+    output: &mut Vec<u8>,
+) -> Result<u64, ApiError> {
+    let start_end = memmem::find_iter(events, EVENT_END).nth(START_EVENT_COUNT as usize - 1);
+    let (start_events, rest) =
+        events.split_at(start_end.ok_or(Failure::StoreFailed)? + EVENT_END.len());
+    let number = parse_sequence_number(rest).unwrap_or(START_EVENT_COUNT);
+    check_generation(sender.first_number, number)?;
+    output.extend_from_slice(sender.skip_received_events(start_events, 0));
+    output.extend_from_slice(sender.skip_received_events(rest, number));
+    Ok(number + memmem::find_iter(rest, EVENT_END).count() as u64)
 }

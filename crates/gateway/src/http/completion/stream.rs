@@ -194,7 +194,7 @@ impl AnswerStream {
             return Ok(());
         }
         if let Some(unsaved) = self.unsaved.take() {
-            self.saving = Some(unsaved.save(&self.writer, Bytes::new()));
+            self.saving = Some(unsaved.save(&self.writer));
         }
         if let Some(saving) = &mut self.saving
             && saving.as_mut().poll(context)?.is_pending()

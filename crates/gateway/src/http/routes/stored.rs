@@ -1,6 +1,7 @@
 //! The routes under `/v1/responses/{id}`, and the work on background responses that no client asks for.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use axum::extract::Query;
 use http::request::Parts;
@@ -9,6 +10,8 @@ use http_body_util::Either;
 use kvfleet_protocol::LeaseKind;
 use serde::Deserialize;
 use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use super::{Router, require_full_access};
 use crate::api::Api;
@@ -17,6 +20,11 @@ use crate::http::completion::Response;
 use crate::http::connection_state::ConnectionState;
 use crate::http::record::RequestRecord;
 use crate::requests::{Failure, LeaseTask};
+
+const RECOVERY_INTERVAL: Duration = Duration::from_millis(500);
+/// Each entry that has to wait, for example for its model, lengthens the interval, up to the maximum.
+const RECOVERY_DELAY_PER_ENTRY: Duration = Duration::from_millis(10);
+const MAX_RECOVERY_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
 struct ReadParameters {
@@ -43,10 +51,14 @@ impl Router {
             id.to_owned(),
             (head.method.clone(), head.uri.clone()),
         );
+        let disconnection = CancellationToken::new();
+        let _disconnection_guard = disconnection.clone().drop_guard();
         // A deletion, a cancellation and an attachment have several steps, which a disconnect must not interrupt.
         let serving = tokio::spawn(async move {
             let _guards = (counted, permit);
-            router.run_stored_operation(&tenant, &id, head).await
+            router
+                .run_stored_operation(&tenant, &id, head, &disconnection)
+                .await
         });
         serving.await.map_err(|_| Failure::StoreFailed)?
     }
@@ -56,6 +68,7 @@ impl Router {
         tenant: &str,
         id: &str,
         (method, uri): (Method, Uri),
+        disconnection: &CancellationToken,
     ) -> Result<Response, ApiError> {
         let stored = self.completions.find_stored_response(tenant, id)?;
         let response = match method {
@@ -72,7 +85,9 @@ impl Router {
                         .and_then(|number| u64::try_from(number).ok())
                         .map_or(0, |number| number + 1);
                     return stored
-                        .resume_stream(first_number, || self.create_background_record(tenant))
+                        .resume_stream(first_number, disconnection, || {
+                            self.create_background_record(tenant)
+                        })
                         .await;
                 }
                 stored.read_response().await
@@ -83,10 +98,27 @@ impl Router {
 
     /// Runs until the driver or the router is dropped.
     pub async fn serve_lease_tasks(router: Weak<Self>, mut tasks: UnboundedReceiver<LeaseTask>) {
+        tokio::spawn(Self::recover_orphans_periodically(router.clone()));
         while let Some(task) = tasks.recv().await
             && let Some(router) = router.upgrade()
         {
             tokio::spawn(async move { router.run_lease_task(task).await });
+        }
+    }
+
+    async fn recover_orphans_periodically(router: Weak<Self>) {
+        let mut remaining_count = 0;
+        loop {
+            let interval = RECOVERY_INTERVAL + RECOVERY_DELAY_PER_ENTRY * remaining_count as u32;
+            sleep(interval.min(MAX_RECOVERY_INTERVAL)).await;
+            let Some(router) = router
+                .upgrade()
+                .filter(|router| !router.status.is_draining())
+            else {
+                return;
+            };
+            let create_record = |tenant: &str| router.create_background_record(tenant);
+            remaining_count = router.completions.recover_orphans(&create_record).await;
         }
     }
 

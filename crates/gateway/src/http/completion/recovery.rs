@@ -1,0 +1,124 @@
+//! Gives an outcome to the background responses that have lost both their gateway and their lease.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use rand::seq::SliceRandom;
+
+use super::CompletionHandler;
+use super::pending::PendingResponse;
+use super::stored_operations::StoredResponse;
+use crate::error::ApiError;
+use crate::http::record::RequestRecord;
+use crate::requests::{Failure, LeasePresence};
+use crate::storage::{ClaimHolder, OrphanEntry, ResponseState};
+
+const CONCURRENT_RECOVERIES: usize = 32;
+/// A response fails this long after its deadline on this gateway's wall clock, whoever may have it.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(3600);
+
+impl CompletionHandler {
+    /// Looks once at each entry that has no task, and returns how many remain. `create_record` takes the tenant.
+    pub(in crate::http) async fn recover_orphans(
+        &self,
+        create_record: &(impl Fn(&str) -> Result<RequestRecord, ApiError> + Sync),
+    ) -> usize {
+        let Some(store) = &self.store else {
+            return 0;
+        };
+        let mut orphans = store.list_orphans().await;
+        // All gateways have the same list, and share the work by starting at different entries.
+        orphans.shuffle(&mut rand::rng());
+        let recover_entry = async |entry: OrphanEntry| {
+            let Some(tenant) = store.load_entry_tenant(&entry).await? else {
+                return Ok(true);
+            };
+            let response = self.find_stored_response(&tenant, &entry.id.to_string())?;
+            match (response.recover_entry(&entry, || create_record(&tenant))).await? {
+                true => store.delete_entry(&entry).await.map(|()| true),
+                false => Ok(false),
+            }
+        };
+        let recoveries = Vec::from_iter(orphans.into_iter().map(recover_entry));
+        let mut results = stream::iter(recoveries).buffer_unordered(CONCURRENT_RECOVERIES);
+        let mut remaining_count = 0;
+        while let Some(result) = results.next().await {
+            if let Err(error) = &result {
+                tracing::debug!(
+                    reason = error.code,
+                    "a background response was not recovered"
+                );
+            }
+            remaining_count += usize::from(!matches!(result, Ok(true)));
+        }
+        remaining_count
+    }
+}
+
+impl StoredResponse<'_> {
+    /// Returns whether `entry` is no longer needed.
+    async fn recover_entry(
+        &self,
+        entry: &OrphanEntry,
+        create_record: impl Fn() -> Result<RequestRecord, ApiError>,
+    ) -> Result<bool, ApiError> {
+        let (store, tenant, id) = (self.store, &self.tenant, self.id);
+        let pending = match store.load_state(tenant.clone(), id).await? {
+            ResponseState::Pending(record) if !entry.is_unpublished => {
+                PendingResponse::parse(&record)?
+            }
+            ResponseState::Absent
+                if !entry.is_unpublished && !store.has_outcome(tenant.clone(), id).await? =>
+            {
+                return Ok(!entry.may_be_incomplete);
+            }
+            _ => {
+                return store
+                    .delete_pending(tenant.clone(), id)
+                    .await
+                    .map(|()| true);
+            }
+        };
+        let holder = self.find_holder(&pending).await?;
+        if holder.owner != Some(entry.owner)
+            || (entry.owner == store.get_owner_id() && store.has_task(id))
+        {
+            return Ok(true);
+        }
+        // A worker offers a lease that has lost its gateway.
+        if self.probe_lease(false).await != LeasePresence::Absent {
+            return Ok(false);
+        }
+        if pending.get_remaining_time().is_zero() {
+            let error = Failure::DeadlineExceeded.into();
+            return (self.abort_response(&pending, Some(&error)).await).map(|_| true);
+        }
+        self.restart_answer(pending, holder.fencing_token, create_record)
+            .await
+            .map(|()| true)
+    }
+
+    /// Returns whether a worker or a gateway may have the response, whose deadline has passed on this
+    /// gateway's wall clock. Those keep the deadline on their monotonic clocks.
+    pub(super) async fn may_be_running(&self, pending: &PendingResponse) -> Result<bool, ApiError> {
+        if pending.is_overdue_by(MAX_CLOCK_SKEW) {
+            return Ok(false);
+        }
+        // A lease that this gateway cannot reach has a running holder too, or is offered to one that can.
+        if self.probe_lease(false).await == LeasePresence::Present {
+            return Ok(true);
+        }
+        match self.find_holder(pending).await?.owner {
+            Some(owner) => self.store.is_owner_alive(owner, self.id).await,
+            None => Ok(false),
+        }
+    }
+
+    async fn find_holder(&self, pending: &PendingResponse) -> Result<ClaimHolder, ApiError> {
+        let holder = self.store.load_holder(self.tenant.clone(), self.id).await?;
+        Ok(holder.unwrap_or(ClaimHolder {
+            fencing_token: 0,
+            owner: pending.owner,
+        }))
+    }
+}

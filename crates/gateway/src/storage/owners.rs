@@ -1,0 +1,385 @@
+//! Which gateway process is responsible for which background responses, so that the others find those of a
+//! lost one. See `journal/background-recovery.md`.
+//!
+//! | Path | Content |
+//! | --- | --- |
+//! | `owners/OWNER.heartbeat` | A random number, which changes every second while the process has entries |
+//! | `owners/OWNER/ID.SERIAL` | An entry: the tenant of a response that the process runs or is about to take |
+//!
+//! An entry is removed only after the response's outcome, or once another entry stands for the response. No
+//! wall clock takes part, and a process that is wrongly taken for lost is fenced by the claims.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use kvfleet_protocol::TenantId;
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStore};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::objects::ObjectPath;
+use super::records::Records;
+use super::{ResponseId, ResponseStore, STORE_TIMEOUT};
+use crate::error::ApiError;
+
+pub(super) const OWNER_DIRECTORY: &str = "owners";
+const HEARTBEAT_SUFFIX: &str = ".heartbeat";
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// A process is lost while its heartbeat has not changed for this long.
+const OWNER_TIMEOUT: Duration = Duration::from_millis(2500);
+
+/// Names one gateway process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct OwnerId(pub(super) u64);
+
+impl OwnerId {
+    pub(super) fn parse(text: &str) -> Option<Self> {
+        u64::from_str_radix(text, 16).ok().map(Self)
+    }
+
+    fn get_entry_directory(self) -> ObjectPath {
+        ObjectPath {
+            tenant: None,
+            path: format!("{OWNER_DIRECTORY}/{self}").into(),
+        }
+    }
+
+    fn get_heartbeat_path(self) -> ObjectPath {
+        // A share of its own keeps it from waiting behind entries or expiry.
+        ObjectPath {
+            tenant: Some(TenantId::from_name(HEARTBEAT_SUFFIX)),
+            path: format!("{OWNER_DIRECTORY}/{self}{HEARTBEAT_SUFFIX}").into(),
+        }
+    }
+}
+
+impl fmt::Display for OwnerId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+/// An entry without a task: its process is lost, or is this one and has released it.
+#[derive(Clone)]
+pub(crate) struct OrphanEntry {
+    pub owner: OwnerId,
+    pub id: ResponseId,
+    /// `None` if it must be read from the entry.
+    tenant: Option<String>,
+    path: Path,
+    /// No client has the id.
+    pub is_unpublished: bool,
+    /// Its process may yet write the response's first objects, and then return the id.
+    pub may_be_incomplete: bool,
+}
+
+impl OrphanEntry {
+    fn get_object_path(&self) -> ObjectPath {
+        ObjectPath {
+            tenant: self.tenant.as_deref().map(TenantId::from_name),
+            path: self.path.clone(),
+        }
+    }
+}
+
+/// The heartbeat of another process, as this one has seen it.
+struct Observation {
+    heartbeat: Option<ObjectMeta>,
+    first_seen_at: Instant,
+    unchanged_for: Duration,
+}
+
+#[derive(Default)]
+struct OwnerState {
+    /// The [`Ownership`]s of each response, by [`ResponseId::secret`].
+    task_counts: HashMap<u128, usize>,
+    released_entries: HashMap<Path, OrphanEntry>,
+    observations: HashMap<OwnerId, Observation>,
+    observed_at: Option<Instant>,
+}
+
+pub(super) struct Owners {
+    pub own_id: OwnerId,
+    state: Mutex<OwnerState>,
+}
+
+/// This process's responsibility for a response. If it is dropped before [`ResponseStore::end_ownership`],
+/// its entry becomes an orphan.
+pub(crate) struct Ownership {
+    owners: Arc<Owners>,
+    entry: OrphanEntry,
+}
+
+impl Ownership {
+    /// From now on the response must get an outcome, even if its task ends.
+    pub fn publish_response(&mut self) {
+        self.entry.is_unpublished = false;
+    }
+}
+
+impl Drop for Ownership {
+    fn drop(&mut self) {
+        let (state, entry) = (&mut *self.owners.state.lock(), &self.entry);
+        match state.task_counts.get_mut(&entry.id.secret) {
+            Some(count) if *count > 1 => *count -= 1,
+            _ => _ = state.task_counts.remove(&entry.id.secret),
+        }
+        (state.released_entries).insert(entry.path.clone(), entry.clone());
+    }
+}
+
+impl Owners {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self {
+            own_id: OwnerId(rand::random()),
+            state: Mutex::default(),
+        })
+    }
+
+    pub async fn exchange_heartbeats(self: Arc<Self>, records: Arc<Records>) {
+        loop {
+            sleep(HEARTBEAT_INTERVAL).await;
+            // In tasks of their own, so that one slow call does not delay the next.
+            let (owners, records) = (self.clone(), records.clone());
+            tokio::spawn(timeout(STORE_TIMEOUT, async move {
+                let results = tokio::join!(
+                    owners.write_heartbeat(&records),
+                    owners.observe_heartbeats(&records)
+                );
+                if let Err(error) = results.0.and(results.1) {
+                    tracing::debug!("cannot exchange heartbeats in the response store: {error:#}");
+                }
+            }));
+        }
+    }
+
+    async fn write_heartbeat(&self, records: &Records) -> Result<()> {
+        let has_entries = {
+            let state = self.state.lock();
+            !(state.task_counts.is_empty() && state.released_entries.is_empty())
+        };
+        if has_entries {
+            let content = rand::random::<u64>().to_string();
+            (records.objects)
+                .put(&self.own_id.get_heartbeat_path(), content.into())
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn observe_heartbeats(&self, records: &Records) -> Result<()> {
+        let (started_at, directory) = (Instant::now(), OWNER_DIRECTORY.into());
+        let listing = (records.objects.store.list_with_delimiter(Some(&directory))).await?;
+        let directories = (listing.common_prefixes.iter())
+            .filter_map(|path| Some((OwnerId::parse(path.filename()?)?, None)));
+        let heartbeats = listing.objects.into_iter().filter_map(|object| {
+            let name = object.location.filename()?.strip_suffix(HEARTBEAT_SUFFIX)?;
+            Some((OwnerId::parse(name)?, Some(object)))
+        });
+        let heartbeats = HashMap::from_iter(directories.chain(heartbeats));
+        (self.state.lock()).record_heartbeats(started_at, Instant::now(), heartbeats);
+        Ok(())
+    }
+}
+
+impl OwnerState {
+    /// `heartbeats` is the result of a listing that ran from `started_at` to `now`.
+    fn record_heartbeats(
+        &mut self,
+        started_at: Instant,
+        now: Instant,
+        heartbeats: HashMap<OwnerId, Option<ObjectMeta>>,
+    ) {
+        let mut previous = std::mem::take(&mut self.observations);
+        // While this process could not reach the store, the others may not have either.
+        if (self.observed_at.replace(now)).is_some_and(|time| now - time > OWNER_TIMEOUT) {
+            previous.clear();
+        }
+        for (owner, heartbeat) in heartbeats {
+            let first_seen_at = (previous.get(&owner))
+                .filter(|observation| observation.heartbeat == heartbeat)
+                .map_or(now, |observation| observation.first_seen_at);
+            let observation = Observation {
+                heartbeat,
+                first_seen_at,
+                unchanged_for: started_at - first_seen_at,
+            };
+            self.observations.insert(owner, observation);
+        }
+    }
+
+    fn is_alive(&self, owner: OwnerId) -> bool {
+        (self.observations.get(&owner)).is_some_and(|seen| seen.unchanged_for < OWNER_TIMEOUT)
+    }
+}
+
+impl ResponseStore {
+    pub fn get_owner_id(&self) -> OwnerId {
+        self.owners.own_id
+    }
+
+    /// [`Self::save_ownership`] must follow.
+    pub fn create_ownership(&self, tenant: &str, id: ResponseId, is_new: bool) -> Ownership {
+        let (owners, serial) = (self.owners.clone(), rand::random::<u64>());
+        *(owners.state.lock().task_counts.entry(id.secret)).or_default() += 1;
+        let directory = owners.own_id.get_entry_directory().path;
+        let entry = OrphanEntry {
+            owner: owners.own_id,
+            id,
+            tenant: Some(tenant.to_owned()),
+            path: format!("{directory}/{id}.{serial:016x}").into(),
+            is_unpublished: is_new,
+            may_be_incomplete: false,
+        };
+        Ownership { owners, entry }
+    }
+
+    /// Must succeed before the owner returns the response's id or makes a claim.
+    pub async fn save_ownership(
+        &self,
+        ownership: &Ownership,
+        deadline: Instant,
+    ) -> Result<(), ApiError> {
+        let (entry, max_wait) = (
+            ownership.entry.clone(),
+            STORE_TIMEOUT.min(deadline - Instant::now()),
+        );
+        self.run_task(max_wait, move |records| async move {
+            let path = entry.get_object_path();
+            records
+                .objects
+                .put(&path, entry.tenant.unwrap_or_default().into())
+                .await
+        })
+        .await
+    }
+
+    /// The response must have an outcome.
+    pub async fn end_ownership(&self, ownership: Ownership) {
+        let entry = ownership.entry.clone();
+        let result = self.delete_entry(&entry).await;
+        drop(ownership);
+        if result.is_ok() {
+            (self.owners.state.lock().released_entries).remove(&entry.path);
+        }
+    }
+
+    pub fn has_task(&self, id: ResponseId) -> bool {
+        (self.owners.state.lock().task_counts).contains_key(&id.secret)
+    }
+
+    /// Returns whether `owner` is a running process and, if it is this one, has a task for the response `id`.
+    pub async fn is_owner_alive(&self, owner: OwnerId, id: ResponseId) -> Result<bool, ApiError> {
+        let owners = self.owners.clone();
+        if owner == owners.own_id {
+            return Ok(self.has_task(id));
+        }
+        if !owners.state.lock().is_alive(owner) {
+            self.run_task(STORE_TIMEOUT, move |records| async move {
+                owners.observe_heartbeats(&records).await
+            })
+            .await?;
+        }
+        Ok(self.owners.state.lock().is_alive(owner))
+    }
+
+    /// Also removes the heartbeats of lost or idle processes without entries. An entry is listed until
+    /// [`Self::delete_entry`].
+    pub async fn list_orphans(&self) -> Vec<OrphanEntry> {
+        let (mut orphans, lost_owners) = {
+            let state = self.owners.state.lock();
+            let lost_owners = (state.observations.iter())
+                .filter(|&(&owner, _)| owner != self.owners.own_id && !state.is_alive(owner))
+                .map(|(&owner, observation)| (owner, observation.unchanged_for));
+            (
+                Vec::from_iter(state.released_entries.values().cloned()),
+                Vec::from_iter(lost_owners),
+            )
+        };
+        for (owner, silence) in lost_owners {
+            let listing = self.run_task(STORE_TIMEOUT, move |records| async move {
+                list_entries(&records, owner, silence).await
+            });
+            orphans.extend(listing.await.unwrap_or_default());
+        }
+        orphans
+    }
+
+    /// Returns `None` if another gateway has removed the entry.
+    pub async fn load_entry_tenant(&self, entry: &OrphanEntry) -> Result<Option<String>, ApiError> {
+        if entry.tenant.is_some() {
+            return Ok(entry.tenant.clone());
+        }
+        let path = entry.get_object_path();
+        self.run_task(STORE_TIMEOUT, move |records| async move {
+            let content = records.read_content(&path).await?;
+            Ok(content.map(|bytes| String::from_utf8_lossy(&bytes).into()))
+        })
+        .await
+    }
+
+    pub async fn delete_entry(&self, entry: &OrphanEntry) -> Result<(), ApiError> {
+        let path = entry.get_object_path();
+        self.run_task(STORE_TIMEOUT, move |records| async move {
+            records.delete_object(&path).await
+        })
+        .await?;
+        (self.owners.state.lock().released_entries).remove(&entry.path);
+        Ok(())
+    }
+}
+
+/// `silence` is the time for which the heartbeat of `owner` has not changed.
+async fn list_entries(
+    records: &Records,
+    owner: OwnerId,
+    silence: Duration,
+) -> Result<Vec<OrphanEntry>> {
+    let directory = owner.get_entry_directory();
+    let objects = records.objects.list_objects(&directory).await?;
+    if objects.is_empty() {
+        records.delete_object(&owner.get_heartbeat_path()).await?;
+        records.objects.delete_empty_directory(&directory).await;
+    }
+    let parse_entry = |object: ObjectMeta| {
+        Some(OrphanEntry {
+            owner,
+            id: ResponseId::parse(object.location.filename()?.split_once('.')?.0)?,
+            tenant: None,
+            path: object.location,
+            is_unpublished: false,
+            may_be_incomplete: silence < STORE_TIMEOUT,
+        })
+    };
+    Ok(objects.into_iter().filter_map(parse_entry).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_unchanged_heartbeat_in_uninterrupted_listings_is_a_loss() {
+        let (mut state, owner, start) = (OwnerState::default(), OwnerId(1), Instant::now());
+        let mut is_alive_at = |seconds, size| {
+            let heartbeat = ObjectMeta {
+                location: owner.get_heartbeat_path().path,
+                last_modified: Default::default(),
+                size,
+                e_tag: None,
+                version: None,
+            };
+            let now = start + Duration::from_secs(seconds);
+            state.record_heartbeats(now, now, [(owner, Some(heartbeat))].into());
+            state.is_alive(owner)
+        };
+        assert!(is_alive_at(0, 1) && is_alive_at(2, 1) && !is_alive_at(3, 1));
+        assert!(is_alive_at(4, 2));
+        assert!(is_alive_at(60, 2) && is_alive_at(62, 2) && !is_alive_at(63, 2));
+    }
+}

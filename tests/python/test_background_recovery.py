@@ -1,0 +1,317 @@
+"""A background response that has its id completes, whatever happens to its gateway, worker, store or readers."""
+
+import itertools
+import json
+import signal
+import socket
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager, nullcontext
+from http.client import HTTPConnection
+from pathlib import Path
+from typing import Any
+
+import openai
+import pytest
+from openai.resources.responses import Responses
+from test_background_responses import (
+    create_response,
+    read_first_token,
+    start_gateways,
+    wait_for_outcome,
+)
+from test_openai import MODEL, START_TIMEOUT_SECONDS
+from test_stored_responses import ask_question
+
+SLOW_PREFILL = ("--set", "hardware.prefill_tokens_per_second=8000")
+FAST_DECODE = (
+    *("--set", "hardware.decode_step_base=200us"),
+    *("--set", "hardware.decode_step_nanoseconds_per_token=0.01"),
+)
+# It holds the answer of `occupy_decode_worker`, or one with `DOCUMENT`.
+SMALL_DECODE_MEMORY = ("--set", "hardware.decode_memory_tokens=24000")
+
+
+def wait_until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + START_TIMEOUT_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline, "the condition never held"
+        time.sleep(0.05)
+
+
+def get_object_path(directory: Path, response_id: str, kind: str) -> Path:
+    path = next(directory.glob(f"responses/conversations/*/{response_id}.*"))
+    return path.with_name(f"{response_id}.{kind}")
+
+
+def find_node(directory: Path, name: str) -> Any:
+    nodes = json.loads((directory / "cluster.json").read_text())["processes"]
+    return next(node for node in nodes if node["name"] == name)
+
+
+def read_metric(directory: Path, node_name: str, name: str) -> float:
+    url = find_node(directory, node_name)["admin_url"]
+    with urllib.request.urlopen(f"{url}/metrics") as response:
+        lines = response.read().decode().splitlines()
+    return sum(float(line.split()[-1]) for line in lines if line.startswith(name))
+
+
+def read_peak_mib(directory: Path, node_name: str) -> int:
+    status = Path(f"/proc/{find_node(directory, node_name)['pid']}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) // 1024
+
+
+def kill_busy_decode_worker(
+    directory: Path, signal_node: Callable[[str, int], None]
+) -> None:
+    metric = "kvfleet_generated_tokens_total"
+    names = ("decode-0", "decode-1")
+    busy_name = max(names, key=lambda name: read_metric(directory, name, metric))
+    assert read_metric(directory, busy_name, metric) > 0
+    signal_node(busy_name, signal.SIGKILL)
+
+
+@contextmanager
+def occupy_decode_worker(client: Responses) -> Iterator[None]:
+    with client.create(
+        model=MODEL,
+        input=" word" * 17_000,
+        max_output_tokens=5000,
+        stream=True,
+        extra_body={"ignore_eos": True},
+    ):
+        yield
+
+
+@contextmanager
+def break_store(path: Path) -> Iterator[None]:
+    """Makes every access below the directory `path` fail."""
+    hidden_path = path.rename(path.with_suffix(".hidden"))
+    path.touch()
+    yield
+    path.unlink()
+    hidden_path.rename(path)
+
+
+def read_raw_events(response: Any) -> list[Any]:
+    """Unlike OpenAI's client, this reads beyond an error."""
+    lines = response.iter_lines()
+    return [json.loads(line[5:]) for line in lines if line.startswith("data:")]
+
+
+def replay_raw_events(client: Responses, response_id: str, number: int) -> list[Any]:
+    with client.with_streaming_response.retrieve(
+        response_id, stream=True, starting_after=number
+    ) as response:
+        return read_raw_events(response)
+
+
+def test_a_response_that_loses_its_gateway_and_worker_completes_without_a_request(
+    tmp_path: Path,
+) -> None:
+    with start_gateways(tmp_path, "--decode", "2") as (clients, signal_node):
+        stream = create_response(clients[0], stream=True)
+        events = list(itertools.islice(stream, 10))
+        response_id = events[0].response.id
+        # Its gateway has claimed a restart that it never begins.
+        for path in tmp_path.glob(f"responses/owners/*/{response_id}.*"):
+            claim = f"restart 1 {path.parent.name}"
+            get_object_path(tmp_path, response_id, "claim-1").write_text(claim)
+        signal_node("gateway-0", signal.SIGKILL)
+        kill_busy_decode_worker(tmp_path, signal_node)
+        wait_until(get_object_path(tmp_path, response_id, "response").exists)
+        replayed = list(clients[1].retrieve(response_id, stream=True))
+        assert replayed[:10] == events
+        assert replayed[-1].response.usage.output_tokens == 150
+        ask_question(clients[2], "Why?", replayed[-1].response)
+        wait_until(lambda: not list(tmp_path.glob("responses/owners/*")))
+        assert not get_object_path(tmp_path, response_id, "prompt").exists()
+
+
+def test_no_stream_joins_two_generations_of_an_answer(tmp_path: Path) -> None:
+    with start_gateways(tmp_path, "--decode", "2") as (clients, signal_node):
+        response_id = read_first_token(create_response(clients[0], stream=True)).id
+        # A restart writes this for every engine but the simulated one.
+        get_object_path(tmp_path, response_id, "generation-1").write_text("1")
+        signal_node("gateway-0", signal.SIGKILL)
+        kill_busy_decode_worker(tmp_path, signal_node)
+        for _ in ("while it runs", "after its end"):
+            with pytest.raises(openai.APIError, match="generated again"):
+                list(clients[1].retrieve(response_id, stream=True, starting_after=4))
+            events = list(clients[2].retrieve(response_id, stream=True))
+            numbers = [event.sequence_number for event in events]
+            assert numbers == [0, 1, *range(2**32 + 2, 2**32 + len(events))]
+        for index in (1, 20):
+            options = {"stream": True, "starting_after": numbers[index]}
+            rest = list(clients[1].retrieve(response_id, **options))
+            assert rest == events[index + 1 :]
+
+
+def test_a_waiting_flex_response_outlives_its_gateway_and_its_closed_readers(
+    tmp_path: Path,
+) -> None:
+    with start_gateways(tmp_path, *SMALL_DECODE_MEMORY) as (clients, signal_node):
+        with occupy_decode_worker(clients[2]):
+            response_id = create_response(clients[0], service_tier="flex").id
+            signal_node("gateway-0", signal.SIGKILL)
+            url = clients[1]._client.base_url
+            request = f"GET /v1/responses/{response_id}?stream=true HTTP/1.1\r\n"
+            for _ in range(4):
+                with socket.create_connection((url.host, url.port)) as connection:
+                    connection.sendall(
+                        f"{request}host: x\r\nx-api-key: a\r\n\r\n".encode()
+                    )
+                    time.sleep(0.4)
+            wait_until(get_object_path(tmp_path, response_id, "claim-1").exists)
+        *_, last = clients[1].retrieve(response_id, stream=True)
+        assert last.response.usage.output_tokens == 150
+
+
+def test_a_waiting_flex_response_learns_of_its_cancellation_elsewhere(
+    tmp_path: Path,
+) -> None:
+    with (
+        start_gateways(tmp_path, *SMALL_DECODE_MEMORY) as (clients, _),
+        occupy_decode_worker(clients[2]),
+    ):
+        options = {"service_tier": "flex", "stream": True, "timeout": 20}
+        stream = create_response(clients[0], **options)
+        clients[1].cancel(next(stream).response.id)
+        with pytest.raises(openai.APIError, match="cancelled"):
+            list(stream)
+
+
+def test_a_reader_does_not_restart_the_prefill(tmp_path: Path) -> None:
+    with start_gateways(tmp_path, *SLOW_PREFILL) as (clients, _):
+        response_id = create_response(clients[0], token_count=5).id
+        time.sleep(0.5)
+        *_, last = clients[1].retrieve(response_id, stream=True)
+        assert last.response.usage.output_tokens == 5
+        for name in ("gateway-0", "gateway-1"):
+            assert read_metric(tmp_path, name, "kvfleet_gateway_migrations_total") == 0
+
+
+def test_an_upload_outlasts_a_failure_of_the_store(tmp_path: Path) -> None:
+    with start_gateways(tmp_path, *SLOW_PREFILL) as (clients, _):
+        response_id = create_response(clients[0], token_count=0).id
+        log_path = tmp_path / "logs" / "gateway-0.log"
+        with break_store(get_object_path(tmp_path, response_id, "input").parent):
+            wait_until(lambda: "the response store failed" in log_path.read_text())
+        response = wait_for_outcome(clients[1], response_id)
+        assert response.status == "completed"
+        ask_question(clients[2], "Why?", response)
+
+
+def test_an_offer_that_precedes_the_pending_record_does_not_revoke_the_response(
+    tmp_path: Path,
+) -> None:
+    with start_gateways(tmp_path) as (clients, signal_node):
+        response_id = read_first_token(create_response(clients[0], 400, stream=True)).id
+        path = get_object_path(tmp_path, response_id, "pending")
+        hidden_path = path.rename(tmp_path / "pending")
+        signal_node("gateway-0", signal.SIGSTOP)
+        try:
+            # The worker offers the answer to each gateway, one a second.
+            time.sleep(4)
+            hidden_path.rename(path)
+        finally:
+            signal_node("gateway-0", signal.SIGCONT)
+        assert wait_for_outcome(clients[1], response_id).usage.output_tokens == 400
+        assert read_metric(tmp_path, "decode-0", "kvfleet_generated_tokens_total") < 500
+
+
+@pytest.mark.parametrize("service_tier", ["default", "flex"])
+def test_a_fast_wall_clock_does_not_fail_a_response(
+    tmp_path: Path, service_tier: str
+) -> None:
+    """The first has a lease, and the second waits without one."""
+    with start_gateways(tmp_path, *SMALL_DECODE_MEMORY) as (clients, _):
+        is_flex = service_tier == "flex"
+        with occupy_decode_worker(clients[2]) if is_flex else nullcontext():
+            response_id = create_response(clients[0], service_tier=service_tier).id
+            path = get_object_path(tmp_path, response_id, "pending")
+            past = {"deadline_ms": int(time.time() - 30) * 1000}
+            path.write_text(json.dumps(json.loads(path.read_text()) | past))
+            assert clients[1].retrieve(response_id).status != "failed"
+        *_, last = clients[1].retrieve(response_id, stream=True)
+        assert last.response.usage.output_tokens == 150
+
+
+def test_a_failed_response_is_replayed_with_its_events(tmp_path: Path) -> None:
+    with start_gateways(tmp_path) as (clients, signal_node):
+        streaming = clients[0].with_streaming_response
+        with create_response(streaming, 100, 4000, stream=True) as response:
+            metric = "kvfleet_generated_tokens_total"
+            wait_until(lambda: read_metric(tmp_path, "decode-0", metric) > 20)
+            signal_node("decode-0", signal.SIGKILL)
+            events = read_raw_events(response)
+        assert [event["type"] for event in events[-2:]] == ["error", "response.failed"]
+        response_id = events[0]["response"]["id"]
+        for number in (0, 4, len(events) - 2, len(events) - 1):
+            replayed = replay_raw_events(clients[1], response_id, number)
+            assert replayed == events[number + 1 :]
+
+
+def test_the_error_at_the_deadline_does_not_wait_for_the_store(tmp_path: Path) -> None:
+    with start_gateways(tmp_path) as (clients, signal_node):
+        stream = create_response(clients[0], 100, 4000, stream=True)
+        response_id = read_first_token(stream).id
+        with break_store(get_object_path(tmp_path, response_id, "input").parent):
+            signal_node("decode-0", signal.SIGKILL)
+            with pytest.raises(openai.APIError, match="deadline"):
+                list(stream)
+        assert wait_for_outcome(clients[1], response_id).status == "failed"
+
+
+def test_a_running_response_keeps_neither_its_input_nor_its_events(
+    tmp_path: Path,
+) -> None:
+    with start_gateways(tmp_path, *FAST_DECODE) as (clients, signal_node):
+        create_response(clients[0], token_count=50_000)
+        assert read_metric(tmp_path, "gateway-0", "kvfleet_gateway_body_bytes") < 5000
+        initial_mib = read_peak_mib(tmp_path, "gateway-0")
+        for _ in range(100):
+            ask_long_question(clients[0], 50_000)
+        metric = "kvfleet_generated_tokens_total"
+        wait_until(lambda: read_metric(tmp_path, "decode-0", metric) > 400_000)
+        # The events of these tokens have 90 MiB.
+        assert read_peak_mib(tmp_path, "gateway-0") < initial_mib + 60
+        # Its drain would wait for the answers.
+        signal_node("gateway-0", signal.SIGKILL)
+
+
+def ask_long_question(client: Responses, token_count: int) -> str:
+    return client.create(
+        model=MODEL,
+        input="Go on",
+        max_output_tokens=token_count,
+        background=True,
+        extra_body={"ignore_eos": True},
+    ).id
+
+
+def test_concurrent_replays_wait_for_the_body_memory(tmp_path: Path) -> None:
+    flags = ("--set", "gateway.body_memory_limit=32MiB", *FAST_DECODE)
+    with start_gateways(tmp_path, "--set", "gateway.max_body_size=8MiB", *flags) as (
+        clients,
+        _,
+    ):
+        response_id = ask_long_question(clients[0], 20_000)
+        wait_for_outcome(clients[0], response_id)
+        events = get_object_path(tmp_path, response_id, "events").read_bytes()
+        number = events.count(b"\n\n") - 1
+        initial_mib = read_peak_mib(tmp_path, "gateway-1")
+        url = clients[1]._client.base_url
+        with ExitStack() as stack:
+            connections = [
+                stack.enter_context(closing(HTTPConnection(url.host, url.port)))
+                for _ in range(80)
+            ]
+            path = f"/v1/responses/{response_id}?stream=true&starting_after={number}"
+            for connection in connections:
+                connection.request("GET", path, headers={"x-api-key": "a"})
+            for connection in connections:
+                assert b"response.incomplete" in connection.getresponse().read()
+        # The events of these replays have 340 MiB.
+        assert read_peak_mib(tmp_path, "gateway-1") < initial_mib + 100
