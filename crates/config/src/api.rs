@@ -34,6 +34,9 @@ pub struct ApiConfig {
     pub template_variables: String,
     /// Replaces values of a request's `reasoning_effort`.
     pub reasoning_effort_map: BTreeMap<String, String>,
+    /// The `reasoning_effort` of a Messages request that disables `thinking`, in place of `none`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disabled_thinking_effort: Option<String>,
     /// Leaves `tools` out of the prompt when `tool_choice` is `none`.
     pub exclude_unused_tools: bool,
     /// The `max_tokens` of a chat that has none, in place of 2,048.
@@ -64,6 +67,7 @@ impl Default for ApiConfig {
             content_format: ContentFormat::Auto,
             template_variables: "{}".to_owned(),
             reasoning_effort_map: BTreeMap::new(),
+            disabled_thinking_effort: None,
             exclude_unused_tools: false,
             default_max_tokens: None,
             max_tokens_limit: None,

@@ -394,7 +394,8 @@ fn validate_sampling(
         )?,
         top_k: top_k.transpose()?,
         min_p: check_range("min_p", fields.min_p, 0.0..=1.0, "from 0 to 1")?,
-        seed: fields.seed,
+        // In vLLM, -1 means no seed. The later choices would otherwise get the seeds from 0.
+        seed: fields.seed.filter(|&seed| seed != -1),
         presence_penalty: check_range(
             "presence_penalty",
             fields.presence_penalty,

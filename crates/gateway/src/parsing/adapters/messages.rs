@@ -242,7 +242,10 @@ fn set_thinking(
         ));
     }
     match thinking.mode {
-        ThinkingMode::Disabled => fields.reasoning_effort = Some("none".into()),
+        ThinkingMode::Disabled => {
+            let effort = config.disabled_thinking_effort.as_deref();
+            fields.reasoning_effort = Some(effort.unwrap_or("none").into());
+        }
         // Without a parser, an answer has no thinking that a budget could limit.
         ThinkingMode::Enabled { budget_tokens } if config.parsers.contains_key("reasoning") => {
             fields.set_other_field("thinking_token_budget", Some(budget_tokens));

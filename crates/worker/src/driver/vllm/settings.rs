@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use kvfleet_config::{Config, SplitMode};
 use kvfleet_model::{EngineKind, ModelConfig};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::server::{EngineDescription, Step, VllmServer};
 use crate::engine::vllm::Measurement;
@@ -60,7 +60,10 @@ pub(super) fn adopt_engine(config: &mut Config, engine: &EngineDescription) -> R
         config.model
     );
     let [actual, expected] = [&config.api, &engine.settings.api].map(|api| json!(api));
-    for (key, expected) in expected.as_object().into_iter().flatten() {
+    // Either side may omit a key that is not set.
+    let tables = [&actual, &expected].map(Value::as_object);
+    for (key, _) in tables.into_iter().flatten().flatten() {
+        let expected = &expected[key];
         ensure!(
             actual[key] == *expected,
             "api.{key} is {:.MAX_QUOTED_CHARACTERS$}, but the engine has \
@@ -76,7 +79,7 @@ pub(super) fn adopt_engine(config: &mut Config, engine: &EngineDescription) -> R
         config.gateway.tokenizer = Some(path.clone());
     }
     config.hardware.decode_memory_tokens = engine.get_memory_tokens();
-    config.hardware.decode_prefix_sharing = engine.shares_prefixes;
+    config.hardware.decode_prefix_sharing &= engine.shares_prefixes;
     config.worker.prefill_chunk_tokens = engine.settings.step_tokens;
     Ok(())
 }
@@ -250,6 +253,41 @@ fn fit_line([(first_x, first_y), (second_x, second_y)]: [(f64, f64); 2]) -> (f64
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn create_engine_and_config() -> (EngineDescription, Config) {
+        let description = json!({"protocol_version": 1, "tokenizer": "", "fingerprint": "",
+            "block_tokens": 1, "rank_count": 1, "rank_block_bytes": 1, "block_count": 1,
+            "vocab_size": 1, "context_limit": 1, "shares_prefixes": true});
+        let engine: EngineDescription = serde_json::from_value(description).unwrap();
+        let mut config = Config::default();
+        config.model = engine.to_model_config(&config.model);
+        (engine, config)
+    }
+
+    #[test]
+    fn prefixes_are_shared_only_if_the_config_and_the_engine_allow_it() {
+        for (is_allowed, is_supported) in [(true, true), (true, false), (false, true)] {
+            let (mut engine, mut config) = create_engine_and_config();
+            config.hardware.decode_prefix_sharing = is_allowed;
+            engine.shares_prefixes = is_supported;
+            adopt_engine(&mut config, &engine).unwrap();
+            assert_eq!(
+                config.hardware.decode_prefix_sharing,
+                is_allowed && is_supported
+            );
+        }
+    }
+
+    #[test]
+    fn a_key_that_only_the_config_sets_is_a_mismatch() {
+        let (engine, mut config) = create_engine_and_config();
+        config.api.disabled_thinking_effort = Some("low".to_owned());
+        let error = adopt_engine(&mut config, &engine).unwrap_err().to_string();
+        assert!(
+            error.starts_with("api.disabled_thinking_effort is"),
+            "{error}"
+        );
+    }
 
     #[test]
     fn measurements_give_back_the_cost_that_produced_them() {

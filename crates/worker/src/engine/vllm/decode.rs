@@ -9,7 +9,6 @@ use super::{Completion, CompletionId, Job, Outbox};
 use crate::engine::{DecodeId, DecodeInput, EngineEvent, Rejection};
 
 struct Sequence {
-    chain: Chain,
     context_tokens: u64,
     /// `None` if it had to wait for memory or a slot, which schedulers predict separately.
     started_at: Option<Timestamp>,
@@ -23,26 +22,19 @@ pub(super) struct DecodeBatch {
     memory_blocks: u64,
     max_sequences: u32,
     sequences: SparseSecondaryMap<DecodeId, Sequence>,
-    /// The prompts that vLLM has received, and those of them that have a token.
-    submitted_prefixes: PrefixSet<DecodeId>,
-    running_prefixes: PrefixSet<DecodeId>,
-    /// In the order of their arrival. See [`Self::is_prefix_loading`].
-    deferred: Vec<(DecodeId, Completion)>,
+    prefixes: PrefixSet<DecodeId>,
     step_started_at: Timestamp,
 }
 
 impl DecodeBatch {
     pub fn new(config: &Config, max_sequences: u32) -> Self {
         let block_tokens = config.model.block_tokens;
-        let prefixes = PrefixSet::new(block_tokens, config.hardware.decode_prefix_sharing);
         Self {
             block_tokens,
             memory_blocks: config.hardware.decode_memory_tokens / u64::from(block_tokens),
             max_sequences,
             sequences: SparseSecondaryMap::new(),
-            submitted_prefixes: prefixes.clone(),
-            running_prefixes: prefixes,
-            deferred: Vec::new(),
+            prefixes: PrefixSet::new(block_tokens, config.hardware.decode_prefix_sharing),
             step_started_at: Timestamp::ZERO,
         }
     }
@@ -61,7 +53,6 @@ impl DecodeBatch {
         let prompt = &input.reservation.prompt;
         let context_tokens = prompt.get_token_count(self.block_tokens).into();
         let sequence = Sequence {
-            chain: prompt.chain.clone(),
             context_tokens,
             started_at: self
                 .has_memory_for(&prompt.chain, context_tokens)
@@ -76,34 +67,13 @@ impl DecodeBatch {
             stored_blocks: read_blocks(0..prompt.get_block_count()),
             prefill_block_count: 0,
         };
-        self.start_completion(id, completion, outbox);
-    }
-
-    /// vLLM caches a block only once its load has finished. A second reader that it received before
-    /// then would keep a copy of its own, for which no memory is booked.
-    fn is_prefix_loading(&self, chain: &Chain) -> bool {
-        self.submitted_prefixes.count_shared_tokens(chain)
-            > self.running_prefixes.count_shared_tokens(chain)
-    }
-
-    fn start_completion(&mut self, id: DecodeId, completion: Completion, outbox: &mut Outbox) {
-        let chain = &completion.reservation.prompt.chain;
-        if self.is_prefix_loading(chain) {
-            return self.deferred.push((id, completion));
-        }
-        self.submitted_prefixes.insert(id, chain);
+        self.prefixes.insert(id, &prompt.chain);
         outbox.jobs.push_back(Job::Start(completion));
     }
 
-    fn start_deferred_completions(&mut self, outbox: &mut Outbox) {
-        for (id, completion) in std::mem::take(&mut self.deferred) {
-            self.start_completion(id, completion, outbox);
-        }
-    }
-
     fn has_memory_for(&self, chain: &Chain, context_tokens: u64) -> bool {
-        let shared_tokens = self.submitted_prefixes.get_shared_tokens()
-            + u64::from(self.submitted_prefixes.count_shared_tokens(chain));
+        let shared_tokens =
+            self.prefixes.get_shared_tokens() + u64::from(self.prefixes.count_shared_tokens(chain));
         let block_count: u64 = (self.sequences.values())
             .map(|sequence| sequence.context_tokens)
             .chain([context_tokens])
@@ -130,7 +100,6 @@ impl DecodeBatch {
             if load.running_sequences == 0 {
                 self.step_started_at = now;
             }
-            self.running_prefixes.insert(id, &sequence.chain);
             load.running_sequences += 1;
             load.running_context_tokens += sequence.context_tokens;
             let at_step = load.decode_steps;
@@ -161,7 +130,6 @@ impl DecodeBatch {
             None if is_first => std::mem::take(&mut sequence.untaken_tokens),
             None => return outbox.events.push_back(EngineEvent::StepFinished),
         };
-        self.start_deferred_completions(outbox);
         outbox.events.push_back(EngineEvent::Tokens {
             id,
             tokens,
@@ -206,10 +174,7 @@ impl DecodeBatch {
     /// Returns the untaken tokens.
     fn remove_sequence(&mut self, id: DecodeId, outbox: &mut Outbox) -> Option<Vec<u32>> {
         let sequence = self.sequences.remove(id)?;
-        self.submitted_prefixes.remove(id);
-        self.running_prefixes.remove(id);
-        self.deferred.retain(|entry| entry.0 != id);
-        self.start_deferred_completions(outbox);
+        self.prefixes.remove(id);
         if sequence.step.is_some() {
             outbox.load.running_sequences -= 1;
             outbox.load.running_context_tokens -= sequence.context_tokens;

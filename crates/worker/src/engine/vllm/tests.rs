@@ -201,34 +201,16 @@ fn a_first_step_is_not_measured_if_it_includes_a_wait_for_a_slot() {
 }
 
 #[test]
-fn a_reader_starts_once_an_earlier_one_has_loaded_their_prefix_or_has_ended() {
+fn a_reader_starts_while_an_earlier_one_of_its_prefix_has_no_token() {
     let (mut engine, mut ids) = (create_engine(), SlotMap::<DecodeId, ()>::with_key());
-    let ids: [_; 5] = std::array::from_fn(|_| ids.insert(()));
-    let list_started = |engine: &mut VllmEngine| {
-        let jobs = std::iter::from_fn(|| engine.poll_job());
-        Vec::from_iter(jobs.filter_map(|job| match job {
-            Job::Start(Completion {
-                id: CompletionId::Answer(id),
-                ..
-            }) => Some(id),
-            _ => None,
-        }))
-    };
-    ids[..4]
-        .iter()
-        .for_each(|&id| submit_decode(&mut engine, id));
-    assert_eq!(list_started(&mut engine), [ids[0]]);
-    engine.cancel_decode(ids[2]);
-    engine.cancel_decode(ids[0]);
-    assert_eq!(list_started(&mut engine), [ids[1]]);
-    let result = JobResult::Tokens {
-        id: ids[1],
-        tokens: vec![1],
-        finish_reason: None,
-    };
-    engine.handle_job_result(START, result);
-    submit_decode(&mut engine, ids[4]);
-    assert_eq!(list_started(&mut engine), [ids[3], ids[4]]);
+    for _ in 0..3 {
+        let id = ids.insert(());
+        submit_decode(&mut engine, id);
+        let Some(Job::Start(completion)) = engine.poll_job() else {
+            panic!("the sequence {id:?} has not started");
+        };
+        assert_eq!(completion.id, CompletionId::Answer(id));
+    }
 }
 
 #[test]
