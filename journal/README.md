@@ -111,6 +111,7 @@ constants of their mechanism at one commit. Single bugs are in [bugs/](bugs).
 
 - [real-engines](real-engines.md): A valid checksum does not prove a right block: a step whose load failed computes wrong ones.
 - [engine-patches](engine-patches.md): A patch that an engine no longer calls fails silently, so one registry lists each patch with its tested versions.
+- [thinking-budget](thinking-budget.md): vLLM's state of a thinking budget depends on its batches, so the connector derives the forced token from the request's own tokens.
 - [engine-keys](engine-keys.md): A fingerprint must cover every setting but the harmless ones, so that an omission costs only a miss.
 - [engine-settings-and-parsers](engine-settings-and-parsers.md): The gateway silently skipped what vLLM's API server was configured to do.
 - [vllm-prefill](vllm-prefill.md): Sending a prompt in chunks left the engine idle. It is sent once.

@@ -16,8 +16,8 @@ there are two limits: resident tokens against the memory, and attended tokens ag
   keeps the prefix for 1/n of a mean answer longer, and pays for that.
 - A batch exceeds the memory's size only while the other workers have the step time for its shared tokens. Three workers then admit
   about 222 readers instead of 333, and all complete if one worker is killed.
-- vLLM caches a block when its load ends, so simultaneous readers would each load a copy. The driver defers a reader until an earlier
-  one has a token. On the CPU build, 8 readers ran at once in memory for 3, without a preemption.
+- vLLM caches a block when its load ends, so simultaneous readers would each load a copy. The driver deferred a reader until an earlier
+  one had a token ([now the connector delays it](bugs/engines-slow-schema-blocks-shared-prefix.md)). On the CPU build, 8 readers ran at once in memory for 3, without a preemption.
 - Steps may take 96% of the target instead of 90%, which would admit only 102 of the burst. It now admits 111, all good, also on real processes.
 
 Two designs were rejected without a run. Pricing a reader by the memory-time that it costs its neighbors gathers a hot prefix on a few

@@ -18,7 +18,7 @@ class LazyClient:
 
     def __init__(self, options: Mapping[str, Any], logger: logging.Logger) -> None:
         """Invalid `options` and a rejection raise, because a retry does not correct them."""
-        # vLLM and LMCache log their adapters' options, so the key may come from the environment.
+        # Other users can read a command line, so the key may come from the environment.
         self._options: dict[str, Any] = {
             "api_key": os.environ.get("KVFLEET_API_KEY"),
             **options,

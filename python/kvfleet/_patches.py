@@ -78,8 +78,13 @@ class Patch(enum.Enum):
     )
     VLLM_STEP_IDS = (
         _VLLM,
-        "A deletion must cover the later beam steps and tool calls of a request.",
+        "An engine must learn when a request's first step arrived, and which of its items have a `uuid`.",
         "vllm.v1.engine.input_processor.InputProcessor.assign_request_id",
+    )
+    VLLM_MEDIA_HASHES = (
+        _VLLM,
+        "After this call, a client's `uuid` cannot be told from a hash of a multimodal item.",
+        "vllm.renderers.base.BaseRenderer._process_multimodal",
     )
     VLLM_OFFLINE_STEPS = (
         _VLLM,
@@ -123,6 +128,26 @@ class Patch(enum.Enum):
         _VLLM,
         "With speculation, `top_k` in a step without drafts crashes a CPU engine, and then the next one.",
         "vllm.v1.sample.ops.topk_topp_sampler.apply_top_k_only",
+    )
+    VLLM_DRAFT_PARAMETERS = (
+        _VLLM,
+        "On a CPU, drafts get uninitialized memory as their `temperature`, `top_k` and `top_p`.",
+        "vllm.v1.sample.rejection_sampler.expand_batch_to_tokens",
+    )
+    VLLM_BUDGET_ROWS = (
+        _VLLM,
+        "A request that moves to the row of a finished one inherits its `thinking_token_budget`.",
+        "vllm.v1.sample.thinking_budget_state.ThinkingBudgetStateHolder.sync_batch",
+    )
+    VLLM_BUDGET_PROGRESS = (
+        _VLLM,
+        "A continued or preempted answer repeats the forced end of its reasoning.",
+        "vllm.v1.sample.thinking_budget_state.ThinkingBudgetStateHolder.update_state",
+    )
+    VLLM_BUDGET_LOGITS = (
+        _VLLM,
+        "With speculation, a request without drafts forces the end of its reasoning in another one's row.",
+        "vllm.v1.sample.thinking_budget_state.ThinkingBudgetStateHolder.apply_to_logits",
     )
     VLLM_GRAMMAR_BACKENDS = (
         _VLLM,
@@ -229,6 +254,24 @@ class Patch(enum.Enum):
         "An update of the weights notifies no back end. A direct write to memory calls only the second target.",
         "sglang.srt.managers.scheduler_components.weight_updater.SchedulerWeightUpdaterManager._observe_weight_load",
         "sglang.srt.model_executor.model_runner_components.weight_updater.WeightUpdater.begin_weight_update",
+    )
+    SGLANG_ARRIVALS = (
+        _SGLANG,
+        "A deletion must cover the requests that the API server has received, but not the scheduler.",
+        "sglang.srt.managers.io_struct.TokenizedGenerateReqInput.wrap_pickle_fields",
+        "sglang.srt.managers.io_struct.TokenizedEmbeddingReqInput.wrap_pickle_fields",
+    )
+    SGLANG_SESSIONS = (
+        _SGLANG,
+        "A streaming session reuses its pages under any salt, and so after a deletion.",
+        "sglang.srt.session.streaming_session.StreamingSession.try_match_prefix",
+    )
+    SGLANG_SESSION_NODES = (
+        _SGLANG,
+        "With a back end, the second turn of a streaming session crashes the scheduler in these calls.",
+        "sglang.srt.mem_cache.unified_radix_cache.UnifiedRadixCache.is_backuped",
+        "sglang.srt.mem_cache.unified_radix_cache.UnifiedRadixCache.is_root",
+        "sglang.srt.mem_cache.unified_radix_cache.UnifiedRadixCache.get_last_hash_value",
     )
     SGLANG_MESSAGES = (
         _SGLANG,

@@ -25,12 +25,7 @@ def import_vllm_connectors() -> None:
             importlib.import_module("kvfleet.vllm")
         return
     # `vllm serve` loads its plugins before it parses its flags.
-    texts = [" ".join(sys.argv)]
-    texts += (
-        _read_config_file(path)
-        for flag, path in itertools.pairwise(sys.argv)
-        if flag == "--config"
-    )
+    texts = [" ".join(sys.argv), *_read_config_flags()]
     # Other front ends call it from their `EngineArgs`. A half-built caller's `__getattr__` may raise.
     texts += (
         str(inspect.getattr_static(caller, "kv_transfer_config", ""))
@@ -41,11 +36,30 @@ def import_vllm_connectors() -> None:
 
 
 def import_sglang_backend() -> None:
-    for arguments in _list_caller_variables("server_args"):
-        text = getattr(arguments, "hicache_storage_backend_extra_config", None) or ""
+    name = "hicache_storage_backend_extra_config"
+    # The API server loads its plugins before it parses its flags or the arguments of its `Engine`.
+    texts: list[Any] = [
+        flag.rpartition("=")[2] if "=@" in flag else flag for flag in sys.argv
+    ]
+    texts += _read_config_flags()
+    for arguments in _list_caller_variables("kwargs"):
+        if isinstance(arguments, dict):
+            texts += [
+                arguments.get(name),
+                getattr(arguments.get("server_args"), name, None),
+            ]
+    texts += (
+        getattr(value, name, None) for value in _list_caller_variables("server_args")
+    )
+    for text in filter(None, texts):
         _import_modules(
             "module_path", _read_config_file(text[1:]) if text.startswith("@") else text
         )
+
+
+def _read_config_flags() -> list[str]:
+    pairs = itertools.pairwise(sys.argv)
+    return [_read_config_file(path) for flag, path in pairs if flag == "--config"]
 
 
 def _list_caller_variables(name: str) -> list[Any]:

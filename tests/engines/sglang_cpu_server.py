@@ -38,6 +38,8 @@ common.ALLOC_MEMORY_FUNCS["cpu"] = lambda dims, dtype, **_: torch.empty(
 
 if __name__ == "__main__":
     from sglang.launch_server import run_server
+    from sglang.srt.plugins import load_plugins
     from sglang.srt.server_args import prepare_server_args
 
+    load_plugins()
     run_server(prepare_server_args(sys.argv[1:]))

@@ -1,5 +1,6 @@
 """Engines that keep running while their LMCache server restarts."""
 
+import itertools
 import json
 import os
 import threading
@@ -17,6 +18,7 @@ import zmq
 from answers import complete
 from harness import (
     Cluster,
+    Engine,
     find_free_port,
     open_request,
     pause_processes,
@@ -70,38 +72,67 @@ def find_listener(port: int) -> int:
     return process_id
 
 
-def test_an_engine_continues_after_a_restart_before_its_first_store_and_a_pause(
-    pool: Cluster, tmp_path: Path
-) -> None:
-    port, log_path = find_free_port(), tmp_path / "lmcache.log"
+@pytest.fixture(scope="module")
+def engine_and_port(
+    pool: Cluster, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[tuple[Engine, int]]:
+    """Yield an engine whose server has restarted, and that server's port."""
+    directory = tmp_path_factory.mktemp("restart")
+    port, log_path = find_free_port(), directory / "lmcache.log"
     with ExitStack() as servers:
         options = servers.enter_context(start_lmcache_server(pool, log_path, port))
         options["kv_connector"] = "KvfleetLMCacheConnector"
         options["kv_connector_module_path"] = "kvfleet.vllm.lmcache"
-        model = create_model(tmp_path)
+        options["kv_connector_extra_config"]["lmcache.mp.save_decode_cache"] = True
+        model = create_model(directory)
         with start_engines(
-            tmp_path, [options], CORE_SETS[:1], 12, FLAGS, model=model
+            directory, [options], CORE_SETS[:1], 12, FLAGS, model=model
         ) as (engine,):
             servers.close()
             servers.enter_context(start_lmcache_server(pool, log_path, port))
-            expected = complete(engine, PROMPT, "restart")
-            wait_for_hit(engine, "restart").assert_matches(expected)
-            # The answer completes a chunk, whose store blocks a step, after the pause has begun.
-            body = {
-                "prompt": PROMPT,
-                "max_tokens": 300,
-                "stream": True,
-                "ignore_eos": True,
-            }
-            with open_request(f"{engine.url}/v1/completions", body) as stream:
-                stream.readline()
-                with pause_processes([find_listener(port)]):
-                    start_time = time.monotonic()
-                    assert b"[DONE]" in stream.read()
-                    # `lmcache.mp.mq_timeout` is 300 s.
-                    assert time.monotonic() - start_time < 250
-                    complete(engine, PROMPT, "restart").assert_matches(expected)
-            wait_for_hit(engine, "resumed").assert_matches(expected)
+            yield engine, port
+
+
+def open_long_stream(engine: Engine, salt: str):
+    """After its first line, the answer completes two chunks, whose stores block a step."""
+    body = {"prompt": PROMPT, "max_tokens": 520, "stream": True, "ignore_eos": True}
+    stream = open_request(f"{engine.url}/v1/completions", body | {"cache_salt": salt})
+    stream.readline()
+    return stream
+
+
+def test_an_engine_continues_after_a_restart_before_its_first_store_and_a_pause(
+    engine_and_port: tuple[Engine, int],
+) -> None:
+    engine, port = engine_and_port
+    expected = complete(engine, PROMPT, "restart")
+    wait_for_hit(engine, "restart").assert_matches(expected)
+    with (
+        open_long_stream(engine, "stream") as stream,
+        pause_processes([find_listener(port)]),
+    ):
+        start_time = time.monotonic()
+        assert b"[DONE]" in stream.read()
+        # `lmcache.mp.mq_timeout` is 300 s.
+        assert time.monotonic() - start_time < 250
+        complete(engine, PROMPT, "restart").assert_matches(expected)
+    wait_for_hit(engine, "resumed").assert_matches(expected)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="docs/known-issues.md")
+def test_no_step_waits_for_the_heartbeat_timeout_of_a_paused_server(
+    engine_and_port: tuple[Engine, int],
+) -> None:
+    engine, port = engine_and_port
+    server_id = find_listener(port)
+    wait_for_hit(engine, "connected")
+    with (
+        open_long_stream(engine, "blocked") as stream,
+        pause_processes([server_id]),
+    ):
+        times = [time.monotonic(), *(time.monotonic() for _ in stream)]
+    # The timeout is 10 s, of which a few can pass before the store.
+    assert max(end - start for start, end in itertools.pairwise(times)) < 2
 
 
 def test_a_rank_registers_again_with_a_server_that_does_not_know_it(

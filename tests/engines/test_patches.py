@@ -234,6 +234,22 @@ def test_the_sglang_plugin_finds_the_back_end(
     assert imported_paths == ["kvfleet.sglang"]
 
 
+@pytest.mark.parametrize(
+    "flags",
+    [
+        ["--hicache-storage-backend-extra-config=@extra.toml"],
+        ["--config", "extra.toml"],
+    ],
+)
+def test_the_sglang_plugin_finds_the_back_end_in_the_flags(
+    imported_paths: list[str], monkeypatch: pytest.MonkeyPatch, flags: list[str]
+) -> None:
+    Path("extra.toml").write_text("module_path = 'kvfleet.sglang'")
+    monkeypatch.setattr(sys, "argv", ["sglang", "serve", *flags])
+    _plugins.import_sglang_backend()
+    assert imported_paths == ["kvfleet.sglang"]
+
+
 def test_top_k_applies_to_a_step_without_drafts() -> None:
     allow_top_k_without_drafts()
     for row_count in (0, 1):

@@ -6,15 +6,18 @@ import time
 import urllib.error
 import urllib.request
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
+import psutil
 import pytest
 from answers import delete_salt, wait_for_saves
 from harness import (
     Cluster,
     find_free_port,
     is_healthy,
+    open_request,
     pause_processes,
     post_json,
     start_process,
@@ -35,7 +38,7 @@ SERVER_FLAGS = [
     *("--hicache-io-backend", "direct", "--hicache-mem-layout", "layer_first"),
     *("--hicache-storage-prefetch-policy", "wait_complete"),
     *("--hicache-storage-backend", "dynamic"),
-    *("--admin-api-key", "test"),
+    *("--admin-api-key", "test", "--enable-streaming-session"),
 ]
 
 
@@ -131,6 +134,47 @@ def test_a_deletion_covers_the_radix_cache(pool: Cluster, servers) -> None:
     assert generate_answer(url, "deleted") == (0, expected)
     for salt in ["deleted", "retained"]:
         assert generate_answer(url, salt) == (CACHED_TOKENS, expected)
+
+
+def test_a_deletion_covers_a_streaming_session(pool: Cluster, servers) -> None:
+    def count_cached_tokens(tokens: list[int]) -> int:
+        body = {
+            "input_ids": tokens,
+            "cache_salt": "session",
+            "session_params": {"id": session_id},
+            "sampling_params": {"temperature": 0, "max_new_tokens": 2},
+        }
+        return post_json(f"{servers[0]}/generate", body)["meta_info"]["cached_tokens"]
+
+    session = {"capacity_of_str_len": 1000, "streaming": True}
+    session_id = post_json(f"{servers[0]}/open_session", session)
+    count_cached_tokens(PROMPT)
+    assert count_cached_tokens([7]) >= len(PROMPT)
+    delete_salt(pool, "session")
+    time.sleep(0.5)
+    assert count_cached_tokens([7]) == 0
+    assert count_cached_tokens([7]) >= len(PROMPT)
+    open_request(f"{servers[0]}/close_session", {"session_id": session_id}).close()
+
+
+def test_a_deletion_covers_a_request_that_only_the_api_server_has(
+    pool: Cluster, servers
+) -> None:
+    writer, reader = servers[:2]
+    port = writer.rpartition(":")[2]
+    (server,) = (
+        child for child in psutil.Process().children() if port in child.cmdline()
+    )
+    with ThreadPoolExecutor() as executor:
+        with pause_processes([child.pid for child in server.children()]):
+            answer = executor.submit(generate_answer, writer, "received")
+            time.sleep(3)
+            delete_salt(pool, "received")
+            wait_for_deletion(pool)
+        answer.result()
+    with wait_for_saves(pool, PAGE_COUNT):
+        generate_answer(writer, "later")
+    assert generate_answer(reader, "received")[0] == 0
 
 
 def test_a_deletion_covers_the_radix_cache_after_a_detachment(

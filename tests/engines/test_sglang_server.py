@@ -129,7 +129,7 @@ class MockScheduler:
         experts = torch.nn.ParameterList([torch.zeros(2)]).requires_grad_(False)
         model.mlp = torch.nn.ModuleDict({"experts": experts})
         adapter = SimpleNamespace(
-            lora_name="adapter", lora_path=str(directory / "adapter")
+            lora_id="id", lora_name="adapter", lora_path=str(directory / "adapter")
         )
         runner = SimpleNamespace(
             model=model,
@@ -141,7 +141,10 @@ class MockScheduler:
                 dtype=torch.half,
             ),
             kv_cache_dtype=torch.float8_e5m2,
-            lora_manager=SimpleNamespace(lora_refs={"id": adapter}),
+            lora_manager=SimpleNamespace(
+                lora_refs={"id": adapter},
+                configs={"id": SimpleNamespace(hf_config={}, added_tokens_config=None)},
+            ),
         )
         _record_file_versions(lambda _: None, runner)
         self.tp_worker = SimpleNamespace(model_runner=runner)
@@ -211,6 +214,7 @@ def test_keys_cover_the_loaded_model(
         lambda: setattr(runner.model_config, "quantization", "fp8"),
         lambda: setattr(runner, "kv_cache_dtype", torch.float8_e4m3fn),
         lambda: setattr(runner.model.mlp, "k_scale", 0.5),
+        lambda: runner.lora_manager.configs["id"].hf_config.update(lora_alpha=2),
         (tmp_path / "adapter").touch,
         (tmp_path / "model").touch,
         lambda: (tmp_path / "model").write_text("other contents"),

@@ -312,6 +312,32 @@ def test_lmcache_keys_cover_the_weights(
     assert names[0] == names[1] != names[2] != names[3]
 
 
+def test_lmcache_keys_cover_weights_from_elsewhere(
+    pool_config: VllmConfig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def start_engine(tensor_digest: str) -> str:
+        def call_ranks(method: str, **_: object) -> list[str]:
+            return [tensor_digest] if method == "compute_kvfleet_weights_digest" else []
+
+        pool_config.instance_id = str(time.monotonic_ns())
+        pool_config.model_config.kvfleet_weights_digest = None
+        executor = Mock(vllm_config=pool_config, collective_rpc=call_ranks)
+        Executor.initialize_from_config(executor, [Mock(kv_cache_layout="LBHNC")])
+        return _hash_model(pool_config)
+
+    pool_config.model_config.model_weights = "s3://bucket/model"
+    pool_config.load_config.load_format = "runai_streamer"
+    digest = start_engine("old")
+    assert start_engine("old") == digest != start_engine("new")
+    start_engine("old")
+    with monkeypatch.context() as patch:
+        patch.setattr("vllm.__version__", "0.34.0")
+        assert _hash_model(pool_config) != digest
+    # This loader's tensors are not observed.
+    pool_config.load_config.load_format = "tensorizer"
+    assert start_engine("") != start_engine("")
+
+
 def test_lmcache_keys_cover_the_settings(pool_config: VllmConfig) -> None:
     def hash_model(layout: str = "LBHNC", ranks: tuple[str, ...] = ()) -> str:
         def call_ranks(method: str, **_: object) -> list[str]:

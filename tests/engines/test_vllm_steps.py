@@ -206,10 +206,11 @@ def test_later_lmcache_steps_store_nothing_after_a_deletion(
     def handle_step(request) -> list[bool]:
         lmcache_scheduler.on_new_request(request)
         results = store_chunk(adapter, lmcache_scheduler, request, "a")
-        if not request.trace_headers:
+        if next(step_indices) == 0:
             delete_salt(pool, "steps")
         return results + store_chunk(adapter, lmcache_scheduler, request, "b")
 
+    step_indices = iter(range(STEP_COUNT))
     adapter = KvfleetL2Adapter("steps", schedulers=pool.get_schedulers(), timeout=60)
     # The request must be clearly later than the previous test's deletion.
     time.sleep(0.5)

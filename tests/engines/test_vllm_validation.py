@@ -86,14 +86,20 @@ def test_a_request_does_not_end_the_process_that_validates_it() -> None:
     assert len(asyncio.run(run_calls())) == 1
 
 
-@pytest.mark.xfail(raises=ConnectionError, strict=True, reason="docs/known-issues.md")
-def test_validation_continues_after_its_fork_server_is_killed() -> None:
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_validation_continues_after_its_fork_server_is_killed(
+    tmp_path: Path, is_busy: bool
+) -> None:
     async def run_calls() -> None:
         validate = GrammarValidator(validate_mock, "valid").validate_constraint
         process = psutil.Process(await validate("valid"))
-        for target in (process.parent(), process):
+        (path := tmp_path / "blocked").touch()
+        calls = [asyncio.create_task(validate(path))] if is_busy else []
+        for target in [process.parent(), *([] if is_busy else [process])]:
             target.kill()
         await asyncio.sleep(1)
-        assert await validate("valid") != process.pid
+        assert await asyncio.wait_for(validate("valid"), 60) != process.pid
+        path.unlink()
+        await asyncio.gather(*calls)
 
     asyncio.run(run_calls())

@@ -11,6 +11,7 @@ from collections import OrderedDict
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
+from kvfleet._arrivals import decode_arrival, encode_arrival, to_monotonic, to_wall_time
 from kvfleet._lazy_client import LazyClient
 from kvfleet._patches import Patch
 from kvfleet._scopes import RollbackDetector
@@ -49,11 +50,13 @@ class ScopeService:
         """The reply is empty while the call runs."""
         with self._lock:
             if payload not in self._calls_by_payload:
-                _, salt, arrival_time = json.loads(payload)
+                call_id, salt, arrival_time = json.loads(payload)
+                # An engine of 0.5.0 sends only the random part.
+                arrival = call_id.partition(":")[2]
                 self._calls_by_payload[payload] = self._executor.submit(
                     self._open_scope,
                     salt,
-                    time.monotonic() - max(0, time.time() - arrival_time),
+                    decode_arrival(arrival) if arrival else to_monotonic(arrival_time),
                     time.monotonic() + SCOPE_TIMEOUT_SECONDS,
                 )
             call = self._calls_by_payload[payload]
@@ -78,8 +81,9 @@ def request_scope(server: Any, salt: int, start_time: float, deadline: float) ->
     from lmcache.v1.multiprocess.protocols.server_module import ServerModuleCallRequest
 
     call_time = time.monotonic()
-    arrival_time = time.time() - (call_time - start_time)
-    payload = json.dumps([uuid.uuid4().hex, salt, arrival_time]).encode()
+    arrival_time = to_wall_time(start_time)
+    call_id = f"{uuid.uuid4().hex}:{encode_arrival(arrival_time)}"
+    payload = json.dumps([call_id, salt, arrival_time]).encode()
     request = ServerModuleCallRequest(_METHOD_NAME, payload)
     while (timeout := deadline - time.monotonic()) > 0:
         response = server.server_module_call(request).result(timeout)

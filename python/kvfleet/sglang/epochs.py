@@ -9,6 +9,7 @@ import logging
 import time
 from collections import deque
 from concurrent import futures
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -16,6 +17,7 @@ from sglang.srt.managers.io_struct import tokenized_requests
 from sglang.srt.runtime_context import get_parallel
 
 from kvfleet import PoolError
+from kvfleet._arrivals import decode_arrival, encode_arrival, to_wall_time
 from kvfleet._lazy_client import LazyClient
 from kvfleet._patches import Patch
 from kvfleet._scopes import EpochSelector, hash_salt_factors, parse_owner
@@ -31,7 +33,7 @@ _SCOPE_TIMEOUT_SECONDS = 4.0
 _IDLE_WAIT_SECONDS = 0.02
 # In the `custom_params` of an embedding request, which has no `cache_salt`.
 _SALT_PARAMETER = "kvfleet_cache_salt"
-# Carries the `time.time` of a request's arrival, and whether its `custom_params` were None, to all ranks.
+# Carries a request's arrival, and whether its `custom_params` were None, from the API server to all ranks.
 _ARRIVAL_PARAMETER = "kvfleet_arrival"
 
 
@@ -41,6 +43,8 @@ class _QueuedMessage:
     requests: tuple[Any, ...]
     scopes_by_salt: dict[str | None, futures.Future[str]]
     arrival_time: float
+    # When the API server received each request.
+    start_times: list[float]
 
 
 class EpochQueue:
@@ -62,22 +66,28 @@ class EpochQueue:
     def add_message(self, message: Any, requests: tuple[Any, ...]) -> None:
         def open_scope(pool: LazyClient, salt: str | None) -> str:
             return self._epoch_selector.open_scope(
-                lambda: pool.get_client().open_scope(salt, start_time=arrival_time)
+                lambda: pool.get_client().open_scope(salt, start_time=min(start_times))
             )
 
         arrival_time = time.monotonic()
+        start_times = [
+            _take_arrival_time(request.sampling_params, arrival_time)
+            for request in requests
+        ]
         if not self.pools:
             # A request's own salt is the key of the pages from before its first deletion.
-            for request in requests:
+            for request, start_time in zip(requests, start_times, strict=True):
                 factors = [self.detachment_count]
                 _set_salt(request, hash_salt_factors(_get_salt(request), factors))
-                _set_arrival_time(request, arrival_time)
-            requests = ()
+                _set_arrival_time(request, start_time)
+            requests, start_times = (), []
         scopes = {
             salt: self._executor.submit(open_scope, self.pools[-1], salt)
             for salt in set(map(_get_salt, requests))
         }
-        self._messages.append(_QueuedMessage(message, requests, scopes, arrival_time))
+        self._messages.append(
+            _QueuedMessage(message, requests, scopes, arrival_time, start_times)
+        )
 
     def take_messages(self, is_idle: bool) -> list[Any]:
         messages = []
@@ -88,9 +98,11 @@ class EpochQueue:
             _, pending = futures.wait(entry.scopes_by_salt.values(), timeout)
             if pending and age < _SCOPE_TIMEOUT_SECONDS:
                 break
-            for request in entry.requests:
+            for request, start_time in zip(
+                entry.requests, entry.start_times, strict=True
+            ):
                 self._bind_request(request, entry)
-                _set_arrival_time(request, entry.arrival_time)
+                _set_arrival_time(request, start_time)
             messages.append(self._messages.popleft().message)
         return messages
 
@@ -130,21 +142,22 @@ class EpochQueue:
 def _set_arrival_time(request: Any, arrival_time: float) -> None:
     # The requests of a batch may share their parameters.
     parameters = request.sampling_params = copy.copy(request.sampling_params)
-    wall_time = time.time() - (time.monotonic() - arrival_time)
+    arrival = encode_arrival(to_wall_time(arrival_time))
     parameters.custom_params = (parameters.custom_params or {}) | {
-        _ARRIVAL_PARAMETER: [wall_time, parameters.custom_params is None]
+        _ARRIVAL_PARAMETER: [arrival, parameters.custom_params is None]
     }
 
 
-def _take_arrival_time(parameters: Any) -> float:
-    """Undo `_set_arrival_time`. A request that SGLang creates itself arrives now."""
+def _take_arrival_time(parameters: Any, default_time: float) -> float:
+    """Undo `_set_arrival_time`. Without its hook in the API server, the value may be a client's."""
     custom_parameters = getattr(parameters, "custom_params", None) or {}
     match custom_parameters.pop(_ARRIVAL_PARAMETER, None):
-        case [float(wall_time), was_none]:
+        case [str(arrival), was_none]:
             if was_none and not custom_parameters:
                 parameters.custom_params = None
-            return wall_time
-    return time.time()
+            with suppress(ArithmeticError, RecursionError, TypeError, ValueError):
+                return max(0, decode_arrival(arrival))
+    return default_time
 
 
 def _set_salt(request: Any, salt: str) -> None:
@@ -162,6 +175,18 @@ def _get_salt(request: Any) -> str | None:
 
 
 EPOCH_QUEUE = EpochQueue()
+
+
+def observe_arrivals() -> None:
+    """Call it in the API server, which calls the targets just before it sends a request."""
+
+    def send_arrival(wrap_fields: Any, request: Any) -> None:
+        if created_time := getattr(request.time_stats, "created_time", 0):
+            age = time.perf_counter() - created_time
+            _set_arrival_time(request, time.monotonic() - age)
+        wrap_fields(request)
+
+    Patch.SGLANG_ARRIVALS.install(send_arrival)
 
 
 def observe_messages() -> None:
@@ -182,9 +207,9 @@ def observe_messages() -> None:
             parameters = getattr(args[3], "custom_params", None) or {}
             kwargs["cache_salt"] = parameters.get(_SALT_PARAMETER)
         sampling = args[3] if len(args) > 3 else kwargs.get("sampling_params")
-        arrival_time = _take_arrival_time(sampling)
+        arrival_time = _take_arrival_time(sampling, time.monotonic())
         initialize_request(request, *args, **kwargs)
-        request.kvfleet_queue_seconds = max(0, time.time() - arrival_time)
+        request.kvfleet_queue_seconds = max(0, time.monotonic() - arrival_time)
 
     Patch.SGLANG_MESSAGES.install(pull_bound_messages)
     Patch.SGLANG_REQUESTS.install(initialize_with_salt)

@@ -53,6 +53,16 @@ def _describe_checkpoint(path: str) -> object:
     return hash_files(Path(path)), sorted(LOADED_TENSOR_HASHES.get(path, ()))
 
 
+def _describe_adapter(adapter: Any, lora_manager: Any) -> object:
+    """The files may have changed since SGLang has read these settings from them."""
+    config = lora_manager.configs[adapter.lora_id]
+    return (
+        _describe_checkpoint(adapter.lora_path),
+        config.hf_config,
+        config.added_tokens_config,
+    )
+
+
 def _describe_settings(runner: Any) -> list[object]:
     config = runner.model_config
     lora_manager = getattr(runner, "lora_manager", None)
@@ -82,7 +92,7 @@ def _describe_settings(runner: Any) -> list[object]:
             if isinstance(scale := getattr(module, name, None), float)
         },
         {
-            adapter.lora_name: _describe_checkpoint(adapter.lora_path)
+            adapter.lora_name: _describe_adapter(adapter, lora_manager)
             for adapter in adapters
         },
     ]

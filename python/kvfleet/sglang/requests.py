@@ -9,7 +9,7 @@ from sglang.srt.mem_cache.radix_cache import RadixKey
 from kvfleet._patches import Patch
 from kvfleet._scopes import RecentValues
 
-# For each page's key, the `time.monotonic` at which the scheduler received a request with that page.
+# For each page's key, the `time.monotonic` at which the server received a request with that page.
 REQUEST_START_TIMES = RecentValues[float]()
 
 

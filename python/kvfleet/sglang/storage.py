@@ -25,6 +25,7 @@ from kvfleet.sglang.epochs import EPOCH_QUEUE, observe_messages
 from kvfleet.sglang.keys import get_pool_key, observe_hashes, observe_salts
 from kvfleet.sglang.model import hash_model, is_server_running
 from kvfleet.sglang.requests import REQUEST_START_TIMES, observe_requests
+from kvfleet.sglang.sessions import observe_sessions
 from kvfleet.sglang.weights import WEIGHT_UPDATES
 
 logger = logging.getLogger(__name__)
@@ -97,6 +98,7 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         observe_salts()
         observe_requests()
         observe_messages()
+        observe_sessions()
         # This is last, so that the modules which the others import keep the original functions.
         observe_hashes()
         EPOCH_QUEUE.pools.append(self._pool)

@@ -1,6 +1,7 @@
 """KV connectors for vLLM, loaded with `"kv_connector_module_path": "kvfleet.vllm"`."""
 
 from kvfleet._patches import require_tested_version
+from kvfleet._redaction import redact_api_keys
 
 # With another version, the imports below could fail with an obscure error.
 require_tested_version("vllm")
@@ -12,3 +13,4 @@ from kvfleet.vllm.startup import observe_startup
 __all__ = ["KvfleetPoolConnector", "KvfleetWorkerConnector"]
 
 observe_startup()
+redact_api_keys()

@@ -17,7 +17,7 @@ from vllm.logger import init_logger
 from vllm.platforms import current_platform
 
 from kvfleet._files import INSTALLATION_KEYS, hash_files
-from kvfleet.vllm.weights import get_weights_source, hash_settings_files
+from kvfleet.vllm.weights import get_hub_commit, get_weights_source, hash_settings_files
 
 logger = init_logger("vllm.kvfleet")
 
@@ -164,7 +164,6 @@ def identify_weights(config: VllmConfig) -> object:
     Those may differ from the loaded ones, so keys need `get_weights_digest` too.
     """
     model = get_weights_source(config)
-    revision = config.model_config.revision
     if Path(model).exists():
         file_hashes = hash_files(Path(model))
         initial_hashes = getattr(config.model_config, "kvfleet_settings_hashes", None)
@@ -177,10 +176,9 @@ def identify_weights(config: VllmConfig) -> object:
             model,
         )
         return config.instance_id, file_hashes
-    commit = getattr(revision, "resolved", revision)
-    if not re.fullmatch("[0-9a-f]{40}", commit or ""):
+    if not (commit := get_hub_commit(config)):
         raise ValueError(
-            f"cannot identify the weights of {model} at revision {commit}; give --revision a full "
-            "commit hash, or serve a local directory"
+            f"cannot identify the weights of {model} at revision {config.model_config.revision}; give "
+            "--revision a full commit hash, or serve a local directory"
         )
     return model, commit

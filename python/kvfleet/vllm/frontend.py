@@ -30,7 +30,7 @@ from vllm.utils import random_uuid
 from kvfleet.vllm.continuation import ANSWER_TOKENS_KEY
 from kvfleet.vllm.frontend_adapters import describe_adapters, get_adapters
 from kvfleet.vllm.frontend_format import create_formatter
-from kvfleet.vllm.frontend_settings import describe_settings
+from kvfleet.vllm.frontend_settings import describe_disabled_thinking, describe_settings
 from kvfleet.vllm.frontend_tokenizer import find_tokenizer_file
 from kvfleet.vllm.grammar import INVALID_CONTINUATION
 from kvfleet.vllm.validation import GrammarValidator
@@ -77,6 +77,7 @@ async def _describe_server(state: State) -> dict[str, Any]:
         "adapters": await asyncio.to_thread(describe_adapters, state),
         "tokenizer_file": tokenizer_file and str(tokenizer_file),
     }
+    description["settings"]["api"] |= await describe_disabled_thinking(state)
     parameters = SamplingParams(
         max_tokens=1, extra_args={"kv_transfer_params": {"kvfleet": "describe"}}
     )

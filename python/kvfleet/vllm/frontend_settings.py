@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from starlette.datastructures import State
+from vllm.entrypoints.anthropic.serving import DisabledThinkingEffortResolver
 from vllm.entrypoints.common.cli_args import BaseFrontendArgs
 from vllm.renderers.hf import HfRenderer, resolve_chat_template
 from vllm.sampling_params import SamplingParams
@@ -18,6 +19,7 @@ from vllm.sampling_params import SamplingParams
 from kvfleet.vllm.frontend_tokenizer import describe_tokenizer
 
 _SUPPORTED_FLAGS = {
+    "anthropic_disabled_thinking_effort",
     "chat_template",
     "chat_template_content_format",
     "default_chat_template_kwargs",
@@ -32,7 +34,6 @@ _SUPPORTED_FLAGS = {
 }
 # These concern logs, metadata, other APIs, or request fields that the gateway rejects.
 _IRRELEVANT_FLAGS = {
-    "anthropic_disabled_thinking_effort",
     "cohere_format",
     "cohere_is_reasoning_model",
     "enable_log_deltas",
@@ -85,6 +86,19 @@ def describe_settings(state: State) -> dict[str, Any]:
             "parsers": _list_parsers(chat.parser_cls),
         },
     }
+
+
+async def describe_disabled_thinking(state: State) -> dict[str, str]:
+    """Return the `[api]` key for an effort other than `none`, which every gateway knows."""
+    effort = state.args.anthropic_disabled_thinking_effort
+    if effort == "auto":
+        resolver = DisabledThinkingEffortResolver(state.online_renderer)
+        effort = await resolver._probe()
+        # vLLM also selects `low` for any template that has no effort.
+        render_prompt = resolver._render_probe_prompt
+        if await render_prompt(effort) == await render_prompt("none"):
+            effort = "none"
+    return {} if effort == "none" else {"disabled_thinking_effort": effort}
 
 
 def _list_unsupported_settings(state: State) -> Iterator[str]:

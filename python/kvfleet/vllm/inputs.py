@@ -6,6 +6,8 @@ import re
 from vllm.config import VllmConfig
 from vllm.v1.request import Request
 
+from kvfleet.vllm.media import get_unidentified_offset
+
 _KNOWN_ARGUMENTS = {
     # These shape blocks, and are in the keys or checked below.
     *("prompt_token_ids", "cache_salt", "lora_request", "mm_features", "resumable"),
@@ -54,4 +56,4 @@ def count_identified_tokens(config: VllmConfig, request: Request) -> int:
         for feature in request.mm_features
         if not (has_content_hashes and _CONTENT_HASH.fullmatch(feature.identifier))
     ]
-    return min(offsets, default=int(request.num_tokens))
+    return min([*offsets, get_unidentified_offset(request)])

@@ -28,7 +28,7 @@ from kvfleet.vllm.connector import (
 from kvfleet.vllm.inputs import count_identified_tokens
 from kvfleet.vllm.namespace import KeyNamespaces
 from kvfleet.vllm.prefix_cache import EpochBinder
-from kvfleet.vllm.reloads import RELOAD_LISTENERS
+from kvfleet.vllm.reloads import CUSTOM_CALL_LISTENERS, RELOAD_LISTENERS
 from kvfleet.vllm.steps import get_start_time
 
 # A lookup that takes longer continues in the background, while vLLM serves other requests.
@@ -88,6 +88,7 @@ class KvfleetPoolConnector(BlockConnector):
             self._adapter_guard = AdapterGuard()
         else:
             RELOAD_LISTENERS.add(self)
+            CUSTOM_CALL_LISTENERS.add(self)
         options = self._kv_transfer_config.kv_connector_extra_config
         # The client's threads inherit the cores of the thread that creates it.
         self._pool = self._lookup_executor.submit(LazyClient, options, logger).result()

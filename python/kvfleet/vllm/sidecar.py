@@ -17,14 +17,15 @@ from concurrent import futures
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
+from weakref import WeakValueDictionary
 
 import numpy as np
 from vllm.config import VllmConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.sampling_params import SamplingParams
-from vllm.v1.core.kv_cache_manager import KVCacheManager
+from vllm.v1.core.kv_cache_manager import KVCacheBlocks, KVCacheManager
 from vllm.v1.kv_cache_interface import KVCacheConfig
-from vllm.v1.request import Request
+from vllm.v1.request import Request, RequestStatus
 
 from kvfleet._paged_cache import BlockView
 from kvfleet._patches import Patch
@@ -33,7 +34,8 @@ from kvfleet.vllm.continuation import extend_model_runner, restore_answer
 from kvfleet.vllm.crashes import allow_top_k_without_drafts, observe_crashes
 from kvfleet.vllm.grammar import GrammarResumer, allow_several_backends
 from kvfleet.vllm.reloads import RELOAD_LISTENERS
-from kvfleet.vllm.speculation import exclude_seeded_requests
+from kvfleet.vllm.speculation import correct_draft_parameters, exclude_seeded_requests
+from kvfleet.vllm.thinking import replace_thinking_budgets
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _MFD_CLOEXEC = 1
@@ -114,10 +116,19 @@ class KvfleetWorkerConnector(BlockConnector):
         self._stripe_executor = create_executor("stripe", _LOAD_STRIPES)
         self._idle_memory: queue.SimpleQueue[_SharedBlock] = queue.SimpleQueue()
         self._grammar_resumer = GrammarResumer(vllm_config)
+        # vLLM frees the blocks that leave a sliding window, and a later reader loads its own.
+        self._shares_prefixes: bool = (
+            vllm_config.cache_config.enable_prefix_caching
+            and not self.geometry.has_windows
+        )
+        # By the hash of the first block of their latest load.
+        self._loading_requests = WeakValueDictionary[bytes, Request]()
         if role == KVConnectorRole.WORKER:
             extend_model_runner(vllm_config)
             observe_crashes(self._report_crash)
             allow_top_k_without_drafts()
+            correct_draft_parameters()
+            replace_thinking_budgets(vllm_config)
         else:
             RELOAD_LISTENERS.add(self)
             allow_several_backends(vllm_config)
@@ -148,7 +159,31 @@ class KvfleetWorkerConnector(BlockConnector):
         self, request: Request, num_computed_tokens: int
     ) -> tuple[int | None, bool]:
         self._grammar_resumer.resume_grammar(request)
+        # vLLM caches a block only once its load has ended. A second reader that started before then
+        # would keep a copy of its own, for which the worker has booked no memory.
+        key = self._get_shared_hash(request, num_computed_tokens // self.block_tokens)
+        loader = key and self._loading_requests.get(key)
+        if loader and loader.status == RequestStatus.WAITING_FOR_REMOTE_KVS:
+            return self._delayer.delay_request(request)
         return super().get_num_new_matched_tokens(request, num_computed_tokens)
+
+    def update_state_after_alloc(
+        self, request: Request, blocks: KVCacheBlocks, num_external_tokens: int
+    ) -> None:
+        super().update_state_after_alloc(request, blocks, num_external_tokens)
+        if num_external_tokens > 0:
+            index = self._states[request.request_id].first_load_index
+            if key := self._get_shared_hash(request, index):
+                self._loading_requests[key] = request
+
+    def _get_shared_hash(self, request: Request, index: int) -> bytes | None:
+        """Return None if vLLM's own cache cannot serve block `index`, like that of the last token."""
+        if (
+            self._shares_prefixes
+            and index < (request.num_tokens - 1) // self.block_tokens
+        ):
+            return bytes(request.block_hashes[index])
+        return None
 
     def reset_cache(self) -> bool:
         logger.error(
@@ -202,9 +237,7 @@ class KvfleetWorkerConnector(BlockConnector):
             "vocab_size": model.get_vocab_size(),
             "context_limit": model.max_model_len,
             "tokenizer": model.tokenizer,
-            # vLLM frees the blocks that leave a sliding window, and a later reader loads its own.
-            "shares_prefixes": self._vllm_config.cache_config.enable_prefix_caching
-            and not self.geometry.has_windows,
+            "shares_prefixes": self._shares_prefixes,
         }
 
     def load_blocks(self, transfer: Transfer, views: list[BlockView]) -> int:

@@ -1,12 +1,9 @@
-"""Decodes requests with a seed without drafts, so that another engine can continue them.
-
-The verification of a draft draws random numbers too. Which drafts an engine has verified depends on
-its load, and the answer does not show it.
-"""
+"""Corrects vLLM's sampling under speculative decoding."""
 
 from collections import defaultdict
 from typing import Any
 
+import torch
 from vllm.sampling_params import SamplingType
 from vllm.v1.request import Request
 
@@ -24,7 +21,11 @@ class _DraftlessRequest(Request):  # type: ignore[misc]
 
 
 def exclude_seeded_requests() -> None:
-    """Call it in the process of vLLM's scheduler."""
+    """Call it in the process of vLLM's scheduler.
+
+    The verification of a draft draws random numbers too. Which drafts an engine has verified depends
+    on its load and the answer does not show it, so another engine could not continue a seeded request.
+    """
 
     def add_without_drafts(add_request: Any, scheduler: Any, request: Request) -> None:
         parameters = request.sampling_params
@@ -38,3 +39,23 @@ def exclude_seeded_requests() -> None:
         add_request(scheduler, request)
 
     Patch.VLLM_SEEDED_DRAFTS.install(add_without_drafts)
+
+
+def correct_draft_parameters() -> None:
+    """Call it in the process of a rank. vLLM's CPU kernel takes only 64-bit integers."""
+
+    def repeat_for_drafts(
+        original: Any,
+        values: torch.Tensor,
+        end_indices: torch.Tensor,
+        draft_count: int,
+        replace_from: int = 0,
+        replace_to: int = 0,
+    ) -> Any:
+        if not values.is_cpu:
+            return original(values, end_indices, draft_count, replace_from, replace_to)
+        counts = end_indices.diff(prepend=end_indices.new_zeros(1))
+        values = values.masked_fill(values == replace_from, replace_to)
+        return values.repeat_interleave(counts)
+
+    Patch.VLLM_DRAFT_PARAMETERS.install(repeat_for_drafts)

@@ -5,7 +5,6 @@ Only the front end knows which steps belong together, and it may send each to an
 """
 
 import inspect
-import time
 from collections.abc import AsyncGenerator, Callable, Iterator
 from contextlib import aclosing, contextmanager
 from contextvars import ContextVar
@@ -14,7 +13,9 @@ from typing import Any
 
 from vllm.v1.request import Request
 
+from kvfleet._arrivals import decode_arrival, encode_arrival, to_monotonic
 from kvfleet._patches import Patch
+from kvfleet.vllm.media import build_media_headers, observe_media
 
 # In a step's `trace_headers`, whose names a client cannot choose.
 _START_TIME_HEADER = "kvfleet-start-time"
@@ -31,13 +32,13 @@ _current_request = ContextVar[_ClientRequest | None]("kvfleet_request", default=
 
 def get_start_time(request: Request) -> float:
     """Return the `time.monotonic` of the arrival of the client request's first step."""
-    headers = request.trace_headers or {}
-    age = time.time() - float(headers.get(_START_TIME_HEADER, request.arrival_time))
-    return time.monotonic() - max(0, age)
+    header = (request.trace_headers or {}).get(_START_TIME_HEADER)
+    return decode_arrival(header) if header else to_monotonic(request.arrival_time)
 
 
 def observe_steps() -> None:
     """Call it in each front end."""
+    observe_media()
     Patch.VLLM_STEP_IDS.install(_mark_step)
     Patch.VLLM_OFFLINE_STEPS.install(_link_offline_steps)
     Patch.VLLM_ONLINE_STEPS.install(_link_online_steps)
@@ -45,13 +46,13 @@ def observe_steps() -> None:
 
 def _mark_step(assign_request_id: Any, step: Any) -> None:
     assign_request_id(step)
-    if (request := _current_request.get()) is None:
-        return
-    if request.start_time is None:
-        request.start_time = step.arrival_time
-    else:
-        header = {_START_TIME_HEADER: str(request.start_time)}
-        step.trace_headers = dict(step.trace_headers or {}) | header
+    request = _current_request.get() or _ClientRequest()
+    request.start_time = request.start_time or float(step.arrival_time)
+    step.trace_headers = {
+        **(step.trace_headers or {}),
+        **build_media_headers(step.mm_features),
+        _START_TIME_HEADER: encode_arrival(request.start_time),
+    }
 
 
 @contextmanager

@@ -17,7 +17,7 @@ from kvfleet.vllm.geometry import get_layer_specs
 _LAYOUTS = ("LBHNC", "LBNHC", "BLHNC", "BLNHC")
 _DEVICE_TYPES = ("cpu", "cuda")
 # These read no weights but those at the model's path, which the fingerprint covers.
-_LOAD_FORMATS = (
+LOAD_FORMATS = (
     "auto",
     "dummy",
     "fastsafetensors",
@@ -95,5 +95,5 @@ def _list_engine_conflicts(config: VllmConfig) -> Iterator[str]:
         yield "diffusion or use_non_causal, where a block depends on later tokens"
     if config.weight_transfer_config:
         yield "--weight-transfer-config, which changes the weights of a running engine"
-    if config.load_config.load_format not in _LOAD_FORMATS:
+    if config.load_config.load_format not in LOAD_FORMATS:
         yield f"--load-format {config.load_config.load_format}, whose weights it cannot identify"

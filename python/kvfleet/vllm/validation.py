@@ -22,6 +22,8 @@ from typing import Any
 # so slow grammars wait only for each other, and take the memory of one.
 _QUICK_VALIDATION_COUNT = 4
 _QUICK_VALIDATION_SECONDS = 2
+# A replacement of the fork server can inherit a lock that a thread held. It then ends, and is replaced.
+_START_TIMEOUT_SECONDS = 120
 _LENGTH = struct.Struct("<Q")
 
 # Takes and returns a picklable constraint, or raises a picklable exception.
@@ -50,11 +52,16 @@ class GrammarValidator:
         self._quick_slots = asyncio.Semaphore(_QUICK_VALIDATION_COUNT)
         self._slow_slot = asyncio.Lock()
         self._idle_processes: list[_ValidationProcess] = []
-        self._fork_server, server_socket = socket.socketpair()
+        self._validate, self._sample_constraint = validate, sample_constraint
+        self._fork_server = self._start_fork_server()
+
+    def _start_fork_server(self) -> socket.socket:
+        client_socket, server_socket = socket.socketpair()
         with server_socket:
             # The second fork leaves this process no child to reap.
-            arguments = _serve_forks, server_socket, validate, sample_constraint
-            os.waitpid(_fork(_fork, *arguments), 0)
+            arguments = server_socket, self._validate, self._sample_constraint
+            os.waitpid(_fork(_fork, _serve_forks, *arguments), 0)
+        return client_socket
 
     async def validate_constraint(self, constraint: Any) -> Any:
         """A cancellation ends the validation's process."""
@@ -98,7 +105,12 @@ class GrammarValidator:
         termination_socket, remote_socket = socket.socketpair()
         with remote_connection, remote_socket:
             descriptors = [remote_connection.fileno(), remote_socket.fileno()]
-            socket.send_fds(self._fork_server, [b"\0"], descriptors)
+            try:
+                socket.send_fds(self._fork_server, [b"\0"], descriptors)
+            except ConnectionError:
+                self._fork_server.close()
+                self._fork_server = self._start_fork_server()
+                socket.send_fds(self._fork_server, [b"\0"], descriptors)
         reader, writer = await asyncio.open_unix_connection(sock=connection)
         return _ValidationProcess(reader, writer, termination_socket)
 
@@ -130,8 +142,11 @@ def _serve_forks(
     os.closerange(3, server_socket.fileno())
     os.closerange(server_socket.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
     # The back ends import their libraries at their first use.
+    signal.signal(signal.SIGALRM, signal.SIG_DFL)
+    signal.alarm(_START_TIMEOUT_SECONDS)
     with suppress(Exception):
         validate(sample_constraint)
+    signal.alarm(0)
     while descriptors := socket.recv_fds(server_socket, 1, 2)[1]:
         # A fork that fails for lack of memory ends only its own validation.
         with (
@@ -139,12 +154,23 @@ def _serve_forks(
             socket.socket(fileno=descriptors[1]) as termination_socket,
             suppress(OSError),
         ):
-            _fork(_serve_validations, connection, termination_socket, validate)
+            _fork(
+                _serve_validations,
+                server_socket,
+                connection,
+                termination_socket,
+                validate,
+            )
 
 
 def _serve_validations(
-    connection: socket.socket, termination_socket: socket.socket, validate: Validate
+    server_socket: socket.socket,
+    connection: socket.socket,
+    termination_socket: socket.socket,
+    validate: Validate,
 ) -> None:
+    # An open copy would hide the exit of the fork server.
+    server_socket.close()
     # Its closure now raises SIGIO, which ends this process even in native code.
     fcntl.fcntl(termination_socket, fcntl.F_SETOWN, os.getpid())
     fcntl.fcntl(termination_socket, fcntl.F_SETFL, os.O_ASYNC)

@@ -1,4 +1,4 @@
-"""Identifies what an engine has loaded from a local model, whose files may change at any time.
+"""Identifies what an engine has loaded from files or objects that may change at any time.
 
 Tensors are hashed on their way from the loader to the model. Afterwards, kernels keep some of them
 in opaque memory, and parameters may have uninitialized padding.
@@ -6,6 +6,7 @@ in opaque memory, and parameters may have uninitialized padding.
 
 import functools
 import hashlib
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -41,7 +42,7 @@ def is_startup_observed(config: VllmConfig) -> bool:
 
 
 def get_weights_digest(config: VllmConfig) -> str | None:
-    """Return the digest of the tensors of all ranks, or None unless the model is local."""
+    """Return the digest of the tensors of all ranks, or None if a commit on the hub identifies them."""
     # It is set only if the front end, the executor and every rank have their hooks.
     if not hasattr(config.model_config, "kvfleet_settings_digest"):
         raise RuntimeError(
@@ -58,7 +59,7 @@ def distribute_weights_digest(executor: Any) -> None:
 
     The connectors' handshake is no substitute: a `MultiConnector` gives it to only one of its parts.
     """
-    if _is_local(executor.vllm_config):
+    if not get_hub_commit(executor.vllm_config):
         rank_digests = executor.collective_rpc("compute_kvfleet_weights_digest")
         digest = hashlib.sha256("".join(rank_digests).encode()).hexdigest()
         executor.collective_rpc("set_kvfleet_weights_digest", args=(digest,))
@@ -70,13 +71,17 @@ def _set_weights_digest(config: VllmConfig, digest: str) -> None:
     config.model_config.kvfleet_weights_digest = digest
 
 
-def _is_local(config: VllmConfig) -> bool:
-    return Path(get_weights_source(config)).exists()
+def get_hub_commit(config: VllmConfig) -> str | None:
+    """Return None for a local model, one in an object store, and an unresolved revision."""
+    source, revision = get_weights_source(config), config.model_config.revision
+    commit: str = getattr(revision, "resolved", revision) or ""
+    is_on_hub = "://" not in source and not Path(source).exists()
+    return commit if is_on_hub and re.fullmatch("[0-9a-f]{40}", commit) else None
 
 
 def observe_loads(rank: Any) -> None:
     """Call it before `rank` loads its model."""
-    if not _is_local(rank.vllm_config):
+    if get_hub_commit(rank.vllm_config):
         return
     # A model with several checkpoints may repeat a name.
     hashes_by_name: dict[str, list[str]] = defaultdict(list)

@@ -9,10 +9,11 @@ import time
 import uuid
 from collections import deque
 from concurrent import futures
-from contextlib import suppress
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
+import vllm
 from lmcache.integration.vllm.lmcache_mp_metadata import LMCacheMPRequestState
 from vllm.config import VllmConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
@@ -40,9 +41,10 @@ from kvfleet.vllm.inputs import count_identified_tokens
 from kvfleet.vllm.lmcache.corrections import CorrectedLMCacheConnector
 from kvfleet.vllm.namespace import KeyNamespaces
 from kvfleet.vllm.prefix_cache import EpochBinder
-from kvfleet.vllm.reloads import RELOAD_LISTENERS
+from kvfleet.vllm.reloads import CUSTOM_CALL_LISTENERS, RELOAD_LISTENERS
 from kvfleet.vllm.steps import get_start_time
-from kvfleet.vllm.weights import get_weights_digest
+from kvfleet.vllm.support import LOAD_FORMATS
+from kvfleet.vllm.weights import get_weights_digest, hash_settings_files
 
 
 @dataclass
@@ -94,6 +96,7 @@ class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
             adapter = self.scheduler_adapter
             adapter.model_name = self._model_prefix + adapter.model_name
             RELOAD_LISTENERS.add(self)
+            CUSTOM_CALL_LISTENERS.add(self)
         else:
             self._adapter_guard = AdapterGuard()
             guard_rank()
@@ -299,19 +302,34 @@ class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
                 transfer.cache_salt = salt.with_unique_generation().encode()
 
 
+def _describe_weights(config: VllmConfig) -> object:
+    digest, load_format = get_weights_digest(config), config.load_config.load_format
+    if load_format not in LOAD_FORMATS:
+        logger.warning(
+            "This engine shares no blocks, because kvfleet cannot identify the weights of "
+            "--load-format %s",
+            load_format,
+        )
+        return config.instance_id
+    try:
+        return identify_weights(config), digest
+    except ValueError:
+        # vLLM copies the code and settings of a model in an object store to this directory.
+        return hash_settings_files(Path(config.model_config.model)), digest
+
+
 def _hash_model(config: VllmConfig) -> str:
     """The scheduler and all ranks must agree on this, so it omits what a rank adjusts as it loads."""
-    model, weights = config.model_config, None
-    # Only the L2 adapter's `namespace` identifies weights from elsewhere, such as an object store.
-    with suppress(ValueError):
-        weights = identify_weights(config), get_weights_digest(config)
+    model = config.model_config
     return hash_factors(
         [
-            weights,
+            _describe_weights(config),
             model.kvfleet_settings_digest,
             model.dtype,
             model.quantization,
             describe_derived_settings(model),
+            # Keys without a version are those of 0.33.0.
+            *({vllm.__version__.partition("+")[0]} - {"0.33.0"}),
         ]
     )[:32]
 
