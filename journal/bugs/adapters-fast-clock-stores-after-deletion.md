@@ -11,8 +11,7 @@ then hit its 256 tokens.
 that the receiver has seen gives the offset of the clocks. The age alone would omit the time in a queue. The wall clocks still
 apply if they give an earlier time.
 
-**Test.** `test_a_deletion_covers_a_request_from_a_fast_clock` in `tests/engines/test_vllm_front_end.py` fails on 0.5.0. An
-LMCache test recognized a first step by its lack of headers, and now counts the steps.
+**Test.** `test_a_deletion_covers_a_request_from_a_fast_clock` in `tests/engines/test_vllm_front_end.py` fails on 0.5.0. Two tests recognized a first step by its lack of headers, and now count the steps.
 
 **Limit.** If a sender's clock is ahead, the delay of its very first message is unknown.
 

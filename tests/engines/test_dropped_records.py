@@ -172,11 +172,11 @@ def test_steps_that_start_after_their_deletion_record_is_dropped_store_nothing(
 
     def handle_step(request: Request) -> tuple[int, list[bool]]:
         result = store_step(request)
-        if not request.trace_headers:
+        if next(step_indices) == 0:
             delete_salt_and_drop_record(pool, salt)
         return result
 
-    salt = start_steps.__name__
+    salt, step_indices = start_steps.__name__, iter(range(STEP_COUNT))
     adapter = KvfleetL2Adapter("late", schedulers=pool.get_schedulers(), timeout=60)
     first_step, *later_steps = run_client_request(
         start_steps, handle_step, cache_salt=salt
