@@ -122,8 +122,9 @@ pub enum PoolRequest {
     Put {
         keys: Vec<PoolKey>,
         lengths: Vec<u32>,
-        /// The put fails if a deletion has covered the scope since it was opened. Without a scope, the
-        /// values have [`NO_POOL_SALT`]. The tenant is always the authenticated one.
+        /// The put fails if a deletion has covered the scope since it was opened. Only clients of
+        /// release 0.5.0 omit it. Their values have [`NO_POOL_SALT`], and count as sent when the worker
+        /// reads this. The tenant is always the authenticated one.
         scope: Option<PoolScope>,
     },
 }

@@ -33,20 +33,13 @@ pub(super) type Holders = SmallVec<[NodeId; 2]>;
 const MAX_SCOPE_QUERIES: usize = 3;
 
 pub(super) struct RecentPut {
-    pub start_time: Instant,
     pub end_time: Instant,
     pub chain: Chain,
     pub steps: Vec<FetchStep>,
     /// The salt whose deletions cover the values.
     pub salt: u64,
-    /// That of the put's scope, if it had one.
-    pub epoch: Option<u64>,
-}
-
-impl RecentPut {
-    fn iter_workers(&self) -> impl Iterator<Item = NodeId> {
-        self.steps.iter().flat_map(|step| &step.sources).copied()
-    }
+    /// That of the put's scope.
+    pub epoch: u64,
 }
 
 /// What a scheduler knows of the deletions of one salt.
@@ -54,25 +47,20 @@ pub(super) struct ScopeState {
     pub scope: PoolScope,
     /// The scheduler has had all of them since this time, if there is any.
     deletion_time: Option<Instant>,
-    /// The queried workers that may lack one of them.
-    lagging_workers: Vec<NodeId>,
 }
 
 impl ScopeState {
-    pub fn may_be_deleted_after(&self, time: Instant) -> bool {
+    fn may_be_deleted_after(&self, time: Instant) -> bool {
         self.deletion_time > Some(time)
     }
 
-    fn may_cover_put(&self, put: &RecentPut) -> bool {
-        match put.epoch {
-            Some(epoch) => epoch != self.scope.epoch,
-            // A worker that lacks a deletion accepts a put without a scope, and keeps the key's
-            // deleted value.
-            None => {
-                self.may_be_deleted_after(put.start_time)
-                    || (put.iter_workers()).any(|worker| self.lagging_workers.contains(&worker))
-            }
+    /// Returns the scope of a request that started at `start_time`.
+    pub fn into_scope_since(mut self, start_time: Instant) -> PoolScope {
+        if self.may_be_deleted_after(start_time) {
+            // A worker refuses a put whose epoch differs from that of its log.
+            self.scope.epoch = !self.scope.epoch;
         }
+        self.scope
     }
 }
 
@@ -161,19 +149,11 @@ impl Directory {
             Err(error) => return Err(error),
         };
         // Puts come first, because the index may still name a holder that has evicted the value.
-        let mut states = Vec::new();
-        let unscoped_puts = puts.iter().filter(|(put, _)| put.epoch.is_none());
-        let mut workers = Vec::from_iter(unscoped_puts.flat_map(|(put, _)| put.iter_workers()));
-        workers.sort_unstable();
-        workers.dedup();
+        let mut epochs = Vec::new();
         for (put, shared_count) in puts {
             // The scheduler names no worker that lacks a deletion, so only other holders need a check.
             let needs_check = !includes_holders(&steps, &put.steps, shared_count);
-            if !(needs_check
-                && self
-                    .may_be_deleted(client, &put, &workers, &mut states)
-                    .await?)
-            {
+            if !(needs_check && self.may_be_deleted(client, &put, &mut epochs).await?) {
                 add_holders(&mut holders[..shared_count], &put.steps);
             }
         }
@@ -181,28 +161,21 @@ impl Directory {
         Ok(holders)
     }
 
-    /// `states` has the answers for earlier puts of the call, or `None` where no scheduler gave one.
-    /// `workers` has those of all of the call's puts without a scope.
+    /// `epochs` has the answers for earlier puts of the call, or `None` where no scheduler gave one.
     async fn may_be_deleted(
         &self,
         client: &DataClient,
         put: &RecentPut,
-        workers: &[NodeId],
-        states: &mut Vec<(u64, Option<ScopeState>)>,
+        epochs: &mut Vec<(u64, Option<u64>)>,
     ) -> Result<bool, PoolError> {
-        if !states.iter().any(|(salt, _)| *salt == put.salt) {
-            let state = match self
-                .fetch_scope(client, put.salt, put.start_time, workers)
-                .await
-            {
+        if !epochs.iter().any(|(salt, _)| *salt == put.salt) {
+            let epoch = match self.query_scope(client, put.salt).await {
                 Err(PoolError::Unavailable(_)) => None,
-                result => Some(result?),
+                result => Some(result?.scope.epoch),
             };
-            states.push((put.salt, state));
+            epochs.push((put.salt, epoch));
         }
-        Ok(states.iter().any(|(salt, state)| {
-            *salt == put.salt && state.as_ref().is_none_or(|state| state.may_cover_put(put))
-        }))
+        Ok(!epochs.contains(&(put.salt, Some(put.epoch))))
     }
 
     /// Returns the worker for each of `blocks`.
@@ -212,7 +185,7 @@ impl Directory {
         keys: &HashedKeys,
         blocks: BlockRange,
         byte_count: u64,
-        scope: Option<PoolScope>,
+        scope: PoolScope,
     ) -> Result<Vec<NodeId>, PoolError> {
         let mut holders = vec![Holders::new(); blocks.end as usize];
         let first_index = blocks.start as usize;
@@ -220,7 +193,7 @@ impl Directory {
             chain: &keys.wire[..],
             blocks: blocks.clone(),
             byte_count,
-            scope,
+            scope: Some(scope),
             location: self.location.clone(),
         };
         let steps: Vec<FetchStep> = self.send_query(client, query).await?;
@@ -259,24 +232,19 @@ impl Directory {
         client: &DataClient,
         salt: u64,
         start_time: Instant,
-        workers: &[NodeId],
     ) -> Result<ScopeState, PoolError> {
         let mut query_count = 0;
         loop {
             let age_at_query = start_time.elapsed();
-            let workers = workers.to_vec();
             let ScopeAnswer {
                 scope,
                 deletion_age,
-                lagging_workers,
-            } = self
-                .send_query(client, PoolQuery::Scope { salt, workers })
-                .await?;
+                ..
+            } = self.query_scope(client, salt).await?;
             query_count += 1;
             let state = ScopeState {
                 scope,
                 deletion_time: deletion_age.and_then(|age| Instant::now().checked_sub(age)),
-                lagging_workers,
             };
             if !state.may_be_deleted_after(start_time)
                 || deletion_age.is_some_and(|age| age < age_at_query)
@@ -285,6 +253,11 @@ impl Directory {
                 return Ok(state);
             }
         }
+    }
+
+    async fn query_scope(&self, client: &DataClient, salt: u64) -> Result<ScopeAnswer, PoolError> {
+        let workers = Vec::new();
+        (self.send_query(client, PoolQuery::Scope { salt, workers })).await
     }
 
     async fn send_query<T: DeserializeOwned>(
@@ -396,10 +369,13 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering};
 
     use kvfleet_config::{Config, NodeOptions};
-    use kvfleet_protocol::{CacheScope, NO_POOL_SALT, PoolAnswer, Role, derive_pool_chain};
-    use kvfleet_transport::{Endpoint, PendingPoolQuery};
+    use kvfleet_protocol::{
+        CacheScope, NO_POOL_SALT, PoolAnswer, PoolRequest, PutReply, Role, derive_pool_chain,
+    };
+    use kvfleet_transport::{DataConnection, Endpoint, PendingPoolQuery};
 
     use super::*;
+    use crate::{PoolClient, PoolClientOptions};
 
     const DELETED_SALT: u64 = 100;
     const CURRENT_EPOCH: u64 = 7;
@@ -407,8 +383,6 @@ mod tests {
     const DELETION_AGE: Duration = Duration::from_secs(3600);
     /// The scheduler is not ready for a query about this salt's scope.
     const UNANSWERED_SALT: u64 = 101;
-    /// The worker with this port lacks the deletions.
-    const LAGGING_PORT: u16 = 9;
 
     fn build_step(blocks: BlockRange, port: u16) -> FetchStep {
         let worker = NodeId::from(SocketAddr::from(([127, 0, 0, 1], port)));
@@ -418,8 +392,7 @@ mod tests {
         }
     }
 
-    fn answer_scope_query(salt: u64, mut workers: Vec<NodeId>) -> Option<ScopeAnswer> {
-        workers.retain(|worker| worker.to_address().port() == LAGGING_PORT);
+    fn answer_scope_query(salt: u64) -> Option<ScopeAnswer> {
         let is_deleted = [DELETED_SALT, CacheScope::UNKNOWN_SALT].contains(&salt);
         (salt != UNANSWERED_SALT).then(|| ScopeAnswer {
             scope: PoolScope {
@@ -428,12 +401,11 @@ mod tests {
                 position: Default::default(),
             },
             deletion_age: is_deleted.then_some(DELETION_AGE),
-            lagging_workers: workers,
+            lagging_workers: Vec::new(),
         })
     }
 
-    /// Returns a scheduler that answers with `indexed_steps`, its directory, and its count of scope queries.
-    async fn start_scheduler(indexed_steps: PoolAnswer) -> (Endpoint, Directory, Arc<AtomicUsize>) {
+    async fn bind_endpoint() -> Endpoint {
         let options = NodeOptions {
             reloader: Default::default(),
             name: None,
@@ -444,9 +416,14 @@ mod tests {
             admin_listen: "127.0.0.1:0".parse().unwrap(),
             schedulers: Vec::new(),
         };
-        let scheduler = Endpoint::bind(&Config::default(), &options, Role::Scheduler)
+        Endpoint::bind(&Config::default(), &options, Role::Scheduler)
             .await
-            .unwrap();
+            .unwrap()
+    }
+
+    /// Returns a scheduler that answers with `indexed_steps`, its directory, and its count of scope queries.
+    async fn start_scheduler(indexed_steps: PoolAnswer) -> (Endpoint, Directory, Arc<AtomicUsize>) {
+        let scheduler = bind_endpoint().await;
         let mut queries = scheduler.accept_pool_queries();
         let scope_query_count = Arc::new(AtomicUsize::new(0));
         let query_count = scope_query_count.clone();
@@ -456,11 +433,9 @@ mod tests {
                     PendingPoolQuery::Blocks(.., answer) => {
                         answer.send(indexed_steps.clone()).unwrap()
                     }
-                    PendingPoolQuery::Scope(scope, workers, answer) => {
+                    PendingPoolQuery::Scope(scope, _, answer) => {
                         query_count.fetch_add(1, Ordering::Relaxed);
-                        answer
-                            .send(answer_scope_query(scope.salt, workers))
-                            .unwrap()
+                        answer.send(answer_scope_query(scope.salt)).unwrap()
                     }
                 }
             }
@@ -484,18 +459,17 @@ mod tests {
         DataClient::new(connector, HandshakeRequest::Pool { api_key: None }, 1)
     }
 
-    /// Locates two keys after `puts`, each with its salt, epoch, age and step. Returns the ports of the
+    /// Locates two keys after `puts`, each with its salt, epoch and step. Returns the ports of the
     /// keys' holders, and the number of scope queries.
     async fn locate_after_puts(
         indexed_steps: impl Into<PoolAnswer>,
-        puts: &[(u64, Option<u64>, Duration, FetchStep)],
+        puts: &[(u64, u64, FetchStep)],
     ) -> (Vec<Vec<u16>>, usize) {
         let (_scheduler, directory, scope_query_count) =
             start_scheduler(indexed_steps.into()).await;
         let (client, keys) = (build_client(), build_keys());
-        for (salt, epoch, age, step) in puts.iter().cloned() {
+        for (salt, epoch, step) in puts.iter().cloned() {
             directory.record_put(RecentPut {
-                start_time: Instant::now() - age,
                 // The put stays recent for the whole test.
                 end_time: Instant::now() + DELETION_AGE,
                 chain: keys.chain.clone(),
@@ -513,18 +487,14 @@ mod tests {
 
     #[tokio::test]
     async fn a_recent_put_has_no_holder_if_a_deletion_may_cover_it() {
-        let (before, after) = (2 * DELETION_AGE, Duration::ZERO);
-        for (salt, epoch, age, is_visible) in [
-            (DELETED_SALT, Some(CURRENT_EPOCH - 1), before, false),
-            // A worker that lacks the deletion has accepted a put in an earlier scope.
-            (DELETED_SALT, Some(CURRENT_EPOCH - 1), after, false),
-            (DELETED_SALT, Some(CURRENT_EPOCH), after, true),
-            (CacheScope::UNKNOWN_SALT, None, before, false),
-            (CacheScope::UNKNOWN_SALT, None, after, true),
-            (NO_POOL_SALT, None, before, true),
-            (UNANSWERED_SALT, Some(CURRENT_EPOCH), after, false),
+        for (salt, epoch, is_visible) in [
+            (DELETED_SALT, CURRENT_EPOCH - 1, false),
+            (DELETED_SALT, CURRENT_EPOCH, true),
+            (NO_POOL_SALT, CURRENT_EPOCH - 1, false),
+            (NO_POOL_SALT, CURRENT_EPOCH, true),
+            (UNANSWERED_SALT, CURRENT_EPOCH, false),
         ] {
-            let puts = [(salt, epoch, age, build_step(0..2, 1))];
+            let puts = [(salt, epoch, build_step(0..2, 1))];
             let (ports, _) = locate_after_puts(Vec::new(), &puts).await;
             let expected = vec![Vec::from_iter(is_visible.then_some(1)); 2];
             assert_eq!(ports, expected, "{puts:?}");
@@ -532,28 +502,45 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_later_put_without_a_scope_has_no_holder_if_its_worker_lacks_the_deletion() {
-        let puts = [
-            (
-                DELETED_SALT,
-                None,
-                Duration::ZERO,
-                build_step(1..2, LAGGING_PORT),
-            ),
-            (DELETED_SALT, None, Duration::ZERO, build_step(0..1, 1)),
-        ];
-        let result = locate_after_puts(Vec::new(), &puts).await;
-        assert_eq!(result, (vec![vec![1], vec![]], 1));
-        // The worker has compared the epoch of a scope with its own.
-        let step = build_step(0..2, LAGGING_PORT);
-        let puts = [(DELETED_SALT, Some(CURRENT_EPOCH), Duration::ZERO, step)];
-        let (ports, _) = locate_after_puts(Vec::new(), &puts).await;
-        assert_eq!(ports, [[LAGGING_PORT]; 2]);
+    async fn a_put_without_a_scope_tells_its_worker_which_deletions_preceded_it() {
+        let worker = bind_endpoint().await;
+        let (sender, mut requests) = tokio::sync::mpsc::unbounded_channel();
+        worker.set_data_handler(move |incoming| {
+            let DataConnection::Pool { mut connection, .. } = incoming else {
+                panic!("expected a pool connection");
+            };
+            let sender = sender.clone();
+            tokio::spawn(async move {
+                let request: PoolRequest = connection.read_request(1024).await.unwrap();
+                sender.send(request).unwrap();
+                connection.discard_run(&[1]).await.unwrap();
+                connection.queue_frame(&PutReply::Ok(())).unwrap();
+                connection.flush().await.unwrap();
+            });
+        });
+        let step = build_step(0..1, worker.get_info().id.to_address().port());
+        let (scheduler, ..) = start_scheduler(Some(vec![step])).await;
+        let options = PoolClientOptions {
+            timeout: Duration::from_secs(60),
+            ..PoolClientOptions::new([scheduler.get_info().id.to_address().to_string()])
+        };
+        let put_value = || PoolClient::connect(options)?.put(&["key"], 0, &[[1]]);
+        tokio::task::spawn_blocking(put_value)
+            .await
+            .unwrap()
+            .unwrap();
+        let Some(PoolRequest::Put { scope, .. }) = requests.recv().await else {
+            panic!("expected a put");
+        };
+        assert_eq!(
+            scope,
+            answer_scope_query(NO_POOL_SALT).map(|answer| answer.scope)
+        );
     }
 
     #[tokio::test]
     async fn a_recent_put_has_no_holder_if_no_scheduler_answers() {
-        let puts = [(DELETED_SALT, None, 2 * DELETION_AGE, build_step(0..2, 1))];
+        let puts = [(DELETED_SALT, CURRENT_EPOCH - 1, build_step(0..2, 1))];
         let (ports, _) = locate_after_puts(None, &puts).await;
         assert_eq!(ports, [[0; 0]; 2]);
     }
@@ -561,8 +548,9 @@ mod tests {
     #[tokio::test]
     async fn a_put_is_not_stored_if_the_scheduler_places_no_block() {
         let (_scheduler, directory, _) = start_scheduler(Some(vec![build_step(0..0, 1)])).await;
+        let scope = answer_scope_query(NO_POOL_SALT).unwrap().scope;
         let result = directory
-            .place_values(&build_client(), &build_keys(), 0..2, 1, None)
+            .place_values(&build_client(), &build_keys(), 0..2, 1, scope)
             .await;
         assert!(
             matches!(&result, Err(PoolError::NotStored { blocks, .. }) if *blocks == (0..2)),
@@ -573,8 +561,8 @@ mod tests {
     #[tokio::test]
     async fn one_query_separates_the_puts_before_a_deletion_from_those_after_it() {
         let puts = [
-            (DELETED_SALT, None, 2 * DELETION_AGE, build_step(0..2, 1)),
-            (DELETED_SALT, None, Duration::ZERO, build_step(0..1, 2)),
+            (DELETED_SALT, CURRENT_EPOCH - 1, build_step(0..2, 1)),
+            (DELETED_SALT, CURRENT_EPOCH, build_step(0..1, 2)),
         ];
         let result = locate_after_puts(Vec::new(), &puts).await;
         assert_eq!(result, (vec![vec![2], vec![]], 1));
@@ -582,7 +570,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_recent_put_needs_a_query_unless_the_scheduler_names_all_of_its_holders() {
-        let puts = [(DELETED_SALT, None, 2 * DELETION_AGE, build_step(0..2, 1))];
+        let puts = [(DELETED_SALT, CURRENT_EPOCH - 1, build_step(0..2, 1))];
         let result = locate_after_puts(vec![build_step(0..2, 1)], &puts).await;
         assert_eq!(result, (vec![vec![1], vec![1]], 0));
         let steps = vec![build_step(0..1, 1), build_step(1..2, 2)];

@@ -10,7 +10,7 @@ mod transfer;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kvfleet_protocol::{
     BlockRange, Chain, MAX_POOL_KEYS, MAX_POOL_VALUE_BYTES, NO_POOL_SALT, NodeId, PoolKey,
@@ -23,6 +23,7 @@ use kvfleet_transport::{
 use congestion::CongestionControl;
 use directory::Directory;
 pub use kvfleet_protocol::{Location, LocationName, PoolScope};
+use scope::DefaultScope;
 pub use scope::PoolSalt;
 use threads::TransferThreads;
 
@@ -111,6 +112,7 @@ pub struct PoolClient {
     directory: Arc<Directory>,
     congestion: Arc<CongestionControl>,
     scope: Option<PoolScope>,
+    default_scope: Arc<DefaultScope>,
     is_interrupted: Option<fn() -> bool>,
     timeout: Duration,
 }
@@ -160,6 +162,7 @@ impl PoolClient {
             directory: directory.into(),
             congestion: CongestionControl::new(connector, handshake, options.timeout).into(),
             scope: None,
+            default_scope: Arc::default(),
             is_interrupted: options.is_interrupted,
             timeout: options.timeout,
         })
@@ -184,7 +187,7 @@ impl PoolClient {
         first_index: usize,
         values: &[impl AsRef<[&'a [u8]]>],
     ) -> Result<(), PoolError> {
-        let tenant = self.directory.get_tenant();
+        let (start_time, tenant) = (Instant::now(), self.directory.get_tenant());
         let hashed = self.hash_keys(keys, first_index, values.len())?;
         let values: Vec<_> = values.iter().map(AsRef::as_ref).collect();
         if let Some(offset) = values
@@ -197,15 +200,24 @@ impl PoolClient {
             )));
         }
         let threads = self.select_threads(values.iter().map(|value| count_bytes(value)).sum());
-        let put_values = |hashed: HashedKeys| {
-            threads.run_transfer(self.is_interrupted, values.len(), |threads| {
-                self.put_values(threads, &hashed, first_index, &values)
-            })
+        let put_values = |hashed: HashedKeys, scope| {
+            let result = threads.run_transfer(self.is_interrupted, values.len(), |threads| {
+                self.put_values(threads, &hashed, first_index, &values, start_time, scope)
+            });
+            if self.scope.is_none() && matches!(result, Err(PoolError::NotStored { .. })) {
+                self.default_scope.clear_scope();
+            }
+            result
         };
-        match put_values(hashed) {
+        // Before the wait for a thread, in which another put may open a scope after a deletion.
+        let scope = (self.scope.clone()).or_else(|| self.default_scope.get_recent_scope());
+        match put_values(hashed, scope) {
             // The checksums were bound to the storage keys of the previous tenant.
             Err(PoolError::NotStored { .. }) if self.directory.get_tenant() != tenant => {
-                put_values(self.hash_keys(keys, first_index, values.len())?)
+                put_values(
+                    self.hash_keys(keys, first_index, values.len())?,
+                    self.scope.clone(),
+                )
             }
             result => result,
         }

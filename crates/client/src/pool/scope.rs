@@ -1,10 +1,14 @@
 //! Ties values to a `cache_salt`, and to the start of the request that computes them.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kvfleet_protocol::{CacheScope, NO_POOL_SALT, PoolScope};
+use parking_lot::Mutex;
 
 use super::{PoolClient, PoolError};
+
+/// A scope is refused once the log drops a record that followed it, which takes `pool.max_idle_age`.
+const MAX_DEFAULT_SCOPE_AGE: Duration = Duration::from_secs(1);
 
 /// The hash of a `cache_salt`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,6 +20,26 @@ impl PoolSalt {
 
     pub fn new(cache_salt: Option<&str>) -> Self {
         Self(cache_salt.map_or(NO_POOL_SALT, |_| CacheScope::hash_salt(cache_salt)))
+    }
+}
+
+/// The scope that was last opened for a put without one, and when. Later puts reuse it, which saves
+/// each a query: every deletion that follows their start follows that scope too.
+#[derive(Default)]
+pub(super) struct DefaultScope(Mutex<Option<(Instant, PoolScope)>>);
+
+impl DefaultScope {
+    pub fn get_recent_scope(&self) -> Option<PoolScope> {
+        let (opened_at, scope) = self.0.lock().clone()?;
+        (opened_at.elapsed() < MAX_DEFAULT_SCOPE_AGE).then_some(scope)
+    }
+
+    pub fn set_scope(&self, scope: PoolScope) {
+        *self.0.lock() = Some((Instant::now(), scope));
+    }
+
+    pub fn clear_scope(&self) {
+        *self.0.lock() = None;
     }
 }
 
@@ -32,18 +56,12 @@ impl PoolClient {
         salt: PoolSalt,
         start_time: Instant,
     ) -> Result<PoolScope, PoolError> {
-        let mut state = (self.interactive_threads).run_call(self.is_interrupted, |threads| {
+        let state = (self.interactive_threads).run_call(self.is_interrupted, |threads| {
             threads.run_operation(async |client| {
-                self.directory
-                    .fetch_scope(client, salt.0, start_time, &[])
-                    .await
+                self.directory.fetch_scope(client, salt.0, start_time).await
             })
         })?;
-        if state.may_be_deleted_after(start_time) {
-            // A worker refuses a put whose epoch differs from that of its log.
-            state.scope.epoch = !state.scope.epoch;
-        }
-        Ok(state.scope)
+        Ok(state.into_scope_since(start_time))
     }
 
     /// Returns the tenant of the latest answer. A reload can assign the API key to another one.
@@ -60,6 +78,7 @@ impl PoolClient {
             directory: self.directory.clone(),
             congestion: self.congestion.clone(),
             scope: Some(scope),
+            default_scope: self.default_scope.clone(),
             ..*self
         }
     }

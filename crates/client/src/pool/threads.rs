@@ -4,11 +4,13 @@
 //! that reads it directly.
 
 use std::io;
-use std::sync::OnceLock;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use kvfleet_transport::{Connector, DataClient, HandshakeRequest};
+use parking_lot::Mutex;
 use rayon::ThreadPool;
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
@@ -146,8 +148,8 @@ impl CallThreads<'_> {
         result
     }
 
-    /// Runs `job` for each of `items` on threads of the pool. It returns only after every job has
-    /// ended, since jobs borrow the caller's memory.
+    /// Runs `job` for each of `items` on threads of the pool. An interrupt waits only for the jobs
+    /// that have started.
     fn run_jobs<I: Send>(
         &self,
         items: impl IntoIterator<Item = I>,
@@ -158,27 +160,63 @@ impl CallThreads<'_> {
             items.into_iter().for_each(job);
             return Ok(());
         }
-        pool.in_place_scope(|scope| {
-            // The channel closes when the last job ends.
-            let (sender, receiver) = mpsc::sync_channel::<()>(0);
-            for item in items {
-                let sender = sender.clone();
-                scope.spawn(move |_| {
-                    job(item);
-                    drop(sender);
-                });
-            }
-            drop(sender);
-            while let Some(is_interrupted) = self.is_interrupted
-                && receiver.recv_timeout(INTERRUPT_POLL_INTERVAL) == Err(RecvTimeoutError::Timeout)
-            {
-                if is_interrupted() {
-                    self.cancellation.cancel();
-                    return Err(PoolError::Interrupted);
+        let mut jobs = BorrowingJobs::default();
+        // The channel carries panics, and closes when the last job ends.
+        let (sender, receiver) = mpsc::channel();
+        for item in items {
+            let sender = sender.clone();
+            let run_job = move || {
+                if let Err(panic) = catch_unwind(AssertUnwindSafe(|| job(item))) {
+                    let _ = sender.send(panic);
                 }
+            };
+            // SAFETY: `jobs` is dropped before this function returns or unwinds.
+            unsafe { jobs.spawn_job(pool, Box::new(run_job)) };
+        }
+        drop(sender);
+        loop {
+            match receiver.recv_timeout(INTERRUPT_POLL_INTERVAL) {
+                Ok(panic) => resume_unwind(panic),
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+                Err(RecvTimeoutError::Timeout) => {}
             }
-            Ok(())
-        })
+            if (self.is_interrupted).is_some_and(|is_interrupted| is_interrupted()) {
+                self.cancellation.cancel();
+                return Err(PoolError::Interrupted);
+            }
+        }
+    }
+}
+
+type Job<'a> = Box<dyn FnOnce() + Send + 'a>;
+
+/// Jobs that borrow the caller's memory. Dropping this waits for those that run, and discards the
+/// others. A `rayon::Scope` would also wait until a thread is free for each queued job.
+#[derive(Default)]
+struct BorrowingJobs(Vec<Arc<Mutex<Option<Job<'static>>>>>);
+
+impl BorrowingJobs {
+    /// # Safety
+    ///
+    /// `self` must be dropped while the borrows of `job` are valid.
+    unsafe fn spawn_job(&mut self, pool: &ThreadPool, job: Job<'_>) {
+        // SAFETY: only the lifetime changes. The job exists only in `slot` or under its lock, and
+        // `drop` empties `slot`.
+        let job = unsafe { std::mem::transmute::<Job<'_>, Job<'static>>(job) };
+        let slot = Arc::new(Mutex::new(Some(job)));
+        self.0.push(slot.clone());
+        pool.spawn(move || {
+            let mut guard = slot.lock();
+            if let Some(job) = guard.take() {
+                job();
+            }
+        });
+    }
+}
+
+impl Drop for BorrowingJobs {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|slot| *slot.lock() = None);
     }
 }
 
@@ -188,5 +226,32 @@ impl Drop for TransferThreads {
         self.contexts
             .drain(..)
             .for_each(|(_, runtime)| runtime.shutdown_background());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_interrupt_ends_a_call_while_another_occupies_every_thread() {
+        let connector = Connector::for_pool_client(None).unwrap();
+        let handshake = HandshakeRequest::Pool { api_key: None };
+        let threads = &TransferThreads::start(1, &connector, &handshake, false, || {}).unwrap();
+        let (start_sender, start_receiver) = mpsc::channel();
+        let (end_sender, end_receiver) = mpsc::channel();
+        std::thread::scope(|scope| {
+            let other_call = scope.spawn(|| {
+                threads.run_call(None, move |_| {
+                    start_sender.send(()).unwrap();
+                    Ok(end_receiver.recv_timeout(Duration::from_secs(30)))
+                })
+            });
+            start_receiver.recv().unwrap();
+            let result = threads.run_call(Some(|| true), |_| Ok(()));
+            assert!(matches!(result, Err(PoolError::Interrupted)), "{result:?}");
+            let _ = end_sender.send(());
+            assert_eq!(other_call.join().unwrap().unwrap(), Ok(()));
+        });
     }
 }

@@ -51,23 +51,58 @@ impl Destination<'_, '_> {
 }
 
 impl PoolClient {
+    /// Returns the workers for `blocks`, and a scope that every deletion since `start_time` covers.
+    /// A worker cannot date a put itself, because the request may wait in a socket for any time.
+    async fn place_put(
+        &self,
+        client: &DataClient,
+        keys: &HashedKeys,
+        (blocks, byte_count): (BlockRange, u64),
+        start_time: Instant,
+        earlier_scope: Option<PoolScope>,
+    ) -> Result<(Vec<NodeId>, PoolScope), PoolError> {
+        let place_values = async |scope: PoolScope| {
+            let workers = (self.directory)
+                .place_values(client, keys, blocks.clone(), byte_count, scope.clone())
+                .await?;
+            Ok((workers, scope))
+        };
+        if let Some(scope) = earlier_scope {
+            match place_values(scope).await {
+                // The deletion that covers the default scope may precede this put.
+                Err(PoolError::NotStored { .. }) if self.scope.is_none() => {}
+                result => return result,
+            }
+        }
+        let state = (self.directory.fetch_scope(client, keys.salt, start_time)).await?;
+        self.default_scope.set_scope(state.scope.clone());
+        place_values(state.into_scope_since(start_time)).await
+    }
+
+    /// `earlier_scope` was opened before `start_time`, the start of the call.
     pub(super) fn put_values(
         &self,
         threads: &CallThreads,
         keys: &HashedKeys,
         first_index: usize,
         values: &[&[&[u8]]],
+        start_time: Instant,
+        earlier_scope: Option<PoolScope>,
     ) -> Result<(), PoolError> {
         if values.is_empty() {
             return Ok(());
         }
-        let start_time = Instant::now();
         let blocks = first_index as u32..keys.wire.len() as u32;
         let byte_count = values.iter().map(|value| count_bytes(value) as u64).sum();
-        let workers = threads.run_operation(async |client| {
-            self.directory
-                .place_values(client, keys, blocks, byte_count, self.scope.clone())
-                .await
+        let (workers, scope) = threads.run_operation(async |client| {
+            self.place_put(
+                client,
+                keys,
+                (blocks, byte_count),
+                start_time,
+                earlier_scope,
+            )
+            .await
         })?;
         let routes: Vec<_> = workers
             .into_iter()
@@ -87,7 +122,7 @@ impl PoolClient {
         });
         let steps = steps.collect();
         threads.run_for_each(batches, async |client, batch| {
-            let attempt = async || put_batch(client, keys, self.scope.clone(), &batch).await;
+            let attempt = async || put_batch(client, keys, scope.clone(), &batch).await;
             let result =
                 (self.congestion).run_batch(batch.worker, batch.timeout, batch.is_bulk, attempt);
             let reason = match result.await {
@@ -102,12 +137,11 @@ impl PoolClient {
             })
         })?;
         self.directory.record_put(RecentPut {
-            start_time,
             end_time: Instant::now(),
             chain: keys.chain.clone(),
             steps,
             salt: keys.salt,
-            epoch: self.scope.as_ref().map(|scope| scope.epoch),
+            epoch: scope.epoch,
         });
         Ok(())
     }
@@ -216,7 +250,7 @@ impl PoolClient {
 async fn put_batch(
     client: &DataClient,
     keys: &HashedKeys,
-    scope: Option<PoolScope>,
+    scope: PoolScope,
     batch: &Batch<'_, &[&[u8]]>,
 ) -> io::Result<PutReply> {
     let storage_keys = &keys.chain[batch.blocks.start as usize..];
@@ -229,7 +263,7 @@ async fn put_batch(
     let request = PoolRequest::Put {
         keys,
         lengths,
-        scope,
+        scope: Some(scope),
     };
     let (connection, reply) = client
         .exchange_with(batch.worker, &request, storage_keys, batch.items)
