@@ -53,17 +53,17 @@ them after 4,096 to 8,192 joins. The rule reads only the merged state, so all co
 
 A decommissioned start had the same problem. A paused scheduler read the removal from its peers, then an older state of the worker, and restored the entry;
 the state that would undo that was lost with the connection (4 of 6 runs). A start's own decommissioning now sets the last generation of its join, which no state restores (0 of 6).
-Workers without directories can share an id and a generation, so their removal cannot be final.
+Workers without directories can share an id and a generation, so their removal is final only for the process that left.
 A tester (a model) found the reverse: such a worker, decommissioned and left idle, was verified again after a scheduler's restart, got the generation of its replacement
 and removed that entry, which gave a false 200. It now keeps its own generation, unless an operator is waiting for its removal.
 
-## An original with unrecorded writes is a backup
+## Open: an original with unrecorded writes
 
 Compare two runs. In the first, a directory is copied, its worker writes one more block and is killed, paused or cut off, and the copy starts.
 In the second, a worker writes a block, a backup is taken that never runs, a power loss undoes the unsynced write, and the worker restarts.
 Every message is the same in both, and so is every byte of the directory that starts and of the one that stays behind. Only the words
 "original" and "copy" are exchanged. No protocol can wait for the first leftover without waiting for the second, which no node has heard of.
-So it would have to wait after every unclean stop. The docs therefore define a backup by what the schedulers have recorded.
+So it would have to wait after every unclean stop. The docs of 0.5.0 called such an original a backup. It is a known issue again, with an expected failure.
 
 The unrecorded writes are also the lesser part. The leftover has all older blocks too, with or without those writes, so no handling of them makes a 200 cover it.
 

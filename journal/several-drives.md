@@ -50,7 +50,7 @@ In simulation (8+12 workers, `rated`, 20 minutes, one run each), eight drives eq
 A failed read only drops blocks, because damage looks the same. A write that fails for a reason other than space, memory or descriptors loses the drive.
 A file lease on one directory's log made an erasure hang. Hits went on, the other drives' writes paused, and after 30 s the drive was lost and they resumed.
 The worker then confirmed nothing for another 30 s, because an erasure is followed by a pause of its own length. A loss now resets that.
-A write that never returns keeps its blocks pinned in DRAM, so a deletion that covers them stays pending until a restart.
+A write that never returns keeps its blocks pinned in DRAM, which kept deletions pending until `bugs/hung-ssd-job-blocks-deletions.md`.
 
 ## Start and scrub with 3.3 million blocks
 
@@ -83,9 +83,9 @@ against several absent disks had exempted connected workers, which could once ha
 | Cannot be opened, is removed, fails a write for a reason other than space, or completes no write for 30 s | It is **lost** until the worker restarts. The worker closes it and serves from the others, and `status` and `kvfleet_drive_up` show that. The last directory is retried instead. |
 | Is lost or no longer listed | Deletions get a 202 until a worker starts with it, or you erase it and run `kvfleet decommission NAME --absent`. |
 
-## Open: a record on a drive that is outvoted
+## A record on a drive that is outvoted
 
-Deletion seed 57008201, one of 10,000, fails. The schedulers lose their log and start another. They accept a deletion with a 202, and are then rolled back, so its only record is on one
+Deletion seed 57008201, one of 10,000, failed in 0.5.0. The schedulers lose their log and start another. They accept a deletion with a 202, and are then rolled back, so its only record is on one
 drive. That drive's worker starts with two more drives of the first log. The store follows the log of most drives, so it never reports the record, and other workers can keep the blocks.
 Its own blocks are erased. A worker cannot tell at its start which log is current. Reporting the union of all logs would import another cluster's deletions and truncations, and keeping the
-outvoted log in memory fails at a crash. An exact fix must leave that drive's log file unchanged until the worker is verified. It is not built.
+outvoted log in memory fails at a crash. An exact fix must leave that drive's log file unchanged until the worker is verified. `bugs/storage-old-drive-discards-deletion.md` has that fix.

@@ -32,6 +32,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     {
         if Instant::now() > deadline {
             let status: DeletionStatus = client.get_json(url, "/deletions").await?;
+            if let (None, [name, ..]) = (&status.obstacle, &status.unlisted_drive_workers[..]) {
+                bail!(
+                    "the roster is not confirmed, because it lacks a lost drive of worker {name:?}. \
+                     Restart the worker with that drive, or erase the drive and run \
+                     `kvfleet decommission {name} --absent`"
+                );
+            }
             bail!(
                 "the roster is not confirmed ({}): every scheduler in the configured list must run, \
                  with --data-dir and with that same list, and a worker or gateway must have joined",

@@ -55,7 +55,7 @@ pub struct StartReplacement {
     pub join_count: u64,
 }
 
-/// Of two entries for one worker the greater holds, except that the last two fields merge separately.
+/// Of two entries for one worker the greater holds, except that the last three fields merge separately.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RosterEntry {
     /// Even while the worker may hold blocks, and odd once it is decommissioned.
@@ -76,6 +76,10 @@ pub struct RosterEntry {
     pub start_revision: u64,
     #[serde(default)]
     pub replacement: Option<StartReplacement>,
+    /// A hash of the process that has left the roster with this generation. Workers without
+    /// directories can share an entry, and any other of them may restore it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub departed_process: Option<u64>,
 }
 
 impl RosterEntry {
@@ -88,12 +92,15 @@ impl RosterEntry {
             confirmed_version: LogVersion::default(),
             start_revision: 0,
             replacement: None,
+            departed_process: None,
         }
     }
 
     pub fn compute_union(&self, other: Option<&Self>) -> Self {
         let other = other.unwrap_or(self);
+        let get_departure = |entry: &Self| (entry.generation, entry.departed_process);
         let mut union = Self {
+            departed_process: get_departure(self).max(get_departure(other)).1,
             start_revision: self.start_revision.max(other.start_revision),
             replacement: self.replacement.max(other.replacement),
             ..self.max(other).clone()

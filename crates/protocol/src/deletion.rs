@@ -61,6 +61,8 @@ pub struct WorkerLogState {
     pub other_directories: Vec<WorkerId>,
     /// The directories that the worker no longer uses. Their entries count as absent.
     pub lost_directory_count: u32,
+    /// Before the verification: the clusters other than [`FollowerState::cluster`] of some directories.
+    pub outvoted_clusters: Vec<ClusterId>,
     /// In the first state: the earlier starts of the working directories.
     pub earlier_starts: Vec<DirectoryStart>,
     /// The [`DirectoryStart::revision`] of this start.

@@ -51,9 +51,7 @@ fn the_checker_detects_bugs_in_torn_writes_lost_logs_and_requests() {
     }
 }
 
-/// A known issue: see README.md.
 #[test]
-#[should_panic(expected = "the healed cluster completes no deletion")]
 fn a_record_on_one_drive_is_recovered_beside_two_drives_of_an_earlier_log() {
     run_deletion_seed(57_008_201, None).unwrap();
 }

@@ -10,11 +10,17 @@ use crate::table::ExtentId;
 /// `None` is for the blocks of SSD format 1, whose owner is unknown.
 type IndexedScope = Option<CacheScope>;
 
+/// The logs of the drives that belong to another cluster than most.
+pub(crate) type OutvotedLogs = BTreeMap<ClusterId, SavedLog<LogIdentity>>;
+
 #[derive(Default)]
 pub(crate) struct Coverage {
     pub log: DeletionLog,
     /// Without the fields that differ between drives.
     pub identity: LogIdentity,
+    /// Kept until the verification, because one may be the schedulers' log and have the only copy of a
+    /// record. No round rewrites a drive's log before then.
+    pub outvoted_logs: OutvotedLogs,
     /// Lets a deletion visit only the extents of its scope.
     ids_by_scope: BTreeSet<(IndexedScope, ExtentId)>,
     covered_ids: BTreeSet<ExtentId>,
@@ -25,8 +31,9 @@ pub(crate) struct Coverage {
 }
 
 impl Coverage {
-    pub fn new(saved: SavedLog<LogIdentity>) -> Self {
+    pub fn new(saved: SavedLog<LogIdentity>, outvoted_logs: OutvotedLogs) -> Self {
         Self {
+            outvoted_logs,
             log: saved.log,
             identity: saved.metadata,
             ..Self::default()
@@ -81,9 +88,12 @@ impl Coverage {
     pub fn set_cluster(&mut self, cluster: ClusterId) {
         self.identity = LogIdentity {
             cluster: Some(cluster),
-
             ..LogIdentity::default()
         };
+        if let Some(outvoted) = self.outvoted_logs.remove(&cluster) {
+            self.log = outvoted.log;
+            self.identity.roster_version = outvoted.metadata.roster_version;
+        }
     }
 
     pub fn merge_segment(&mut self, segment: &LogSegment) {

@@ -3,8 +3,8 @@
 use kvfleet_protocol::{DirectoryStart, LogBounds, Timestamp};
 
 use crate::StoreOptions;
-use crate::log::{LogIdentity, SavedLog};
-use crate::wear::{WearBudget, WearHistory};
+use crate::disk::RecoveredDisk;
+use crate::wear::WearBudget;
 
 /// The position of a drive among a worker's data directories. It is never saved.
 pub type DriveIndex = usize;
@@ -31,6 +31,8 @@ pub(crate) struct Drive {
     pub eviction_retry_at: Timestamp,
     pub quarantine_ends_at: Option<Timestamp>,
     pub wear: WearBudget,
+    /// [`RecoveredDisk::record_bytes`].
+    pub record_bytes: u64,
 }
 
 /// Invariant: at least one drive is not lost.
@@ -42,12 +44,8 @@ pub(crate) struct Drives {
 }
 
 impl Drives {
-    /// `disks` has what each drive has saved.
-    pub fn new<'a>(
-        options: &StoreOptions,
-        disks: impl Iterator<Item = (&'a SavedLog<LogIdentity>, &'a WearHistory)>,
-    ) -> Self {
-        let create_drive = |(saved, wear_history): (&SavedLog<LogIdentity>, &WearHistory)| Drive {
+    pub fn new(options: &StoreOptions, disks: &[RecoveredDisk]) -> Self {
+        let create_drive = |disk @ RecoveredDisk { saved, .. }: &RecoveredDisk| Drive {
             is_lost: false,
             starts: saved.metadata.starts.clone(),
             first_sequence_number: saved.metadata.first_sequence_number,
@@ -56,10 +54,11 @@ impl Drives {
             write_retry_at: Timestamp::ZERO,
             eviction_retry_at: Timestamp::ZERO,
             quarantine_ends_at: None,
-            wear: WearBudget::new(options, wear_history.clone()),
+            wear: WearBudget::new(options, disk.wear_history.clone()),
+            record_bytes: disk.record_bytes,
         };
         Self {
-            all: disks.map(create_drive).collect(),
+            all: disks.iter().map(create_drive).collect(),
             last_written: 0,
             max_outstanding_writes: options.max_outstanding_writes,
         }
@@ -94,10 +93,12 @@ impl Drives {
             .any(|(_, drive)| !drive.starts.is_empty())
     }
 
-    pub fn record_write_start(&mut self, index: DriveIndex, byte_count: u64) {
+    pub fn record_write_start(&mut self, index: DriveIndex, slot_count: u32, slot_bytes: u32) {
         self.last_written = index;
-        self.all[index].write_count += 1;
-        self.all[index].wear.record_write(byte_count);
+        let drive = &mut self.all[index];
+        drive.write_count += 1;
+        let byte_count = u64::from(slot_count) * (u64::from(slot_bytes) + drive.record_bytes);
+        drive.wear.record_write(byte_count);
     }
 
     /// Gives each drive's wear budget an equal part of the demand.

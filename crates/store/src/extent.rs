@@ -35,7 +35,8 @@ pub(crate) enum SsdState {
     Absent,
     Writing,
     Stored,
-    /// A read failed, or a value of another size has replaced the block. The slots are freed with the last pin.
+    /// A read failed, a deletion erases the slots, or a value of another size has replaced the block.
+    /// The slots are freed with the last pin.
     Damaged,
 }
 

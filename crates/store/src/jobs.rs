@@ -102,6 +102,8 @@ impl<P> SsdWrite<P> {
 pub struct SsdErasure {
     pub(crate) drive: DriveIndex,
     pub(crate) slots: Vec<SizedSlots>,
+    /// The slots of covered blocks, which stay occupied because a read may still use them.
+    pub(crate) pinned_slots: Vec<SizedSlots>,
     /// Occupied slots whose records lack the owner that a request has revealed.
     pub(crate) revealed_owners: Vec<(SizedSlots, BlockOwner)>,
     /// With this, the job confirms deletions, so every erased and replaced block must stay so after
@@ -114,6 +116,10 @@ pub struct SsdErasure {
 impl SsdErasure {
     pub fn get_drive(&self) -> DriveIndex {
         self.drive
+    }
+
+    pub(crate) fn iter_erased_slots(&self) -> impl Iterator<Item = &SizedSlots> {
+        self.slots.iter().chain(&self.pinned_slots)
     }
 
     pub fn confirms_deletions(&self) -> bool {

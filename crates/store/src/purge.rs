@@ -1,9 +1,10 @@
 //! The schedule of a store's erasures.
 //!
 //! Deletions are confirmed in rounds. A round takes the log's version and the extents that are
-//! covered, waits for their pins, and ends with a job that erases every freed slot and saves the
-//! log. So the saved log never has a record whose blocks are still on the disk. Blocks that a
-//! covered request stores later are never announced or written, and leave with their last pin.
+//! covered, waits for their pins for a limited time, and ends with a job that erases every freed slot
+//! and those of the extents that are still pinned, and saves the log. So the saved log never has a
+//! record whose blocks are still on the disk. Those extents, and the blocks that a covered request
+//! stores later, are never announced or written, and leave DRAM with their last pin.
 //! While a scrub runs, rounds erase and save as usual, but confirm nothing.
 //!
 //! An erasure has a job for each drive with work, and succeeds only if all of them do.
@@ -15,6 +16,7 @@ use kvfleet_protocol::{BlockOwner, CacheScope, DirectoryStart, LogBounds, LogVer
 
 use crate::coverage::Coverage;
 use crate::drives::{Drive, DriveIndex, Drives};
+use crate::extent::SsdState;
 use crate::jobs::SsdErasure;
 use crate::log::{LogIdentity, LogWrite};
 use crate::ssd_space::{SizedSlots, SsdSpace};
@@ -27,11 +29,16 @@ const ERASURE_INTERVAL: Duration = Duration::from_secs(60);
 const MIN_ERASURE_PAUSE: Duration = Duration::from_millis(50);
 /// The pause after an erasure that the disk has failed.
 const ERASURE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How long a round waits for pins. Rounds are serial, so this is what one tenant's request can add
+/// to another's deletion. A request that has not read its blocks from SSD by then computes them.
+const PIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct DeletionRound {
     bounds: LogBounds,
     log_writes: BTreeMap<DriveIndex, LogWrite<LogIdentity>>,
     awaited_ids: BTreeSet<ExtentId>,
+    /// `None` until the first [`PurgeState::take_overdue_ids`].
+    pin_deadline: Option<Timestamp>,
     block_counts: BTreeMap<CacheScope, u64>,
 }
 
@@ -57,6 +64,8 @@ pub(crate) struct PurgeState {
     first_confirming_round: Option<u64>,
     /// Extents whose records on the disk lack their owner.
     revealed_ids: BTreeSet<ExtentId>,
+    /// Covered extents whose pins have outlasted a round's wait.
+    overdue_ids: BTreeSet<ExtentId>,
     /// By the scope of their deletion: the blocks that the next round erases.
     covered_block_counts: BTreeMap<CacheScope, u64>,
     /// The same for finished rounds.
@@ -130,6 +139,25 @@ impl PurgeState {
         if let Some(round) = &mut self.round {
             round.awaited_ids.remove(&id);
         }
+        // The driver zeroes the freed memory at the end of a round.
+        self.is_round_requested |= self.overdue_ids.remove(&id);
+    }
+
+    /// Ends the round's wait for pins at its deadline, and returns the extents that still have some.
+    /// The caller must withdraw their SSD copies, whose slots the round erases.
+    pub fn take_overdue_ids(&mut self, now: Timestamp) -> BTreeSet<ExtentId> {
+        let Some(round) = &mut self.round else {
+            return BTreeSet::new();
+        };
+        if now < *round.pin_deadline.get_or_insert(now + PIN_TIMEOUT) {
+            return BTreeSet::new();
+        }
+        self.overdue_ids.extend(&round.awaited_ids);
+        std::mem::take(&mut round.awaited_ids)
+    }
+
+    pub fn is_overdue(&self, id: ExtentId) -> bool {
+        self.overdue_ids.contains(&id)
     }
 
     /// Stops waiting for the drive's erasure job. [`Self::begin_erasure`] must follow.
@@ -185,7 +213,8 @@ impl PurgeState {
             self.round = Some(DeletionRound {
                 bounds: log.get_bounds().clone(),
                 log_writes: drives.iter_working().map(create_write).collect(),
-                awaited_ids: coverage.get_covered_ids().clone(),
+                awaited_ids: coverage.get_covered_ids() - &self.overdue_ids,
+                pin_deadline: None,
                 block_counts: std::mem::take(&mut self.covered_block_counts),
             });
         }
@@ -202,14 +231,19 @@ impl PurgeState {
             || (self.erasure_due_at == Timestamp::ZERO && ssd_space.has_unerased_slots())
     }
 
-    /// Returns the next job of the running erasure, or of one that is due. `list_owned_slots` returns
-    /// the slots of an extent on a drive.
+    /// Returns the next job of the running erasure, or of one that is due. `list_slots` returns
+    /// the slots of an extent on a drive that have the given state, with its owner.
     pub fn begin_erasure(
         &mut self,
         now: Timestamp,
         ssd_space: &mut SsdSpace,
         drives: &mut Drives,
-        list_owned_slots: impl Fn(&SsdSpace, ExtentId, DriveIndex) -> Vec<(SizedSlots, BlockOwner)>,
+        list_slots: impl Fn(
+            &SsdSpace,
+            ExtentId,
+            DriveIndex,
+            SsdState,
+        ) -> Vec<(SizedSlots, Option<BlockOwner>)>,
     ) -> Option<SsdErasure> {
         self.end_finished_erasure(now, drives);
         if let Some(erasure) = &mut self.erasure {
@@ -248,7 +282,12 @@ impl PurgeState {
                     slots,
                     // No write begins during the job, so none of these slots can get another block.
                     revealed_owners: (revealed_ids.iter())
-                        .flat_map(|&id| list_owned_slots(ssd_space, id, index))
+                        .flat_map(|&id| list_slots(ssd_space, id, index, SsdState::Stored))
+                        .filter_map(|(slots, owner)| Some((slots, owner?)))
+                        .collect(),
+                    pinned_slots: (round.iter().flat_map(|_| &self.overdue_ids))
+                        .flat_map(|&id| list_slots(ssd_space, id, index, SsdState::Damaged))
+                        .map(|(slots, _)| slots)
                         .collect(),
                     log_write: round.map(|round| round.log_writes[&index].clone()),
                     start: (drive.starts.last().zip(revision))

@@ -18,6 +18,8 @@ pub(crate) struct StartRevision {
     pub is_requested: bool,
     /// The process will exit, so a revision follows its last write at once.
     pub is_draining: bool,
+    /// No write begins. The exit may not wait for the running ones, so a revision follows each.
+    pub has_ended_demotions: bool,
     next_revision_at: Timestamp,
 }
 
@@ -29,7 +31,7 @@ impl StartRevision {
 
     /// Returns the revision to save, if one is due.
     pub fn poll_revision(&mut self, now: Timestamp, is_writing: bool) -> Option<u64> {
-        let is_due = (self.is_pending() && !is_writing)
+        let is_due = (self.is_pending() && (!is_writing || self.has_ended_demotions))
             || (self.has_new_writes && now >= self.next_revision_at);
         is_due.then(|| {
             (self.is_requested, self.has_new_writes) = (false, false);

@@ -56,6 +56,9 @@ pub(crate) struct WearHistory {
     current: Interval,
     /// The start of `current` by the directory's clock. `None` before the first tick.
     start_nanoseconds: Option<u64>,
+    /// Orders the histories that one process saves.
+    #[serde(skip)]
+    pub save_number: u64,
 }
 
 pub(crate) struct WearBudget {
@@ -150,6 +153,7 @@ impl WearBudget {
     pub fn take_unsaved_history(&mut self) -> Option<Box<WearHistory>> {
         let daily_bytes = self.daily_bytes.filter(|_| self.presaved_bytes == 0)?;
         self.presaved_bytes = daily_bytes / SAVES_PER_BUDGET;
+        self.history.save_number += 1;
         let mut history = Box::new(self.history.clone());
         history.current.written_bytes += self.presaved_bytes as f64;
         Some(history)

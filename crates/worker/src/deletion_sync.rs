@@ -190,6 +190,7 @@ impl DeletionSync {
                 .collect(),
             lost_directory_count: store.get_options().drive_count as u32
                 - store.count_working_drives(),
+            outvoted_clusters: store.list_outvoted_clusters(),
             start_revision: store.get_start_revision(),
             has_disk_error: store.has_disk_error(),
             verified_generation: self.verified_generation,

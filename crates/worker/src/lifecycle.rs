@@ -12,6 +12,8 @@ use crate::engine::EngineLoad;
 const MIN_DRAIN_TIME: Duration = Duration::from_millis(100);
 /// After a drain has returned its requests, other workers get this long to finish their fetches.
 const FINAL_FETCH_TIMEOUT: Duration = Duration::from_millis(500);
+/// After that, the disks get this long for their last writes and the revision that follows them.
+const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Work may take this many times its expected time, plus `worker.engine_timeout`, before the
 /// engine counts as hung.
 const ENGINE_SLOWDOWN_LIMIT: u32 = 4;
@@ -42,6 +44,8 @@ pub(crate) struct Lifecycle {
     drain: DrainState,
     /// As of a scheduler's last ping. Zero for a worker without requests.
     min_drain_timeout: Duration,
+    /// Set once a drain waits only for the disks.
+    final_write_deadline: Option<Timestamp>,
     is_engine_available: bool,
     engine_progress: EngineProgress,
     /// When the engine last showed progress or had no work.
@@ -55,6 +59,7 @@ impl Lifecycle {
             engine_timeout: config.worker.engine_timeout,
             drain: DrainState::Serving,
             min_drain_timeout: Duration::ZERO,
+            final_write_deadline: None,
             is_engine_available: true,
             engine_progress: EngineProgress::Load(EngineLoad::default()),
             engine_progress_at: now,
@@ -110,13 +115,24 @@ impl Lifecycle {
         matches!(self.drain, DrainState::Draining { started_at } | DrainState::Decommissioning { started_at } if now >= started_at + self.get_drain_timeout())
     }
 
-    /// Returns true once, when the process may exit. `is_idle` says that nothing would be lost.
-    pub fn check_drain(&mut self, now: Timestamp, is_idle: impl FnOnce() -> bool) -> bool {
+    /// Returns true once, when the process may exit. `is_idle` says that nothing would be lost, and
+    /// `is_disk_idle` that no write, erasure or revision would.
+    pub fn check_drain(
+        &mut self,
+        now: Timestamp,
+        is_idle: impl FnOnce() -> bool,
+        is_disk_idle: impl FnOnce() -> bool,
+    ) -> bool {
         let DrainState::Draining { started_at } = self.drain else {
             return false;
         };
-        let is_drained = (now >= started_at + MIN_DRAIN_TIME && is_idle())
-            || now >= started_at + self.get_drain_timeout() + FINAL_FETCH_TIMEOUT;
+        if now >= started_at + self.get_drain_timeout() + FINAL_FETCH_TIMEOUT {
+            (self.final_write_deadline).get_or_insert(now + FINAL_WRITE_TIMEOUT);
+        }
+        let is_drained = match self.final_write_deadline {
+            Some(deadline) => is_disk_idle() || now >= deadline,
+            None => now >= started_at + MIN_DRAIN_TIME && is_idle(),
+        };
         if is_drained {
             self.drain = DrainState::Drained;
         }

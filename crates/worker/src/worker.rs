@@ -669,13 +669,19 @@ impl<E: Engine> Worker<E> {
         self.outputs.extend(pull.map(Output::Network));
         self.advance_decommission(now);
         if self.lifecycle.is_request_return_due(now) {
+            if self.lifecycle.is_draining() {
+                self.blocks.get_store_mut().end_demotions();
+            }
             self.return_requests(now);
         }
-        if (self.lifecycle).check_drain(now, || {
-            !self.requests.has_attempts() && self.blocks.is_idle()
-        }) {
+        if (self.lifecycle).check_drain(
+            now,
+            || !self.requests.has_attempts() && self.blocks.is_idle(),
+            || self.blocks.get_store().is_disk_idle(),
+        ) {
             // The blocks of a worker without a disk end with its process.
             let store = self.blocks.get_store_mut();
+            store.end_demotions();
             let has_no_disk = store.get_data_directory() == DataDirectory::Absent;
             self.deletion_sync.announce_state(store, has_no_disk);
             self.outputs.push_back(Output::Drained);

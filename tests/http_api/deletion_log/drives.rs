@@ -89,6 +89,30 @@ fn a_worker_starts_without_a_broken_drive_and_is_decommissioned_once_that_is_dec
 }
 
 #[test]
+fn a_new_roster_is_not_confirmed_beside_a_lost_drive() {
+    let (cluster, client) = start_with_documents(FLAGS);
+    let (holder, _, directory) = find_holder(&cluster);
+    std::fs::rename(&directory, directory.with_extension("unmounted")).unwrap();
+    wait_for_lost_drive(&cluster, holder);
+    kill_node(&cluster, "scheduler-0");
+    std::fs::remove_dir_all(get_directory(&cluster, "scheduler-0")).unwrap();
+    let _scheduler = restart_node(&cluster, "scheduler-0");
+    wait_for_status(&cluster, "scheduler-0", |status| {
+        let status = &status["deletions"];
+        status["lost_drive_workers"] == json!([holder]) && status["obstacle"].is_null()
+    });
+    require_failure(&cluster, &["confirm-roster"], "lacks a lost drive");
+    require_failure(
+        &cluster,
+        &["decommission", holder, "--force"],
+        "absent disk",
+    );
+    require_success(&cluster, &["decommission", holder, "--absent"]);
+    confirm_roster(&cluster, &client);
+    wait_for_answer(&client, "DELETE", |answer| answer["pending"] == false);
+}
+
+#[test]
 fn several_lost_drives_of_a_running_worker_leave_the_roster_only_with_force() {
     let (cluster, client) = start_with_documents("--schedulers 1 --set hardware.ssd_count=3");
     let (holder, _, directory) = find_holder(&cluster);

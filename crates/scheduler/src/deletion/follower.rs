@@ -49,10 +49,14 @@ impl Verification {
 pub(super) struct Follower {
     pub name: Arc<str>,
     is_worker: bool,
+    /// See [`RosterEntry::departed_process`].
+    process_hash: u64,
     /// A worker without a directory has joined under the same name since this one's last state.
     pub has_later_name_conflict: bool,
     /// Keeps two running workers without directories from sharing the roster entry of their name.
     address_id: Option<WorkerId>,
+    /// The earlier starts of the directories with which the worker has connected.
+    pub earlier_ids: Vec<WorkerId>,
     /// `None` before its first message.
     pub state: Option<FollowerState>,
     pub verification: Option<Verification>,
@@ -81,6 +85,7 @@ impl Follower {
         Self {
             name: info.name.as_str().into(),
             is_worker: info.role.is_worker(),
+            process_hash: compute_loss_key((info.id, info.incarnation)),
             ..Self::default()
         }
     }
@@ -345,7 +350,7 @@ impl Follower {
                 Some(current_generation.clamp(verified, compute_last_generation(verified)) | 1)
             }),
             // This state precedes the decommissioning, whose own state may never arrive here.
-            _ if final_generation == Some(current_generation) => None,
+            _ if final_generation == Some(current_generation) || self.has_departed(entry) => None,
             _ if entry.is_some_and(RosterEntry::is_member) => None,
             _ if entry.is_some_and(RosterEntry::is_replaced) => {
                 return self.save_start_revision(storage);
@@ -361,8 +366,18 @@ impl Follower {
             _ => Some(compute_next_generation(entry)),
         };
         if let Some(generation) = generation {
-            storage.merge_roster_entry(id, RosterEntry::new(self.name.clone(), generation));
+            let has_left = self.has_no_directory() && self.is_decommissioned();
+            let entry = RosterEntry {
+                departed_process: has_left.then_some(self.process_hash),
+                ..RosterEntry::new(self.name.clone(), generation)
+            };
+            storage.merge_roster_entry(id, entry);
         }
+    }
+
+    /// Returns whether this process has told any scheduler that it leaves.
+    fn has_departed(&self, entry: Option<&RosterEntry>) -> bool {
+        entry.is_some_and(|entry| entry.departed_process == Some(self.process_hash))
     }
 
     /// Returns the stage that follows a completed read.
@@ -383,10 +398,17 @@ impl Follower {
                 ..ClusterState::default()
             });
         }
-        if let Some(ClusterId(loss)) = own_cluster.filter(|&id| Some(id) != cluster) {
+        let outvoted_clusters =
+            (self.get_worker_state().into_iter()).flat_map(|state| &state.outvoted_clusters);
+        for &ClusterId(loss) in
+            (own_cluster.iter().chain(outvoted_clusters)).filter(|&&id| Some(id) != cluster)
+        {
             tracing::warn!(node = ?self.name, "a node has followed another deletion log");
             storage.record_loss(loss, false);
-        } else if !storage.get_log().get_version().includes(own_version) {
+        }
+        if own_cluster.is_none_or(|id| Some(id) == cluster)
+            && !storage.get_log().get_version().includes(own_version)
+        {
             if own_cluster.is_some() {
                 tracing::warn!(node = ?self.name, "the deletion log has lost accepted records");
                 storage.record_loss(own_version.count_records(), false);
@@ -400,6 +422,7 @@ impl Follower {
         let mut generation = entry.map_or(0, |entry| entry.generation & !1);
         if (self.get_worker_state())
             .is_some_and(|state| state.verified_generation.is_none() && !state.is_decommissioned)
+            && !self.has_departed(entry)
         {
             generation = compute_next_generation(entry);
             for id in self.iter_roster_ids() {

@@ -87,6 +87,38 @@ impl Followers {
         ids
     }
 
+    /// Yields a connected worker's name for each of its lost directories that the roster has no entry
+    /// for, as after the loss of the log. The worker may not know their ids, so only names compare.
+    pub fn iter_unlisted_directories<'a>(
+        &'a self,
+        state: &'a ClusterState,
+    ) -> impl Iterator<Item = &'a Arc<str>> {
+        let mut lost_counts = BTreeMap::<_, usize>::new();
+        for (_, follower) in self.iter_members(state) {
+            if let Some(count @ 1..) =
+                (follower.get_worker_state()).map(|state| state.lost_directory_count)
+            {
+                *lost_counts.entry(&follower.name).or_default() += count as usize;
+            }
+        }
+        if !lost_counts.is_empty() {
+            let working_ids = BTreeSet::from_iter(self.followers.values().flat_map(|follower| {
+                let has_lost_directory = lost_counts.contains_key(&follower.name);
+                let earlier_ids = (follower.earlier_ids.iter()).filter(move |_| has_lost_directory);
+                follower.iter_roster_ids().chain(earlier_ids.copied())
+            }));
+            // An entry that is no member is that of a directory which was declared erased, or has moved.
+            for (id, entry) in &state.roster {
+                if let Some(count) = lost_counts.get_mut(&entry.name)
+                    && !working_ids.contains(id)
+                {
+                    *count = count.saturating_sub(1);
+                }
+            }
+        }
+        (lost_counts.into_iter()).flat_map(|(name, count)| std::iter::repeat_n(name, count))
+    }
+
     pub fn add_follower(&mut self, info: &NodeInfo) {
         self.followers.insert(info.id, Follower::new(info));
     }
@@ -114,6 +146,7 @@ impl Followers {
             }
             adopt_released_roster(&follower.name, worker, &mut replica.storage);
             for start in std::mem::take(&mut worker.earlier_starts) {
+                follower.earlier_ids.push(start.id);
                 replica.storage.replace_start(start);
             }
         }
@@ -124,9 +157,15 @@ impl Followers {
         state.requests_batch |= previous.as_ref().is_some_and(|state| state.requests_batch);
         // A scheduler without a disk knows nothing of what a durable log has accepted.
         let can_verify = replica.has_disk() || state.cluster.is_none();
-        let has_left_cluster = (previous.as_ref())
-            .is_some_and(|previous| previous.cluster != state.cluster)
-            && state.cluster != replica.storage.get_state().get_cluster_id();
+        let (log, cluster_state) = (replica.storage.get_log(), replica.storage.get_state());
+        let has_unverified_log = previous.as_ref().is_some_and(|previous| {
+            // A worker that changes to this cluster may have had its log on a minority of its drives.
+            let is_ahead = previous.cluster.is_some()
+                && !(log.get_version().includes(&state.bounds.end)
+                    && cluster_state.roster_version.includes(&state.roster_version));
+            previous.cluster != state.cluster
+                && (state.cluster != cluster_state.get_cluster_id() || is_ahead)
+        });
         follower.state = Some(state);
         self.ahead_ids.insert(sender);
         // A same-name process usually replaces a dead process. This state shows that both run.
@@ -137,7 +176,7 @@ impl Followers {
         follower.update_roster(&mut replica.storage);
         if !can_verify {
             self.set_verification(sender, None);
-        } else if previous.is_none() || has_left_cluster {
+        } else if previous.is_none() || has_unverified_log {
             self.start_verification(sender, replica);
         } else if !follower.is_verified || follower.is_behind {
             self.due_ids.push_back(sender);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kvfleet_protocol::{HandoverMessage, Message, NetworkCommand, NodeId, RosterEntry};
+use kvfleet_protocol::{HandoverMessage, Message, NetworkCommand, NodeId, RosterEntry, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::DeletionService;
@@ -46,6 +46,8 @@ pub struct DeletionStatus {
     pub disk_error_workers: Vec<String>,
     /// The connected workers that run without some of their data directories.
     pub lost_drive_workers: Vec<String>,
+    /// Those of them with a lost directory that the saved roster lacks. They prevent its confirmation.
+    pub unlisted_drive_workers: Vec<String>,
     /// Those of `roster` that have not confirmed every accepted deletion.
     pub unconfirmed_workers: Vec<String>,
     pub is_roster_unconfirmed: bool,
@@ -109,6 +111,10 @@ impl DeletionService {
         let member_names = state.memberships.iter().flat_map(|entry| &entry.names);
         let entries = state.roster.values().filter(|entry| entry.is_member());
         let mut roster = Vec::from_iter(entries.map(|entry| entry.name.to_string()));
+        let unlisted_drive_workers = Vec::from_iter(
+            (self.followers.iter_unlisted_directories(state)).map(ToString::to_string),
+        );
+        roster.extend_from_slice(&unlisted_drive_workers);
         roster.sort_unstable();
         let is_start_unconfirmed = state.is_roster_unconfirmed() && !state.has_unconfirmed_loss();
         let is_log_new = !state.list_unconfirmed_creations().is_empty();
@@ -124,7 +130,9 @@ impl DeletionService {
             roster,
             absent_workers: absent_entries()
                 .map(|entry| entry.name.to_string())
+                .chain(unlisted_drive_workers.iter().cloned())
                 .collect(),
+            unlisted_drive_workers,
             disk_error_workers: disk_error_workers
                 .map(|follower| follower.name.to_string())
                 .collect(),
@@ -237,10 +245,22 @@ impl DeletionService {
     /// it returns `Saving`.
     pub fn forget_worker(&mut self, worker_name: &str) -> RosterState {
         let storage = &mut self.replica.storage;
+        let unlisted_count = (self
+            .followers
+            .iter_unlisted_directories(storage.get_state()))
+        .filter(|name| &***name == worker_name)
+        .count();
+        // Schedulers that get the same command choose the same ids.
+        let unused_ids = (0..)
+            .map(|index| WorkerId::from_name(&format!("{worker_name} lost directory {index}")))
+            .filter(|id| !storage.get_state().roster.contains_key(id));
+        for id in Vec::from_iter(unused_ids.take(unlisted_count)) {
+            storage.merge_roster_entry(id, RosterEntry::new(worker_name.into(), 1));
+        }
         let mut ids = self.followers.list_absent_members(storage.get_state());
         ids.retain(|id| &*storage.get_state().roster[id].name == worker_name);
         ids.iter().for_each(|&id| storage.remove_from_roster(id));
-        if !ids.is_empty() {
+        if !ids.is_empty() || unlisted_count > 0 {
             RosterState::Absent
         } else if self.replica.poll_state_saved() {
             self.poll_roster_state(worker_name)
@@ -276,7 +296,11 @@ impl DeletionService {
             follower.is_awaiting_conversion(&self.replica)
                 && follower.verification != Some(Verification::Deferred)
         });
-        if is_converting || self.describe_obstacle().is_some() {
+        let state = self.replica.storage.get_state();
+        // The roster would forget such a directory when its worker restarts without it.
+        let has_unlisted_directory =
+            (self.followers.iter_unlisted_directories(state).next()).is_some();
+        if is_converting || has_unlisted_directory || self.describe_obstacle().is_some() {
             return false;
         }
         for loss in losses {

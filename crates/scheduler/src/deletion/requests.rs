@@ -194,6 +194,9 @@ pub(super) fn check_roster(
         let entry = &state.roster[&id];
         add_worker(&entry.name, has_confirmed(entry));
     }
+    for name in followers.iter_unlisted_directories(state) {
+        add_worker(name, record_count == 0);
+    }
     confirmations.unconfirmed_workers.sort_unstable();
     // A worker that cannot open its directory has one entry for its DRAM and one for its disk.
     confirmations.unconfirmed_workers.dedup();

@@ -74,11 +74,11 @@ fn workers_that_reach_the_deleting_gateway_serve_no_deleted_block() {
     check_hits_after_202(true).unwrap();
 }
 
-/// The documented limit of a 202: nodes that reach no node with the deletion cannot tell that there is one.
+/// A known issue: see README.md. Nodes that reach no node with the deletion cannot tell that there is one.
 #[test]
-fn nodes_that_are_cut_off_together_keep_serving_their_blocks() {
-    let error = check_hits_after_202(false).unwrap_err().to_string();
-    assert!(error.contains("tokens of a deleted request"), "{error}");
+#[should_panic(expected = "tokens of a deleted request")]
+fn nodes_that_are_cut_off_together_serve_no_deleted_block() {
+    check_hits_after_202(false).unwrap();
 }
 
 #[test]

@@ -24,8 +24,9 @@ use super::recovery::RecoveredDisk;
 use super::reserve::{VolumeSpace, is_out_of_space, retry_with_freed_space};
 use super::slot_files::{LARGE_BLOCK_BYTES, SlotFiles};
 use super::starts::StartFile;
-use super::wear_file;
+use super::wear_file::{self, WearFile};
 use crate::log::{LogFile, LogIdentity, open_worker_log};
+use crate::options::RECORD_BYTES;
 use crate::regular_file::get_error_kind;
 use crate::ssd_space::{PAGE_BYTES, SizedSlots};
 use crate::{SsdErasure, SsdRead, SsdWrite, StoreOptions};
@@ -78,6 +79,7 @@ pub struct FileDisk {
     files_by_slot_bytes: Mutex<BTreeMap<u32, Arc<SlotFiles>>>,
     log_file: Mutex<LogFile<LogIdentity>>,
     start_file: Mutex<StartFile>,
+    wear_file: Mutex<WearFile>,
     is_log_out_of_space: AtomicBool,
     /// See [`Self::take_metadata_bytes`].
     metadata_bytes: AtomicU64,
@@ -136,6 +138,7 @@ impl FileDisk {
             files_by_slot_bytes: files_by_slot_bytes.into(),
             log_file: log_file.into(),
             start_file: start_file.into(),
+            wear_file: Mutex::default(),
             is_log_out_of_space: false.into(),
             metadata_bytes: 0.into(),
             first_sequence_number,
@@ -145,6 +148,7 @@ impl FileDisk {
             records,
             written_slots,
             wear_history: wear_file::read_history(directory).unwrap_or_default(),
+            record_bytes: RECORD_BYTES as u64,
             needs_scrub: !was_closed,
             directory: DataDirectory::Open(worker_id),
             saved,
@@ -187,14 +191,15 @@ impl FileDisk {
             self.end_preallocation()?;
         }
         if let Some(history) = &job.wear_history {
-            self.count_metadata_write(wear_file::write_history(&self.directory, history)?);
+            let mut wear_file = self.wear_file.lock().expect("no holder panics");
+            self.count_metadata_write(wear_file.write_history(&self.directory, history)?);
         }
         let sequence_number = self.next_sequence_number.fetch_add(1, Ordering::Relaxed);
         (self.get_or_open_files(job.slot_bytes)?).write(job, sequence_number)
     }
 
     pub fn erase(&self, job: &SsdErasure) -> io::Result<()> {
-        for SizedSlots { slot_bytes, slots } in &job.slots {
+        for SizedSlots { slot_bytes, slots } in job.iter_erased_slots() {
             self.get_or_open_files(*slot_bytes)?.erase(slots)?;
             self.count_metadata_write(1);
         }
@@ -256,7 +261,7 @@ impl FileDisk {
         }
     }
 
-    /// Returns the bytes other than payloads that were written since the last call. A hole and an
+    /// Returns the bytes other than payloads and their first records that were written since the last call. A hole and an
     /// append to the log count as one page each. Never waits for the device.
     pub fn take_metadata_bytes(&self) -> u64 {
         let record_bytes = (self.files_by_slot_bytes.try_lock()).map_or(0, |files| {

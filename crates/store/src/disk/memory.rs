@@ -123,6 +123,7 @@ impl<P: Payload> MemoryDisk<P> {
             directory: (self.starts.last())
                 .map_or(DataDirectory::Absent, |start| DataDirectory::Open(start.id)),
             wear_history: self.wear_history.clone(),
+            record_bytes: 0,
         }
     }
 
@@ -198,7 +199,7 @@ impl<P: Payload> MemoryDisk<P> {
     }
 
     pub fn erase(&mut self, job: &SsdErasure) {
-        for SizedSlots { slot_bytes, slots } in &job.slots {
+        for SizedSlots { slot_bytes, slots } in job.iter_erased_slots() {
             let get_address = |slot| compute_address(*slot_bytes, slot);
             self.erase_slots(get_address(slots.start)..get_address(slots.end));
         }

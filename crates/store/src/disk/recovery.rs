@@ -7,6 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::format::SlotRecord;
 use crate::SsdWrite;
+use crate::coverage::OutvotedLogs;
 use crate::drives::DriveIndex;
 use crate::extent::MAX_EXTENDABLE_SPANS;
 use crate::log::{LogIdentity, SavedLog};
@@ -61,6 +62,8 @@ pub struct RecoveredDisk {
     pub(crate) saved: SavedLog<LogIdentity>,
     pub(crate) directory: DataDirectory,
     pub(crate) wear_history: WearHistory,
+    /// What the disk writes for each slot besides its payload.
+    pub(crate) record_bytes: u64,
 }
 
 impl RecoveredDisk {
@@ -108,33 +111,40 @@ impl RecoveredExtent {
     }
 }
 
-/// Returns the union of the logs of the cluster that most `disks` belong to. A disk of another
-/// cluster, or one that lacks a truncated record, loses its blocks, because any may be deleted.
-pub(crate) fn merge_logs(disks: &mut [RecoveredDisk]) -> SavedLog<LogIdentity> {
+/// Returns the union of the logs of the cluster that most `disks` belong to, and the same for each other
+/// cluster. A disk of another cluster, or one that lacks a truncated record, loses its blocks, because
+/// any may be deleted.
+pub(crate) fn merge_logs(disks: &mut [RecoveredDisk]) -> (SavedLog<LogIdentity>, OutvotedLogs) {
     let clusters = || disks.iter().filter_map(|disk| disk.saved.metadata.cluster);
     let cluster =
         clusters().min_by_key(|&id| Reverse(clusters().filter(|&other| other == id).count()));
-    let mut log = DeletionLog::default();
+    let (mut log, mut outvoted_logs) = (DeletionLog::default(), OutvotedLogs::new());
     let mut metadata = LogIdentity {
         cluster,
         is_decommissioned: cluster.is_some(),
         ..LogIdentity::default()
+    };
+    let merge_log = |union: &mut DeletionLog, log: &DeletionLog| {
+        for segment in log.list_segments_after(union.get_bounds()) {
+            union.merge(&segment);
+        }
     };
     for RecoveredDisk { saved, records, .. } in disks.iter_mut() {
         let identity = &saved.metadata;
         if identity.cluster == cluster {
             metadata.is_decommissioned &= identity.is_decommissioned;
             metadata.roster_version.merge(&identity.roster_version);
-        } else if identity.cluster.is_some() {
+        } else if let Some(other_cluster) = identity.cluster {
+            let outvoted = outvoted_logs.entry(other_cluster).or_default();
+            merge_log(&mut outvoted.log, &saved.log);
+            (outvoted.metadata.roster_version).merge(&identity.roster_version);
             (saved.log, *records) = Default::default();
         }
         metadata.is_converted |= identity.is_converted;
         metadata
             .released_roster
             .extend_from_slice(&identity.released_roster);
-        for segment in saved.log.list_segments_after(log.get_bounds()) {
-            log.merge(&segment);
-        }
+        merge_log(&mut log, &saved.log);
     }
     for disk in disks {
         if !disk
@@ -146,7 +156,7 @@ pub(crate) fn merge_logs(disks: &mut [RecoveredDisk]) -> SavedLog<LogIdentity> {
             disk.records.clear();
         }
     }
-    SavedLog { log, metadata }
+    (SavedLog { log, metadata }, outvoted_logs)
 }
 
 /// Returns the extents of `disks`, from least to most recently written. `log` is from [`merge_logs`].

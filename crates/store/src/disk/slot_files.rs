@@ -134,7 +134,7 @@ impl SlotFiles {
                 record.last_use = record.last_use.max(used_at);
             }
             // After a failure the blocks only expire sooner at the next start.
-            _ = self.write_records(job.first_slot, records.iter().copied());
+            _ = self.update_records(job.first_slot, records.iter().copied());
         }
         drop(records_guard);
         let payloads = self
@@ -184,7 +184,7 @@ impl SlotFiles {
                 record.owner = Some(owner);
                 record.sequence_number = record.sequence_number.max(min_sequence_number);
             }
-            self.write_records(slot, record.into_iter())?;
+            self.update_records(slot, record.into_iter())?;
         }
         Ok(())
     }
@@ -270,7 +270,7 @@ impl SlotFiles {
         Ok(())
     }
 
-    /// Returns the bytes of the records that were written since the last call.
+    /// Returns the bytes of the records that were updated since the last call. The store counts those of a write.
     pub fn take_record_bytes(&self) -> u64 {
         self.written_record_bytes.swap(0, Ordering::Relaxed)
     }
@@ -278,6 +278,16 @@ impl SlotFiles {
     pub fn sync(&self) -> io::Result<()> {
         self.record_file.sync_all()?;
         self.data_file.sync_all()
+    }
+
+    fn update_records(
+        &self,
+        first_slot: u32,
+        records: impl ExactSizeIterator<Item = PayloadRecord>,
+    ) -> io::Result<()> {
+        let byte_count = (records.len() * RECORD_BYTES) as u64;
+        (self.written_record_bytes).fetch_add(byte_count, Ordering::Relaxed);
+        self.write_records(first_slot, records)
     }
 
     fn write_records(
@@ -289,7 +299,6 @@ impl SlotFiles {
         for (record, slot) in records.zip(first_slot..) {
             encode_record(&record, self.slot_bytes as u32, slot, &mut bytes);
         }
-        (self.written_record_bytes).fetch_add(bytes.len() as u64, Ordering::Relaxed);
         (self.record_file).write_all_at(&bytes, u64::from(first_slot) * RECORD_BYTES as u64)
     }
 

@@ -19,13 +19,27 @@ pub(super) fn read_history(directory: &Path) -> Option<WearHistory> {
         .then(|| rmp_serde::from_slice(payload).ok())?
 }
 
-/// Overwrites the file in place, which needs no free space, and returns its length.
-pub(super) fn write_history(directory: &Path, history: &WearHistory) -> io::Result<u64> {
-    let payload = rmp_serde::to_vec(history).map_err(io::Error::other)?;
-    let bytes = [&XxHash3_64::oneshot(&payload).to_le_bytes()[..], &payload].concat();
-    let mut file = open_regular_file(&directory.join(FILE_NAME))?;
-    file.write_all(&bytes)?;
-    file.set_len(bytes.len() as u64)?;
-    file.sync_data()?;
-    Ok(bytes.len() as u64)
+/// Concurrent writes can reach the disk in any order, and each may bring a history.
+#[derive(Default)]
+pub(super) struct WearFile {
+    /// The highest [`WearHistory::save_number`] that this process has written.
+    save_number: u64,
+}
+
+impl WearFile {
+    /// Overwrites the file in place, which needs no free space, unless it has a later history.
+    /// Returns the written bytes.
+    pub fn write_history(&mut self, directory: &Path, history: &WearHistory) -> io::Result<u64> {
+        if history.save_number < self.save_number {
+            return Ok(0);
+        }
+        let payload = rmp_serde::to_vec(history).map_err(io::Error::other)?;
+        let bytes = [&XxHash3_64::oneshot(&payload).to_le_bytes()[..], &payload].concat();
+        let mut file = open_regular_file(&directory.join(FILE_NAME))?;
+        file.write_all(&bytes)?;
+        file.set_len(bytes.len() as u64)?;
+        file.sync_data()?;
+        self.save_number = history.save_number;
+        Ok(bytes.len() as u64)
+    }
 }

@@ -1,8 +1,8 @@
 //! Applies the deletion log, and hides the blocks that have not been checked against a current one.
 
 use kvfleet_protocol::{
-    BatchAction, BlockKey, BlockOwner, CacheScope, DataDirectory, DeletionLog, DirectoryStart,
-    LogBatch, LogVersion, LogView, Payload,
+    BatchAction, BlockKey, BlockOwner, CacheScope, ClusterId, DataDirectory, DeletionLog,
+    DirectoryStart, LogBatch, LogVersion, LogView, Payload,
 };
 
 use super::Store;
@@ -24,6 +24,11 @@ impl<P: Payload> Store<P> {
 
     pub fn get_identity(&self) -> &LogIdentity {
         &self.coverage.identity
+    }
+
+    /// Returns the other clusters that some drives belong to, until the store is verified.
+    pub fn list_outvoted_clusters(&self) -> Vec<ClusterId> {
+        self.coverage.outvoted_logs.keys().copied().collect()
     }
 
     /// Returns the [`kvfleet_protocol::DirectoryStart::revision`] that schedulers may know.
@@ -209,6 +214,7 @@ impl<P: Payload> Store<P> {
             self.update_coverage(id);
         }
         self.is_verified = true;
+        self.coverage.outvoted_logs.clear();
         let identity = &mut self.coverage.identity;
         identity.is_decommissioned = self.emptying_round.is_some();
         if identity.cluster.is_some() {

@@ -211,7 +211,7 @@ impl<P: Payload> Store<P> {
 
     /// An evicted copy that is also in DRAM becomes due again. Displacing only copies that rank lower
     /// keeps two such blocks from replacing each other forever.
-    fn can_displace(&self, replacement: &Candidate, victim: &Candidate) -> bool {
+    pub(super) fn can_displace(&self, replacement: &Candidate, victim: &Candidate) -> bool {
         if victim.span.has_lifetime() {
             return false;
         }

@@ -113,7 +113,7 @@ impl<P: Payload> Store<P> {
     /// Like [`Self::new`], with `options.drive_count` disks. Those that are unusable count as lost.
     pub fn with_drives(options: StoreOptions, mut disks: Vec<RecoveredDisk>) -> Self {
         assert_eq!(disks.len(), options.drive_count, "each drive needs a disk");
-        let saved = merge_logs(&mut disks);
+        let (saved, outvoted_logs) = merge_logs(&mut disks);
         let extents = rebuild_extents(&disks, &saved.log, options.block_bytes);
         let needs_scrub = disks.iter().any(|disk| disk.needs_scrub) && !extents.is_empty();
         let ranked_bytes = match options.ssd_bytes {
@@ -129,16 +129,13 @@ impl<P: Payload> Store<P> {
             changes: ChangeLog::default(),
             ssd_space: SsdSpace::new(options),
             purge: PurgeState::new(needs_scrub),
-            coverage: Coverage::new(saved),
+            coverage: Coverage::new(saved, outvoted_logs),
             is_verified: true,
             unscrubbed_ranges: Vec::new(),
             unindexed_slots: Vec::new(),
             emptying_round: None,
             has_unusable_directory: false,
-            drives: Drives::new(
-                &options,
-                disks.iter().map(|disk| (&disk.saved, &disk.wear_history)),
-            ),
+            drives: Drives::new(&options, &disks),
             overflow: WriteOverflow::default(),
             reuse: is_learning.then(|| ReuseModel::new(ranked_bytes)),
             unranked_ids: 0..0,

@@ -3,7 +3,7 @@
 use kvfleet_protocol::{Payload, Timestamp};
 
 use super::Store;
-use crate::extent::DramState;
+use crate::extent::{DramState, SsdState};
 use crate::jobs::SsdErasure;
 use crate::queues::Queue;
 use crate::ssd_space::{SizedSlots, SsdSpace};
@@ -78,24 +78,31 @@ impl<P: Payload> Store<P> {
     /// Returns the next job of an erasure, which has at most one for each drive.
     /// Demotion pauses until all are passed to [`Self::finish_erasure`].
     pub fn begin_erasure(&mut self, now: Timestamp) -> Option<SsdErasure> {
-        let list_owned_slots = |space: &SsdSpace, id: ExtentId, drive| {
+        for id in self.purge.take_overdue_ids(now) {
+            self.update_spans(&self.table.get_whole_range(id), |span| {
+                if span.is_on_ssd() {
+                    (span.ssd, span.needs_scrub) = (SsdState::Damaged, false);
+                }
+            });
+        }
+        let list_slots = |space: &SsdSpace, id: ExtentId, drive, state| {
             let Some(extent) = self.table.extents.get(id as usize) else {
                 return Vec::new();
             };
             (extent.iter_spans())
                 .filter(|(_, span)| {
-                    span.is_on_ssd() && space.get_drive(span.slot_class_index) == drive
+                    span.ssd == state && space.get_drive(span.slot_class_index) == drive
                 })
-                .filter_map(|(blocks, span)| {
+                .map(|(blocks, span)| {
                     let slots = SizedSlots {
                         slot_bytes: space.get_slot_bytes(span.slot_class_index),
                         slots: span.get_slot(blocks.start)..span.get_slot(blocks.end),
                     };
-                    Some((slots, extent.owner?))
+                    (slots, extent.owner)
                 })
                 .collect()
         };
-        (self.purge).begin_erasure(now, &mut self.ssd_space, &mut self.drives, list_owned_slots)
+        (self.purge).begin_erasure(now, &mut self.ssd_space, &mut self.drives, list_slots)
     }
 
     pub fn finish_erasure(&mut self, now: Timestamp, job: SsdErasure, is_executed: bool) {

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::{ReservedBytes, Store};
 use crate::StoreOptions;
 use crate::drives::DriveIndex;
-use crate::extent::{Span, SsdState, count_blocks};
+use crate::extent::{DramState, Span, SsdState, count_blocks};
 use crate::jobs::{MAX_JOB_BYTES, SsdRead, SsdWrite};
 use crate::pin::Pin;
 use crate::queues::{Candidate, Queue};
@@ -208,6 +208,7 @@ impl<P: Payload> Store<P> {
     ) -> Option<SsdWrite<P>> {
         (self.drives.all.iter_mut()).for_each(|drive| drive.wear.advance_time(now));
         if !self.is_verified
+            || self.purge.start_revision.has_ended_demotions
             || !self.purge.allows_write(now)
             || self.drives.iter_writable(now).next().is_none()
         {
@@ -226,6 +227,9 @@ impl<P: Payload> Store<P> {
         let model_bytes = self.options.block_bytes;
         let spare_bytes =
             self.ssd_space.get_usable_bytes() / (model_bytes * SLOTS_PER_SPARE_SLOT) * model_bytes;
+        if is_draining {
+            self.skip_outranked_copies(spare_bytes);
+        }
         let lifetime_candidate = self.find_unwritten_lifetime();
         let priority = match lifetime_candidate {
             _ if is_draining => WritePriority::Drain,
@@ -255,10 +259,9 @@ impl<P: Payload> Store<P> {
         let block_count = (u64::from(max_blocks) * model_bytes / u64::from(slot_bytes))
             .clamp(1, count_blocks(&extent_range.blocks).into());
         let limits = self.drives.iter_writable(now).filter_map(|(index, drive)| {
-            let byte_count =
-                (drive.wear).limit_write(now, block_count * u64::from(slot_bytes), priority);
-            Some((index, byte_count / u64::from(slot_bytes) * charged_bytes))
-                .filter(|limit| limit.1 > 0)
+            let written_bytes = u64::from(slot_bytes) + drive.record_bytes;
+            let byte_count = (drive.wear).limit_write(now, block_count * written_bytes, priority);
+            Some((index, byte_count / written_bytes * charged_bytes)).filter(|limit| limit.1 > 0)
         });
         let limits = SmallVec::<[_; 8]>::from_iter(limits);
         let required_bytes = limits.first()?.1 + spare_bytes;
@@ -280,7 +283,8 @@ impl<P: Payload> Store<P> {
         });
 
         let byte_count = u64::from(count_blocks(&slots)) * u64::from(slot_bytes);
-        self.drives.record_write_start(drive, byte_count);
+        self.drives
+            .record_write_start(drive, count_blocks(&slots), slot_bytes);
         self.overflow.record_bytes(byte_count, false, &self.options);
         let mut pin = Pin::default();
         self.pin_extent_range(extent_range.clone(), &mut pin);
@@ -302,6 +306,34 @@ impl<P: Payload> Store<P> {
             extent_range,
             pin,
         })
+    }
+
+    /// Makes the oldest unwritten copies surplus while a full SSD has only better ones. They would block
+    /// the queue until DRAM evicts them, which it never does in a drain.
+    fn skip_outranked_copies(&mut self, spare_bytes: u64) {
+        while let Some(candidate) = self.peek_queue(Queue::Demotion)
+            && let Some(victim) = self.peek_queue(Queue::Ssd)
+            && !candidate.span.has_lifetime()
+            && !self.can_displace(&candidate, &victim)
+            && let slot_bytes =
+                compute_slot_bytes(candidate.span.block_bytes, self.options.block_bytes)
+            && self.ssd_space.get_free_bytes()
+                < spare_bytes + self.options.get_charged_slot_bytes(slot_bytes)
+        {
+            self.update_spans(&candidate.extent_range, |span| {
+                span.dram = DramState::Surplus
+            });
+        }
+    }
+
+    /// Begins no further write, so that the final revision can follow the running ones.
+    pub fn end_demotions(&mut self) {
+        self.purge.start_revision.has_ended_demotions = true;
+    }
+
+    /// Returns whether an exit would interrupt no write of a working drive, and omit no erasure or revision.
+    pub fn is_disk_idle(&self) -> bool {
+        !self.drives.is_writing() && !self.is_erasure_pending()
     }
 
     /// Returns the first of `limits`, each a drive and the bytes of its write, that has space for
@@ -350,7 +382,8 @@ impl<P: Payload> Store<P> {
     pub fn finish_demotion(&mut self, now: Timestamp, job: SsdWrite<P>, is_written: bool) {
         self.purge.record_write_end();
         self.drives.all[job.drive].write_count -= 1;
-        let state = if is_written && !self.is_drive_lost(job.drive) {
+        let is_overdue = self.purge.is_overdue(job.extent_range.id);
+        let state = if is_written && !self.is_drive_lost(job.drive) && !is_overdue {
             SsdState::Stored
         } else {
             SsdState::Absent

@@ -129,6 +129,72 @@ fn only_the_drive_of_another_cluster_is_erased() {
 }
 
 #[test]
+fn a_record_on_an_outvoted_drive_survives_crashes_until_its_cluster_verifies_the_worker() {
+    let mut log = DeletionLog::default();
+    log.append(1, create_scope(1));
+    let empty_log = DeletionLog::default();
+    let disks = [(1, &empty_log), (2, &log), (1, &empty_log)].map(|(cluster, log)| {
+        let mut worker = Worker::start(vec![MemoryDisk::default()]);
+        worker.save_log(cluster, log);
+        worker.disks
+    });
+    let mut worker = Worker::start(disks.concat());
+    assert_eq!(worker.store.list_outvoted_clusters(), [ClusterId(2)]);
+    for _ in 0..2 {
+        worker.save_log(2, &empty_log);
+        assert_eq!(
+            worker.store.get_deletion_log().get_version(),
+            log.get_version()
+        );
+        worker = Worker::start(worker.disks);
+    }
+}
+
+#[test]
+fn a_write_that_never_returns_delays_no_deletion_once_its_drive_is_lost() {
+    let (mut worker, mut log) = (
+        Worker::start(vec![MemoryDisk::default(); 2]),
+        DeletionLog::default(),
+    );
+    worker.save_log(1, &log);
+    let (chain, owner) = (extend_chain(&[], 1, 4), log.get_owner(create_scope(1)));
+    insert_owned_chain(
+        &mut worker.store,
+        worker.now,
+        &chain,
+        Retention::Home,
+        owner,
+    );
+    let hung_write = worker.store.begin_demotion(worker.now, 1, true).unwrap();
+    log.append(1, create_scope(1));
+    (0..3).for_each(|_| worker.save_log(1, &log));
+    assert_ne!(worker.store.get_confirmed_version(), log.get_version());
+    worker.store.lose_drive(hung_write.get_drive());
+    worker.save_log(1, &log);
+    assert_eq!(worker.store.get_confirmed_version(), log.get_version());
+}
+
+#[test]
+fn a_drain_replaces_the_oldest_blocks_of_an_ssd_that_is_smaller_than_dram() {
+    let mut store = Store::<Block>::new(create_options(100, 20), Default::default());
+    let chains = Vec::from_iter((0..8).map(|seed| extend_chain(&[], seed, 10)));
+    for (second, chain) in (0..).zip(&chains) {
+        insert_chain(&mut store, convert_seconds(second), chain, Retention::Home);
+    }
+    while let Some(job) = store.begin_demotion(convert_seconds(10), 4, true) {
+        store.finish_demotion(convert_seconds(10), job, true);
+    }
+    let newest_chains = &chains[6..];
+    for chain in newest_chains {
+        assert!(
+            store
+                .begin_ssd_read(convert_seconds(10), chain, 0..1)
+                .is_some()
+        );
+    }
+}
+
+#[test]
 fn a_deletion_waits_for_each_drive_until_that_is_lost() {
     let (mut worker, mut log) = (
         Worker::start(vec![MemoryDisk::default(); 2]),

@@ -248,7 +248,10 @@ impl Model {
                 assert_eq!(is_accepted, self.reserve_bytes(now, *byte_count, 0, copies));
             }
             (Operation::Release, _) => self.reserved_bytes = 0,
-            (Operation::BeginDemotion { .. }, outcome) => {
+            (Operation::BeginDemotion { is_draining, .. }, outcome) => {
+                if *is_draining {
+                    self.skip_outranked_copies(copies);
+                }
                 self.evict_ssd(copies);
                 if let Outcome::Began(keys) = outcome {
                     self.update_blocks(&keys, |block| {
@@ -283,6 +286,22 @@ impl Model {
                 self.update_blocks(failed_keys, |block| block.is_on_ssd = false);
             }
             _ => {}
+        }
+    }
+
+    /// Checks that the home copies which `copies` has as surplus were unwritten, and no newer than the
+    /// SSD copies that they could have displaced.
+    fn skip_outranked_copies(&mut self, copies: &Copies) {
+        let evictable =
+            (self.blocks.values()).filter(|block| block.is_on_ssd && block.pin_count == 0);
+        let oldest_use = evictable.map(|block| block.last_use).min();
+        for (key, block) in &mut self.blocks {
+            if block.dram == Some(Retention::Home)
+                && copies.get(&(Tier::Dram, key.to_fingerprint())) == Some(&false)
+            {
+                assert!(!block.is_on_ssd && Some(block.last_use) <= oldest_use);
+                block.dram = Some(create_surplus(0));
+            }
         }
     }
 

@@ -186,6 +186,40 @@ fn a_pin_delays_the_confirmation_and_covered_blocks_are_never_announced_or_writt
 }
 
 #[test]
+fn a_lasting_pin_keeps_only_its_dram_and_delays_no_later_deletion() {
+    let directory = tempdir().unwrap();
+    let mut tiers = Tiers::open(directory.path(), create_options(100, 100));
+    let (mut log, scopes) = (
+        DeletionLog::default(),
+        ["a", "b"].map(|tenant| CacheScope::new(tenant, None)),
+    );
+    let chains = [0, 1].map(|index| write_scope(&mut tiers, &log, scopes[index], index as u64));
+    let mut pin = Pin::default();
+    tiers.store.pin(tiers.now, &chains[0], 0..5, &mut pin);
+    let hung_read = (tiers.store.begin_ssd_read(tiers.now, &chains[0], 0..2)).unwrap();
+
+    delete_scope(&mut tiers, &mut log, scopes[0]);
+    tiers.purge();
+    assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
+    assert!(!is_on_disk(directory.path(), &chains[0]));
+    assert_eq!(tiers.store.get_blocks(&chains[0], 0..5).len(), 5);
+    assert_eq!(tiers.read_chain(&chains[1]), 5);
+    delete_scope(&mut tiers, &mut log, scopes[1]);
+    assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
+
+    tiers.store.finish_ssd_read(hung_read, 0);
+    tiers.store.unpin(tiers.now, pin);
+    tiers.store.apply_deletions();
+    assert_eq!(tiers.store.get_digest(), Default::default());
+    assert_eq!(tiers.store.get_drive_used_bytes(0), 0);
+    // The driver zeroes the freed memory in such a job.
+    let job = tiers
+        .store
+        .begin_erasure(tiers.now + Duration::from_secs(1));
+    assert!(job.unwrap().confirms_deletions());
+}
+
+#[test]
 fn concurrent_deletions_cover_the_blocks_of_both_sides() {
     let scope = CacheScope::new("a", None);
     let (mut left, mut right) = (DeletionLog::default(), DeletionLog::default());
@@ -577,18 +611,19 @@ fn overlapping_pins_do_not_delay_the_confirmation_after_missed_records() {
         log.append(1, CacheScope::new("b", Some("x")));
         log.truncate(&log.get_version().clone(), 1);
         send_log(&mut tiers, &log, cluster);
+        assert_ne!(tiers.store.get_confirmed_version(), log.get_version());
 
         // A later request computes the first two blocks again.
         tiers.write_chain(&chain[..2]);
         (tiers.store).pin(tiers.now, &chain, 0..2, &mut Pin::default());
         tiers.purge();
-        assert_ne!(tiers.store.get_confirmed_version(), log.get_version());
+        assert!(tiers.store.has_covered_blocks(&chain));
         let old_locations = tiers.store.locate(&chain, 2..5);
 
         tiers.store.unpin(tiers.now, pin);
         tiers.purge();
         assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
-        assert!(old_locations.is_empty());
+        assert!(old_locations.is_empty() && !tiers.store.has_covered_blocks(&chain));
         assert!(!is_on_disk(directory.path(), &chain[2..]));
         assert_eq!(tiers.store.get_blocks(&chain, 0..5).len(), 2);
     }

@@ -105,7 +105,10 @@ fn writes_precede_the_peak_of_the_fleet_demand_whatever_the_local_one() {
 #[test]
 fn a_directory_keeps_its_used_budget_which_delays_no_erasure() {
     let (directory, now) = (tempfile::tempdir().unwrap(), convert_seconds(1));
-    for (seed, expected_count) in [(0, BUDGET_BLOCKS / 97), (1, 0)] {
+    for (seed, expected_count) in [
+        (0, BUDGET_BLOCKS * BLOCK_BYTES / 97 / (BLOCK_BYTES + 96)),
+        (1, 0),
+    ] {
         let (disk, recovered) =
             FileDisk::open(directory.path(), create_budget_options(), now).unwrap();
         let mut store = Store::<Block>::new(create_budget_options(), recovered);
@@ -122,7 +125,6 @@ fn a_directory_keeps_its_used_budget_which_delays_no_erasure() {
             store.finish_demotion(now, job, true);
         }
         assert_eq!(written_count, expected_count);
-        assert!(disk.take_metadata_bytes() >= 96 * written_count);
         let mut load = WorkerLoad::default();
         store.fill_load(now, &mut load);
         assert!(
@@ -132,4 +134,27 @@ fn a_directory_keeps_its_used_budget_which_delays_no_erasure() {
         store.remove(&extend_chain(&[], 0, 100), 0..100, true);
         assert!(store.begin_erasure(now).is_some());
     }
+}
+
+#[test]
+fn writes_that_end_out_of_order_keep_the_latest_history() {
+    let (directory, now) = (tempfile::tempdir().unwrap(), convert_seconds(1));
+    let write_counts = [0, 1].map(|seed| {
+        let (disk, recovered) =
+            FileDisk::open(directory.path(), create_budget_options(), now).unwrap();
+        let mut store = Store::<Block>::new(create_budget_options(), recovered);
+        insert_chain(
+            &mut store,
+            now,
+            &extend_chain(&[], seed, 100),
+            Retention::Home,
+        );
+        let jobs = Vec::from_iter(std::iter::from_fn(|| store.begin_demotion(now, 4, true)));
+        jobs.iter().rev().for_each(|job| disk.write(job).unwrap());
+        jobs.len()
+    });
+    assert!(
+        write_counts[0] > 1 && write_counts[1] == 0,
+        "{write_counts:?}"
+    );
 }

@@ -15,6 +15,9 @@ use crate::range_set::RangeSet;
 /// Outstanding SSD reads of one reader, for each drive.
 pub(super) const MAX_OUTSTANDING_READS: u32 = 3;
 
+/// A drain sizes its writes to end within this time, because its exit waits for the last ones.
+const MAX_DRAIN_WRITE_TIME: Duration = Duration::from_millis(500);
+
 /// The SSD reads of one reader.
 #[derive(Default)]
 pub(super) struct SsdReads {
@@ -37,9 +40,10 @@ pub(super) struct Storage<P: Payload> {
     pub store: Store<P>,
     /// One for each drive.
     read_queues: Vec<ReadQueue>,
-    outstanding_write_count: u32,
-
+    /// Of the outstanding writes, the oldest first. They end in about that order.
+    write_start_times: VecDeque<Timestamp>,
     write_blocks: u32,
+    drain_write_blocks: u32,
     read_bytes: u64,
     written_bytes: u64,
     checksum_failures: u64,
@@ -61,14 +65,16 @@ impl<P: Payload> Storage<P> {
             write_bytes = write_bytes
                 .min((MAX_JOB_BYTES as f64 * config.hardware.get_scale(&config.model)) as u64);
         }
+        let write_blocks =
+            count_job_blocks(write_bytes, block_bytes).min(config.pool.stripe_blocks);
         Self {
             read_queues: (0..store.get_options().drive_count)
                 .map(|_| ReadQueue::new(config))
                 .collect(),
             store,
-            outstanding_write_count: 0,
-
-            write_blocks: count_job_blocks(write_bytes, block_bytes).min(config.pool.stripe_blocks),
+            write_start_times: VecDeque::new(),
+            write_blocks,
+            drain_write_blocks: write_blocks,
             read_bytes: 0,
             written_bytes: 0,
             checksum_failures: 0,
@@ -108,12 +114,12 @@ impl<P: Payload> Storage<P> {
     }
 
     pub fn has_outstanding_writes(&self) -> bool {
-        self.outstanding_write_count > 0
+        !self.write_start_times.is_empty()
     }
 
     /// Returns the unfinished writes and probes, each of which holds a pin.
     pub fn count_own_jobs(&self) -> u32 {
-        self.outstanding_write_count
+        self.write_start_times.len() as u32
             + self
                 .read_queues
                 .iter()
@@ -222,10 +228,14 @@ impl<P: Payload> Storage<P> {
     }
 
     fn queue_demotions(&mut self, now: Timestamp) {
+        let max_blocks = match self.is_draining {
+            true => self.drain_write_blocks,
+            false => self.write_blocks,
+        };
         while !self.is_demotion_paused
-            && let Some(job) = (self.store).begin_demotion(now, self.write_blocks, self.is_draining)
+            && let Some(job) = (self.store).begin_demotion(now, max_blocks, self.is_draining)
         {
-            self.outstanding_write_count += 1;
+            self.write_start_times.push_back(now);
             self.commands.push_back(BlockCommand::WriteSsd(job));
         }
     }
@@ -234,8 +244,16 @@ impl<P: Payload> Storage<P> {
         if is_written {
             self.written_bytes += job.get_byte_count();
         }
+        let duration = now - self.write_start_times.pop_front().unwrap_or(now);
+        self.drain_write_blocks = match duration > MAX_DRAIN_WRITE_TIME {
+            true => {
+                let block_count = job.get_byte_count() / self.store.get_options().block_bytes;
+                (block_count as f64 * MAX_DRAIN_WRITE_TIME.div_duration_f64(duration)) as u32
+            }
+            false => self.drain_write_blocks.saturating_add(1),
+        }
+        .clamp(1, self.write_blocks.max(1));
         self.store.finish_demotion(now, job, is_written);
-        self.outstanding_write_count -= 1;
         self.queue_demotions(now);
     }
 
@@ -305,7 +323,7 @@ impl<P: Payload> Storage<P> {
 
     /// Returns whether no write and no erasure would be lost by an exit.
     pub fn is_idle(&self) -> bool {
-        self.outstanding_write_count == 0 && !self.store.is_erasure_pending()
+        self.store.is_disk_idle()
     }
 
     #[inline]

@@ -28,7 +28,7 @@ const STARTUP_SCRUB_TIMEOUT: Duration = Duration::from_secs(1);
 /// The model blocks in one read of that time.
 const STARTUP_SCRUB_READ_BLOCKS: u32 = 1;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A drive has failed if its writes make no progress for this long. It is Linux's timeout for NVMe commands.
+/// A drive has failed if its reads or its writes make no progress for this long. It is Linux's timeout for NVMe commands.
 const HANG_TIMEOUT: Duration = Duration::from_secs(30);
 /// A slow disk must not delay the exit for longer.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -39,10 +39,39 @@ pub(super) struct Drive {
     disk: Mutex<Option<Arc<FileDisk>>>,
     /// Only its blocking pool is used. A drive that hangs takes no thread from the others.
     threads: Option<Runtime>,
-    /// The writes, erasures and checks that have begun and not ended.
-    running_job_count: AtomicU32,
+    /// The writes, erasures and checks.
+    modifications: RunningJobs,
+    /// Separate, because either kind can progress through the page cache while the other hangs.
+    reads: RunningJobs,
+}
+
+#[derive(Default)]
+struct RunningJobs {
+    count: AtomicU32,
     /// The consecutive checks that have found such jobs, and no progress.
     stalled_check_count: AtomicU32,
+}
+
+impl RunningJobs {
+    fn run_job<T>(&self, job: impl FnOnce() -> T) -> T {
+        self.count.fetch_add(1, Relaxed);
+        let result = job();
+        self.count.fetch_sub(1, Relaxed);
+        result
+    }
+
+    fn record_progress(&self) {
+        self.stalled_check_count.store(0, Relaxed);
+    }
+
+    /// Is called every [`CHECK_INTERVAL`]. Counting checks omits a pause of the process.
+    fn check_hang(&self) -> bool {
+        if self.count.load(Relaxed) == 0 {
+            self.record_progress();
+            return false;
+        }
+        CHECK_INTERVAL * self.stalled_check_count.fetch_add(1, Relaxed) >= HANG_TIMEOUT
+    }
 }
 
 impl Drive {
@@ -55,8 +84,8 @@ impl Drive {
             directory: directory.to_owned(),
             disk: Mutex::default(),
             threads: Some(threads),
-            running_job_count: 0.into(),
-            stalled_check_count: 0.into(),
+            modifications: RunningJobs::default(),
+            reads: RunningJobs::default(),
         })
     }
 
@@ -71,10 +100,9 @@ impl Drive {
             .spawn_blocking(job)
     }
 
-    fn count_running_job<T>(&self, job: impl FnOnce() -> T) -> T {
-        self.running_job_count.fetch_add(1, Relaxed);
-        let result = job();
-        self.running_job_count.fetch_sub(1, Relaxed);
+    pub fn run_read<T>(&self, read: impl FnOnce() -> T) -> T {
+        let result = self.reads.run_job(read);
+        self.reads.record_progress();
         result
     }
 }
@@ -188,8 +216,8 @@ impl<E: ProcessEngine> Node<E> {
         modify: impl FnOnce() -> io::Result<()>,
     ) -> bool {
         let drive = &self.drives[index];
-        let result = drive.count_running_job(modify);
-        drive.stalled_check_count.store(0, Relaxed);
+        let result = drive.modifications.run_job(modify);
+        drive.modifications.record_progress();
         let Err(error) = result else { return true };
         tracing::warn!(directory = %drive.directory.display(), %error, "cannot write to the SSD tier");
         self.handle_drive_error(index, error);
@@ -229,17 +257,16 @@ pub(super) async fn monitor_drive(node: Arc<Node<impl ProcessEngine>>, index: Dr
     while let Some(byte_count) = drive.get_disk().map(|disk| disk.take_metadata_bytes()) {
         if byte_count > 0 {
             node.apply_input(|worker, _| worker.handle_metadata_writes(index, byte_count));
+            // A long erasure shows its progress as metadata.
+            drive.modifications.record_progress();
         }
-        // A long erasure shows its progress as metadata. Counting checks omits a pause of the process.
-        if byte_count > 0 || drive.running_job_count.load(Relaxed) == 0 {
-            drive.stalled_check_count.store(0, Relaxed);
-        } else if CHECK_INTERVAL * drive.stalled_check_count.fetch_add(1, Relaxed) >= HANG_TIMEOUT {
+        if drive.modifications.check_hang() | drive.reads.check_hang() {
             node.handle_drive_error(index, io::ErrorKind::TimedOut.into());
         }
         if check.as_ref().is_none_or(JoinHandle::is_finished) {
             check = Some(node.spawn_ssd_job(index, move |node, disk| {
                 let check_volume = || disk.map_or(Ok(()), |disk| node.check_volume(index, disk));
-                if let Err(error) = node.drives[index].count_running_job(check_volume) {
+                if let Err(error) = node.drives[index].modifications.run_job(check_volume) {
                     node.handle_drive_error(index, error);
                 }
             }));

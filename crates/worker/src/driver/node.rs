@@ -470,7 +470,9 @@ impl<E: ProcessEngine> Node<E> {
         self.spawn_ssd_job(drive, move |node, disk| {
             let _guard = node.lock_large_copy(job.read.get_byte_count());
             let blocks = disk.map_or_else(Vec::new, |disk| {
-                disk.read(&job.read, |length| node.memory.allocate_plaintext(length))
+                node.drives[drive].run_read(|| {
+                    disk.read(&job.read, |length| node.memory.allocate_plaintext(length))
+                })
             });
             let blocks = (job.read.get_keys().iter().zip(blocks))
                 .map(|(&key, block)| node.memory.encrypt_block(key, block))

@@ -189,6 +189,22 @@ fn drain_finishes_short_requests_and_hands_over_long_ones() {
 }
 
 #[test]
+fn a_drain_that_times_out_ends_its_writes_and_saves_a_revision_after_them() {
+    let mut config = Config::default();
+    config.hardware.ssd_write_rate = "200MB".parse().unwrap();
+    let mut cluster = Cluster::new(config, 1, 1);
+    for seed in 0..3 {
+        cluster.complete_request(Request::new(create_tokens(seed, 51_300), 0, &[], 1));
+    }
+    let started_at = cluster.now;
+    cluster.nodes[0].worker.start_drain(started_at);
+    cluster.run_until(|cluster| cluster.nodes[0].is_drained);
+    let store = cluster.nodes[0].worker.get_store();
+    assert!((1..300).contains(&store.get_digest().ssd.block_count));
+    assert!(store.is_disk_consistent());
+}
+
+#[test]
 fn a_longer_report_interval_loses_no_update() {
     let collect_reports = |interval| {
         let mut cluster = Cluster::new(Config::default(), 1, 1);

@@ -161,6 +161,12 @@ fn the_silent_connection_of_a_decommissioned_process_does_not_hide_a_later_join(
 fn only_a_new_state_restores_the_entry_of_a_worker_that_has_left() {
     let mut schedulers = Schedulers::start_confirmed(3);
     let state = schedulers.join_worker(&[0, 1, 2], DataDirectory::Absent);
+    // Scheduler 0 has another process with the same name and generation.
+    schedulers.incarnations.insert(WORKER, 1);
+    schedulers.verify_worker(&[0], state.clone());
+    schedulers.run_ticks();
+    schedulers.take_messages(0, WORKER);
+    schedulers.send_message(WORKER, 0, DeletionMessage::State(state.clone()));
     schedulers.announce_decommission(&[1, 2], state.clone());
     schedulers.run_ticks();
     assert_eq!(schedulers.services[1].get_status().roster, [""; 0]);
@@ -185,10 +191,12 @@ fn an_idle_decommissioned_worker_without_a_directory_does_not_remove_its_replace
     schedulers.announce_decommission(&[0, 1, 2], state.clone());
     assert!(schedulers.request_deletion().is_complete());
 
+    schedulers.incarnations.insert(WORKER, 1);
     schedulers.join_worker(&[1, 2], DataDirectory::Absent);
     for node in 0..3 {
         schedulers.apply_event(node, NetworkEvent::Disconnected(to_node_id(WORKER)));
     }
+    schedulers.incarnations.remove(&WORKER);
     state.worker.as_mut().unwrap().is_decommissioned = true;
     schedulers.verify_worker(&[0, 1, 2], state);
     schedulers.run_ticks();
@@ -395,9 +403,47 @@ fn a_delayed_state_does_not_restore_the_entry_of_a_decommissioned_directory() {
     assert_removal_survives_delayed_state(DIRECTORY);
 }
 
-/// A known issue: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "a stopped worker is on the roster")]
 fn a_delayed_state_does_not_restore_the_entry_of_a_stopped_worker_without_a_directory() {
     assert_removal_survives_delayed_state(DataDirectory::Absent);
+}
+
+#[test]
+fn a_lost_drive_without_an_entry_keeps_deletions_pending_until_it_is_declared_absent() {
+    for is_confirmed in [false, true] {
+        let mut schedulers = match is_confirmed {
+            true => Schedulers::start_confirmed(3),
+            false => Schedulers::start(3),
+        };
+        let mut state = schedulers.join_worker(&[0, 1, 2], DIRECTORY);
+        state.worker.as_mut().unwrap().lost_directory_count = 1;
+        let mut state = schedulers.verify_worker(&[0, 1, 2], state);
+        let mut request_deletion = |schedulers: &mut Schedulers| {
+            schedulers.services[0].confirm_roster();
+            schedulers.send_request(DeletionRequest::Delete(CacheScope::default()));
+            state.bounds = (schedulers.services[0]
+                .replica
+                .storage
+                .get_log()
+                .get_bounds())
+            .clone();
+            state.worker.as_mut().unwrap().confirmed_version = state.bounds.end.clone();
+            schedulers.send_message(WORKER, 0, DeletionMessage::State(state.clone()));
+            schedulers.take_confirmations()
+        };
+        let confirmations = request_deletion(&mut schedulers);
+        assert_eq!(confirmations.unconfirmed_workers, [WORKER.to_string()]);
+        assert_eq!(confirmations.is_roster_unconfirmed, !is_confirmed);
+        schedulers.services[0].forget_worker(&WORKER.to_string());
+        assert!(request_deletion(&mut schedulers).is_complete());
+    }
+}
+
+#[test]
+fn a_minority_of_drives_from_another_log_makes_the_roster_unconfirmed() {
+    let mut schedulers = Schedulers::start_confirmed(3);
+    let mut state = schedulers.join_worker(&[0, 1, 2], DIRECTORY);
+    state.worker.as_mut().unwrap().outvoted_clusters = vec![kvfleet_protocol::ClusterId(77)];
+    schedulers.verify_worker(&[0, 1], state);
+    assert!(schedulers.services[0].get_status().is_roster_unconfirmed);
 }
