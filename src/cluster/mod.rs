@@ -349,7 +349,7 @@ impl LocalCluster {
         self.kill_after(&workers, self.worker_drain_timeout + STOP_TIMEOUT)
             .await;
         self.kill_after(&gateways, GATEWAY_EXIT_TIMEOUT).await;
-        self.poll_roster().await;
+        self.poll_final_roster().await;
         let schedulers = self.terminate_nodes(|role| role == Role::Scheduler);
         self.kill_after(&schedulers, STOP_TIMEOUT).await;
     }

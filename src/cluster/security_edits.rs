@@ -52,7 +52,7 @@ pub fn record_requested_security(
 }
 
 /// Ignores the other sections, whose keys may be those of another release.
-fn read_security(path: &Path) -> anyhow::Result<SecurityConfig> {
+pub fn read_security(path: &Path) -> anyhow::Result<SecurityConfig> {
     #[derive(serde::Deserialize)]
     struct Sections {
         #[serde(default)]

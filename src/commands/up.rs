@@ -118,6 +118,7 @@ async fn supervise_cluster(
     let mut roster_polled_at = ready_at;
     loop {
         tokio::time::sleep(EXIT_POLL_INTERVAL).await;
+        cluster.reload_admin_token();
         if volume_error.is_some() && cluster.finish_launch().await.is_ok() {
             volume_error = None;
             write_log_line("the schedulers have saved their logs, and accept deletions");

@@ -3,5 +3,5 @@
 mod client;
 mod server;
 
-pub use client::AdminClient;
+pub use client::{AdminClient, Unauthorized};
 pub use server::AdminServer;

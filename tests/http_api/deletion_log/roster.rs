@@ -337,6 +337,42 @@ fn the_status_names_the_disk_error_of_a_worker_whose_directory_was_removed() {
 }
 
 #[test]
+fn up_follows_a_rotated_admin_token_and_takes_a_refused_poll_for_an_external_worker() {
+    let (cluster, _) = start_with_documents(r#"--schedulers 1 --set security.admin_token="first""#);
+    let [config_path, record_path] = ["generated-config.toml", "external-workers"]
+        .map(|name| cluster.state_directory.path().join(name));
+    let text = std::fs::read_to_string(&config_path).unwrap();
+    let write_token =
+        |token| std::fs::write(&config_path, text.replace("\"first\"", token)).unwrap();
+    let send_to_up = |signal| {
+        nix::sys::signal::kill(nix::unistd::Pid::from_raw(cluster.up.id() as i32), signal).unwrap()
+    };
+    // The scheduler gets a token that `up` never reads.
+    send_to_up(Signal::SIGSTOP);
+    write_token("\"second\"");
+    cluster.send_signal("scheduler-0", Signal::SIGHUP);
+    let url = format!(
+        "{}/deletions",
+        cluster.get_process("scheduler-0")["admin_url"]
+            .as_str()
+            .unwrap()
+    );
+    wait_until("the scheduler has the second token", || {
+        ureq::get(&url)
+            .header("authorization", "Bearer second")
+            .call()
+            .ok()
+    });
+    write_token("\"first\"");
+    send_to_up(Signal::SIGCONT);
+    wait_until("the file exists", || record_path.exists().then_some(()));
+    write_token("\"second\"");
+    wait_until("the file is removed", || {
+        (!record_path.exists()).then_some(())
+    });
+}
+
+#[test]
 fn up_confirms_no_roster_after_an_external_worker_has_joined() {
     let (mut cluster, _) = start_with_documents("--schedulers 1");
     // No other directory of the cluster learns of the join.
