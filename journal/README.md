@@ -60,6 +60,7 @@ constants of their mechanism at one commit. Single bugs are in [bugs/](bugs).
 - [scheduler-membership](scheduler-membership.md): Silence must be measured in the observer's own running time.
 - [handover-failures](handover-failures.md): A departing worker must not wait a full timeout for each reply of a failed receiver.
 - [live-changes](live-changes.md): A reload needs two phases, and must never turn authentication off.
+- [traffic-rule-order](traffic-rule-order.md): Wall clocks ordered rules and bindings. A majority does now, and a request counts from its arrival in the kernel.
 - [deployments](deployments.md): New weights needed a second cluster. With a version in each node's identity and in the keys, they share one.
 - [rollouts](rollouts.md): A split by weight recomputed sessions at every other turn. The scheduler keeps each on the version that has its blocks.
 - [served-models](served-models.md): A gateway pulls each tokenizer from a worker, and prepares a request for every version of its name.

@@ -133,6 +133,7 @@ impl LocalCluster {
     /// Like [`Self::launch`], but returns the error of a full volume as a value. The cluster then
     /// serves without its deletion log, and the caller repeats [`Self::finish_launch`].
     pub async fn start_nodes(&mut self) -> anyhow::Result<Option<anyhow::Error>> {
+        self.release_labels();
         for index in 0..self.children.len() {
             self.spawn_node(index)?;
         }

@@ -6,12 +6,15 @@ use std::time::Duration;
 use anyhow::bail;
 use http::Method;
 use kvfleet_bench::{DeploymentOptions, Replacement, derive_next_version};
+use kvfleet_model::ModelConfig;
 use kvfleet_protocol::Role;
+use kvfleet_scheduler::release_saved_labels;
 use nix::sys::signal::Signal;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use tokio::time::{Instant, sleep};
 
-use super::LocalCluster;
 use super::layout::format_version_flag;
+use super::{LocalCluster, POLL_INTERVAL, START_TIMEOUT};
 
 /// The steps of a rollout that have not ended.
 pub struct Rollout {
@@ -79,7 +82,27 @@ impl Rollout {
     }
 }
 
+fn format_next_label(model: &ModelConfig) -> String {
+    format!("{}@{}", model.name, derive_next_version(model))
+}
+
 impl LocalCluster {
+    /// Lets the labels of this cluster's workers, before and after a rollout, follow its present flags.
+    /// No scheduler may be running.
+    pub(super) fn release_labels(&self) {
+        let models = self.layout.worker_models.iter();
+        let labels = BTreeSet::from_iter(
+            models.flat_map(|model| [model.get_deployment().to_string(), format_next_label(model)]),
+        );
+        let schedulers = self.get_manifest().get_processes(Role::Scheduler);
+        let directories =
+            Vec::from_iter(schedulers.map(|entry| self.get_state_directory().join(&entry.name)));
+        // A full volume must not stop a cluster whose settings are unchanged.
+        if let Err(error) = release_saved_labels(&directories, &Vec::from_iter(labels)) {
+            tracing::warn!(%error, "cannot release the labels, so workers with other settings are refused");
+        }
+    }
+
     pub fn has_several_deployments(&self) -> bool {
         self.layout.has_several_deployments
     }
@@ -102,7 +125,7 @@ impl LocalCluster {
     /// Rolls the traffic of each model back to the version with which the cluster started.
     pub fn prefer_first_versions(&self) -> impl Future<Output = anyhow::Result<()>> + use<> {
         let paths = BTreeSet::from_iter(self.layout.worker_models.iter().map(|model| {
-            let label = format!("{}@{}", model.name, derive_next_version(model));
+            let label = format_next_label(model);
             format!(
                 "/traffic/{}/0",
                 utf8_percent_encode(&label, NON_ALPHANUMERIC)
@@ -113,10 +136,19 @@ impl LocalCluster {
         let client = self.admin_client.clone();
         async move {
             for path in &paths {
-                // One scheduler suffices, and a fault may have stopped the others.
-                let requests = (urls.iter())
-                    .map(|url| Box::pin(client.request_json::<()>(Method::PUT, url, path)));
-                futures::future::select_ok(requests).await?;
+                // One scheduler's answer suffices, but it needs a majority, which a fault may have stopped.
+                let send_requests = || {
+                    let requests = (urls.iter())
+                        .map(|url| Box::pin(client.request_json::<()>(Method::PUT, url, path)));
+                    futures::future::select_ok(requests)
+                };
+                let deadline = Instant::now() + START_TIMEOUT;
+                while let Err(error) = send_requests().await.map(drop) {
+                    if Instant::now() >= deadline {
+                        return Err(error);
+                    }
+                    sleep(POLL_INTERVAL).await;
+                }
             }
             Ok(())
         }

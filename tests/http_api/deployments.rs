@@ -6,6 +6,7 @@ use std::time::Duration;
 use kvfleet_bench::{Report, ViolationKind};
 use kvfleet_model::{ModelConfig, generate_reference};
 use kvfleet_protocol::OutputLimits;
+use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use crate::client::*;
@@ -466,4 +467,45 @@ fn the_resumed_stream_of_a_background_response_names_its_version() {
     for _ in 0..2 {
         assert_eq!(client.get(&path).headers["x-model-version"], VERSION);
     }
+}
+
+#[test]
+fn a_rollout_of_both_roles_keeps_the_last_old_prefill_worker_until_the_new_version_can_serve() {
+    let flags = "--prefill 2 --decode 2 --schedulers 1 --set worker.drain_timeout=10m \
+                 --set gateway.drain_delay=0s";
+    let cluster = TestCluster::start(&Vec::from_iter(flags.split_whitespace()));
+    let client = Client::new(cluster.get_gateway_url(0));
+    let body = json!({"prompt": [1], "max_tokens": 20_000, "ignore_eos": true, "stream": true});
+    let mut streams = Vec::new();
+    wait_until("the decode worker has an answer to drain", || {
+        streams.push(client.post(COMPLETIONS, &body));
+        streams.last_mut()?.read_next_data();
+        let state: Value =
+            serde_json::from_str(&fetch_admin_page(&cluster, "decode-1", "/state")).unwrap();
+        (state["running_sequence_count"] != 0).then_some(())
+    });
+    cluster.send_signal("decode-1", Signal::SIGTERM);
+    wait_until("the scheduler knows of the drain", || {
+        (fetch_admin_page(&cluster, "scheduler-0", "/status").contains(r#""condition":"draining""#))
+            .then_some(())
+    });
+    let prefill = switch_version(&cluster, "prefill-1", &[]);
+    // A prefill worker without the delay is healthy once the gateways have loaded its version.
+    wait_until("the gateway lists the new version", || {
+        (client.get(&format!("/v1/models/{VERSION}")).status == 200).then_some(())
+    });
+    for _ in 0..10 {
+        assert!(
+            !is_node_healthy(&cluster, "prefill-1"),
+            "{}",
+            prefill.read_log()
+        );
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let _decode = switch_version(&cluster, "decode-1", &[]);
+    drop(streams);
+    wait_until("both new workers are healthy", || {
+        (is_node_healthy(&cluster, "prefill-1") && is_node_healthy(&cluster, "decode-1"))
+            .then_some(())
+    });
 }

@@ -28,6 +28,7 @@ mod stop;
 mod stored_responses;
 mod tenant_shares;
 mod tokens;
+mod traffic_rules;
 mod upgrade;
 mod wear;
 

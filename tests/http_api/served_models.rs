@@ -348,3 +348,122 @@ fn a_gateway_that_has_not_reached_the_cluster_calls_no_model_unknown() {
         (client.post(COMPLETIONS, &body).status == 404).then_some(())
     });
 }
+
+#[test]
+fn token_ids_reach_only_the_vocabulary_of_tokenize() {
+    let (cluster, client) = start_two_pairs();
+    let _workers = start_new_workers(&cluster, &[&format!("model.version={NEW_VERSION}")]);
+    let complete = |fields: &Value| {
+        let reply = client.post(COMPLETIONS, &add_limits(fields.clone()));
+        assert_eq!(reply.status, 200);
+        get_version(&reply)
+    };
+    wait_until("text reaches the new version", || {
+        complete(&json!({"prompt": "Hello", "stop_token_ids": [], "logit_bias": null}))
+    });
+    let tokens = client.post("/tokenize", &json!({"prompt": "Hello"}));
+    let tokens = tokens.read_json(200)["tokens"].take();
+    assert_eq!(tokens, json!([15496]));
+    for fields in [
+        json!({"prompt": tokens}),
+        json!({"prompt": [tokens]}),
+        json!({"prompt": "Hello", "stop_token_ids": tokens}),
+    ] {
+        for _ in 0..8 {
+            assert_eq!(complete(&fields), None, "{fields}");
+        }
+    }
+}
+
+#[test]
+fn a_label_keeps_its_first_template_at_every_gateway_until_it_is_released() {
+    let flags = "--prefill 3 --decode 2 --schedulers 1 --set gateway.drain_delay=0s";
+    let cluster = TestCluster::start(&Vec::from_iter(flags.split(' ')));
+    let client = Client::new(cluster.get_gateway_url(0));
+    let start_worker = |name: &str, template: &str| {
+        let node = restart_node_with(&cluster, name, |argv| {
+            argv.push("--set=model.name=m".to_owned());
+            argv.push(format!("--set=api.chat_template={template:?}"));
+        });
+        wait_for_worker(&cluster, name);
+        node
+    };
+    let count_tokens = || {
+        let body = json!({"model": "m", "messages": [{"role": "user", "content": "Hello"}]});
+        let reply = client.send("POST", "/tokenize", body.to_string()).ok()?;
+        (reply.status == 200).then(|| reply.read_json(200)["count"].take())
+    };
+    for name in ["prefill-1", "prefill-2", "decode-1"] {
+        kill_node(&cluster, name);
+    }
+    let first_worker = start_worker("prefill-1", "one");
+    let other_workers = ["prefill-2", "decode-1"].map(|name| start_worker(name, "one two"));
+    // The gateway loads the description again when its source leaves.
+    drop(first_worker);
+    for _ in 0..10 {
+        assert_eq!(count_tokens().unwrap(), 1);
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+
+    kill_node(&cluster, "gateway-0");
+    let gateway = restart_node(&cluster, "gateway-0");
+    wait_until("the new gateway refuses the other template", || {
+        gateway
+            .read_log()
+            .contains("differs from the first")
+            .then_some(())
+    });
+    assert_eq!(count_tokens(), None);
+    let first_worker = start_worker("prefill-1", "one");
+    assert_eq!(wait_until("the label is served", count_tokens), 1);
+
+    drop((first_worker, other_workers));
+    wait_until("the label is released", || {
+        let output = run_command(&cluster, &["traffic", "m", "--release-label"]);
+        output.status.success().then_some(())
+    });
+    let _worker = start_worker("decode-1", "one two");
+    wait_until("the label has the other template", || {
+        count_tokens().filter(|count| count == 2)
+    });
+}
+
+#[test]
+fn the_exit_of_a_worker_does_not_load_replaced_tokenizer_files() {
+    let (cluster, client) = start_two_pairs();
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("tokenizer.json");
+    let write_tokenizer = |id: u32| {
+        let model = json!({"type": "WordLevel", "vocab": {"a": id, "b": 1 - id}, "unk_token": "a"});
+        let tokenizer = json!({"version": "1.0", "added_tokens": [], "model": model});
+        std::fs::write(&path, tokenizer.to_string()).unwrap();
+    };
+    kill_node(&cluster, "gateway-0");
+    // The workers start without the file, so the gateway reads it.
+    let [first_worker, second_worker] = NEW_WORKERS.map(|name| {
+        kill_node(&cluster, name);
+        let node = restart_node_with(&cluster, name, |argv| {
+            argv.push("--set=model.name=m".to_owned());
+            argv.push(format!("--tokenizer={}", path.display()));
+        });
+        wait_for_worker(&cluster, name);
+        node
+    });
+    write_tokenizer(0);
+    second_worker.send_signal(Signal::SIGSTOP);
+    let gateway = restart_node(&cluster, "gateway-0");
+    let tokenize = || {
+        let reply = client
+            .send("POST", "/tokenize", r#"{"model": "m", "prompt": "a"}"#)
+            .ok()?;
+        (reply.status == 200).then(|| reply.read_json(200)["tokens"].take())
+    };
+    assert_eq!(wait_until("the model is loaded", tokenize), json!([0]));
+    second_worker.send_signal(Signal::SIGCONT);
+    write_tokenizer(1);
+    drop(first_worker);
+    wait_until("the gateway has loaded the description again", || {
+        (gateway.read_log().matches("loaded a deployment").count() > 1).then_some(())
+    });
+    assert_eq!(tokenize().unwrap(), json!([0]));
+}

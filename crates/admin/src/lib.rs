@@ -4,4 +4,4 @@ mod client;
 mod server;
 
 pub use client::{AdminClient, Unauthorized};
-pub use server::AdminServer;
+pub use server::{AdminServer, ClientSocket};

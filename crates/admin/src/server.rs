@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -14,6 +15,7 @@ use axum::serve::Listener;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use http::{HeaderMap, StatusCode, header};
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use kvfleet_config::{Reloader, SecurityConfig};
@@ -34,6 +36,10 @@ const MAX_CONNECTIONS: usize = 128;
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 
 type CurrentToken = watch::Receiver<Option<String>>;
+
+/// An extension of each request that is no `GET`, with which its handler can tell how long it has waited.
+#[derive(Clone)]
+pub struct ClientSocket(pub Arc<OwnedFd>);
 
 pub struct AdminServer {
     listener: TcpListener,
@@ -102,12 +108,20 @@ async fn serve_connections(mut listener: TcpListener, router: Router) {
         if tasks.len() == MAX_CONNECTIONS {
             tasks.pop_front();
         }
+        let (descriptor, service) = (socket.as_raw_fd(), TowerToHyperService::new(router.clone()));
+        let service = service_fn(move |mut request: Request<hyper::body::Incoming>| {
+            // SAFETY: only the connection, which owns `socket`, calls this function.
+            let socket = unsafe { BorrowedFd::borrow_raw(descriptor) };
+            if request.method() != http::Method::GET
+                && let Ok(socket) = socket.try_clone_to_owned()
+            {
+                request.extensions_mut().insert(ClientSocket(socket.into()));
+            }
+            service.call(request)
+        });
         let connection = http1::Builder::new()
             .max_buf_size(MAX_BUFFER_BYTES)
-            .serve_connection(
-                TokioIo::new(socket),
-                TowerToHyperService::new(router.clone()),
-            );
+            .serve_connection(TokioIo::new(socket), service);
         tasks.push_back(AbortOnDropHandle::new(tokio::spawn(connection)));
     }
 }

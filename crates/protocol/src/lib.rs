@@ -67,6 +67,6 @@ pub use status::*;
 pub use task::*;
 pub use time::*;
 pub use traffic::*;
-pub use traffic_rules::TrafficRules;
+pub use traffic_rules::{RuleChange, RuleSync, TrafficRules};
 pub use transfer::*;
 pub use usage::*;

@@ -10,7 +10,7 @@ use crate::{
     DeploymentState, DescriptionPart, FetchTrace, GatewayReport, HandoverMessage, LeaseMessage,
     LookupMessage, MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest, PoolOrder, RateAmounts,
     RateUpdate, RejectionReason, RemoteSource, RequestId, Reservation, RoleAuthority, RoleProposal,
-    SchedulerHeartbeat, TenantId, TokenBatch, TrafficRules, TrafficSummary, WorkerReport,
+    RuleSync, SchedulerHeartbeat, TenantId, TokenBatch, TrafficRules, TrafficSummary, WorkerReport,
 };
 
 /// The blocks of a snapshot that the first report of a stream carries.
@@ -61,6 +61,9 @@ pub enum Message {
     TrafficRules(Box<TrafficRules>),
     /// The same. Schedulers relay what is new to them to the gateways.
     RateUpdates(Arc<[RateUpdate]>),
+
+    /// Between two schedulers.
+    RuleSync(Box<RuleSync>),
 
     // Gateway to worker.
     Reserve(Box<Reservation>),
@@ -126,6 +129,9 @@ pub enum Message {
         /// A drain that has requests lasts at least this long, because a rollout leaves them no other worker.
         min_drain_timeout: Duration,
     },
+    /// Ahead of `FleetSize`, while the worker's version needs a worker of the other role before a
+    /// rollout may stop the next worker of this one.
+    AwaitOtherRole,
     /// The prompt bytes that the scheduler was offered since its last ping, for each active worker.
     /// Sent only with a wear budget, which follows them.
     FleetDemand(u64),

@@ -1,4 +1,4 @@
-//! What the schedulers keep of each label across restarts. Gateways relay it among them.
+//! What the schedulers keep of each label across restarts. They exchange it, and gateways relay it among them.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -6,6 +6,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::DeploymentId;
+
+/// Added to the time of a binding until a majority of the schedulers has saved it. So it loses to every
+/// confirmed binding, however slow its clock is.
+const PROVISIONAL_FLAG: u64 = 1 << 62;
 
 /// An operator's choice for one version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -15,27 +19,63 @@ struct TrafficRule {
     share_millionths: Option<u32>,
 }
 
-/// The weights and settings that a label stands for.
+/// What a label stands for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct LabelBinding {
+struct LabelBinding<T> {
     /// Only a release raises it.
     revision: u64,
-    /// With the wall-clock time of the binding. The earliest is the greatest, so a scheduler that
-    /// has lost its state cannot rebind a label.
-    owner: Option<(Reverse<u64>, DeploymentId)>,
+    /// With the wall-clock time of the binding, and [`PROVISIONAL_FLAG`]. The earliest is the greatest.
+    owner: Option<(Reverse<u64>, T)>,
+}
+
+impl<T> LabelBinding<T> {
+    fn confirm_owner(&mut self) {
+        if let Some((Reverse(time), _)) = &mut self.owner {
+            *time &= !PROVISIONAL_FLAG;
+        }
+    }
+}
+
+/// What an operator asks of a label.
+#[derive(Clone, Copy, Debug)]
+pub enum RuleChange {
+    SetShare(Option<f64>),
+    ReleaseLabel,
+}
+
+/// One scheduler's rules, for another.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RuleSync {
+    pub rules: TrafficRules,
+    /// The sender's latest round, or 0 if it asks for no answer.
+    pub round: u64,
+    /// The receiver's latest round whose rules the sender has merged.
+    pub answered_round: u64,
+    /// The same for those that it has saved.
+    pub saved_round: u64,
+}
+
+fn convert_to_millionths(share: Option<f64>) -> Option<u32> {
+    share.map(|share| (share * 1e6).round() as u32)
 }
 
 /// Registers for each label, which is the `Display` form of a [`crate::Deployment`]. A merge keeps the greater value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrafficRules {
     shares: BTreeMap<String, TrafficRule>,
-    bindings: BTreeMap<String, LabelBinding>,
+    /// The weights and settings.
+    bindings: BTreeMap<String, LabelBinding<DeploymentId>>,
+    /// A digest of the tokenizer and the chat template, which the first gateway to load a deployment
+    /// sets. It has the revision of the label's binding, so that a release covers it.
+    #[serde(default)]
+    prompt_formats: BTreeMap<DeploymentId, LabelBinding<u64>>,
 }
 
 /// Returns whether `target` has changed.
-fn merge_registers<T: Copy + Ord>(
-    target: &mut BTreeMap<String, T>,
-    source: &BTreeMap<String, T>,
+fn merge_registers<K: Clone + Ord, T: Copy + Ord>(
+    target: &mut BTreeMap<K, T>,
+    source: &BTreeMap<K, T>,
 ) -> bool {
     let mut has_changed = false;
     for (label, value) in source {
@@ -49,7 +89,7 @@ fn merge_registers<T: Copy + Ord>(
 
 impl TrafficRules {
     pub fn is_empty(&self) -> bool {
-        self.shares.is_empty() && self.bindings.is_empty()
+        *self == Self::default()
     }
 
     pub fn get_fixed_share(&self, label: &str) -> Option<f64> {
@@ -69,7 +109,7 @@ impl TrafficRules {
             .map_or(0, |rule| rule.revision.saturating_add(1));
         let rule = TrafficRule {
             revision: next_revision.max(min_revision),
-            share_millionths: share.map(|share| (share * 1e6).round() as u32),
+            share_millionths: convert_to_millionths(share),
         };
         self.shares.insert(label.to_owned(), rule);
     }
@@ -78,10 +118,73 @@ impl TrafficRules {
         Some(self.bindings.get(label)?.owner?.1)
     }
 
-    /// Has no effect on a label that has an owner.
+    /// Returns the wall-clock time at which the label got its owner.
+    pub fn get_binding_time(&self, label: &str) -> Option<u64> {
+        Some(self.bindings.get(label)?.owner?.0.0 & !PROVISIONAL_FLAG)
+    }
+
+    pub fn iter_bound_labels(&self) -> impl Iterator<Item = &String> {
+        (self.bindings.iter()).filter_map(|(label, binding)| binding.owner.map(|_| label))
+    }
+
+    /// The binding is provisional. Has no effect on a label that has an owner.
     pub fn bind_label(&mut self, label: &str, id: DeploymentId, unix_milliseconds: u64) {
         let binding = self.bindings.entry(label.to_owned()).or_default();
-        (binding.owner).get_or_insert((Reverse(unix_milliseconds), id));
+        (binding.owner).get_or_insert((Reverse(unix_milliseconds | PROVISIONAL_FLAG), id));
+    }
+
+    fn get_binding_revision(&self, label: &str) -> u64 {
+        self.bindings
+            .get(label)
+            .map_or(0, |binding| binding.revision)
+    }
+
+    /// `id` is a deployment with `label`.
+    pub fn get_prompt_format(&self, label: &str, id: DeploymentId) -> Option<u64> {
+        let binding = (self.prompt_formats.get(&id))
+            .filter(|binding| binding.revision >= self.get_binding_revision(label))?;
+        Some(binding.owner?.1)
+    }
+
+    /// Like [`Self::bind_label`].
+    pub fn bind_prompt_format(
+        &mut self,
+        label: &str,
+        id: DeploymentId,
+        digest: u64,
+        unix_milliseconds: u64,
+    ) {
+        if self.get_prompt_format(label, id).is_none() {
+            let binding = LabelBinding {
+                revision: self.get_binding_revision(label),
+                owner: Some((Reverse(unix_milliseconds | PROVISIONAL_FLAG), digest)),
+            };
+            self.prompt_formats.insert(id, binding);
+        }
+    }
+
+    /// Returns these rules without provisional bindings, if they have any.
+    pub fn confirm_bindings(&self) -> Option<Self> {
+        let mut rules = self.clone();
+        (rules.bindings.values_mut()).for_each(LabelBinding::confirm_owner);
+        (rules.prompt_formats.values_mut()).for_each(LabelBinding::confirm_owner);
+        (rules != *self).then_some(rules)
+    }
+
+    /// Returns whether `change` would undo a rule or a binding from after `unix_milliseconds`.
+    pub fn has_later_change(
+        &self,
+        label: &str,
+        change: RuleChange,
+        unix_milliseconds: u64,
+    ) -> bool {
+        match change {
+            RuleChange::SetShare(share) => self.shares.get(label).is_some_and(|rule| {
+                rule.revision > unix_milliseconds
+                    && rule.share_millionths != convert_to_millionths(share)
+            }),
+            RuleChange::ReleaseLabel => self.get_binding_time(label) > Some(unix_milliseconds),
+        }
     }
 
     /// `min_revision` is as in [`Self::set_fixed_share`].
@@ -95,5 +198,6 @@ impl TrafficRules {
     pub fn merge_rules(&mut self, other: &Self) -> bool {
         merge_registers(&mut self.shares, &other.shares)
             | merge_registers(&mut self.bindings, &other.bindings)
+            | merge_registers(&mut self.prompt_formats, &other.prompt_formats)
     }
 }

@@ -19,7 +19,7 @@ pub mod telemetry;
 mod topology;
 mod workers;
 
-pub use driver::run_scheduler;
+pub use driver::{release_saved_labels, run_scheduler};
 pub use state_machine::Scheduler;
 
 /// No gateway takes this long to receive a plan and to admit or cancel it.

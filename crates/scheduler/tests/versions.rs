@@ -439,3 +439,34 @@ fn a_connection_from_before_a_release_does_not_bind_the_label() {
         None
     );
 }
+
+#[test]
+fn a_scheduler_without_a_majority_takes_no_label_from_its_owner_with_a_slow_clock() {
+    let mut harness = Harness::new();
+    harness.scheduler.set_clock_origin(Duration::from_secs(600));
+    let confirmed_rules = (Fleet::with_harness(harness, [1, 1], ["kvfleet-sim"; 2]).harness)
+        .scheduler
+        .get_traffic_rules()
+        .clone();
+    let label = "kvfleet-sim@new";
+    for has_old_disk in [false, true] {
+        let mut harness = Harness::new();
+        harness.scheduler.set_listed_count(3);
+        if has_old_disk {
+            let mut rules = TrafficRules::default();
+            rules.set_fixed_share("other", None, 0);
+            harness.scheduler.merge_traffic_rules(&rules);
+        }
+        harness.config.model.version = Some(VERSIONS[NEW].to_owned());
+        harness.config.model.fingerprint = "other".to_owned();
+        harness.start_worker(100, Role::Prefill);
+        let get_owner =
+            |harness: &Harness| harness.scheduler.get_traffic_rules().get_label_owner(label);
+        assert_eq!(get_owner(&harness).is_some(), has_old_disk);
+        harness.receive_message(
+            GATEWAY,
+            Message::TrafficRules(confirmed_rules.clone().into()),
+        );
+        assert_eq!(get_owner(&harness), confirmed_rules.get_label_owner(label));
+    }
+}

@@ -67,6 +67,6 @@ pub use priority::{MAX_INTERACTIVE_BYTES, deprioritize_current_thread};
 pub use quota::{QuotaCharge, QuotaError, TenantQuota};
 pub use run::count_leading;
 pub use socket::bind_listener;
-pub use timestamp::{ReceiveClock, enable_receive_timestamps};
+pub use timestamp::{ReceiveClock, enable_receive_timestamps, measure_request_age};
 pub use tls::load_https_config;
 pub use trust::create_provider;

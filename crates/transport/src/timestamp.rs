@@ -84,7 +84,17 @@ impl ReceiveClock {
     }
 }
 
-fn get_tcp_info(stream: &TcpStream) -> io::Result<libc::tcp_info> {
+/// Returns the time since the kernel has last received data on `socket`. Fails if the peer has closed it.
+pub fn measure_request_age(socket: &impl AsRawFd) -> io::Result<Duration> {
+    const TCP_ESTABLISHED: u8 = 1;
+    let info = get_tcp_info(socket)?;
+    match info.tcpi_state {
+        TCP_ESTABLISHED => Ok(Duration::from_millis(info.tcpi_last_data_recv.into())),
+        _ => Err(io::ErrorKind::ConnectionAborted.into()),
+    }
+}
+
+fn get_tcp_info(stream: &impl AsRawFd) -> io::Result<libc::tcp_info> {
     let mut info = MaybeUninit::<libc::tcp_info>::zeroed();
     let mut length = size_of_val(&info) as libc::socklen_t;
     // SAFETY: the pointer and `length` describe `info`, which consists of integers.

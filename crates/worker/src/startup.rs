@@ -7,6 +7,9 @@ use kvfleet_protocol::Timestamp;
 /// Longer than a gateway's redial interval and one attempt. A gateway that takes longer is at fault.
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Longer than the time between a scheduler's pings.
+const OTHER_ROLE_HOLD_TIME: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(crate) struct Startup {
     /// When the first scheduler answered a report.
@@ -15,6 +18,8 @@ pub(crate) struct Startup {
     expected_gateway_count: usize,
     /// A gateway can serve the worker's deployment. If none can, a rollout must not continue.
     pub is_description_loaded: bool,
+    /// Until then, the worker's version is taken to lack the other role.
+    held_until: Timestamp,
     is_finished: bool,
 }
 
@@ -24,12 +29,18 @@ impl Startup {
         self.expected_gateway_count = self.expected_gateway_count.max(gateway_count);
     }
 
+    /// See [`kvfleet_protocol::Message::AwaitOtherRole`].
+    pub fn await_other_role(&mut self, now: Timestamp) {
+        self.held_until = now + OTHER_ROLE_HOLD_TIME;
+    }
+
     /// Returns whether all gateways have connected, now or earlier, or have had the time to, and one of
     /// the `connected_count`, if any, has loaded the description.
     pub fn check_gateways(&mut self, now: Timestamp, connected_count: usize) -> bool {
         self.is_finished |= self.joined_at.is_some_and(|joined_at| {
             (connected_count >= self.expected_gateway_count || now - joined_at >= GATEWAY_TIMEOUT)
                 && (connected_count == 0 || self.is_description_loaded)
+                && now >= self.held_until
         });
         self.is_finished
     }

@@ -543,6 +543,7 @@ impl<E: Engine> Worker<E> {
             self.role.set_scheduler_authority(scheduler, authority);
         }
         match message {
+            Message::AwaitOtherRole => self.startup.await_other_role(now),
             _ if !self.reporter.has_stream(scheduler) => {}
             Message::FleetDemand(byte_count) => {
                 self.blocks.get_store_mut().record_fleet_demand(byte_count)

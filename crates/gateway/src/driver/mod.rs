@@ -127,9 +127,10 @@ impl Driver {
                 () = &mut timer, if timer_at.is_some() => timer_at = None,
                 Some((id, result)) = self.models.wait_for_load() => {
                     self.models.finish_load(self.clock.now(), id, result, &mut self.endpoint);
+                    self.manager.relay_traffic_rules(self.models.get_rules());
                 }
                 _ = report_timer.tick() => {
-                    self.reporter.end_interval(self.clock.now(), &mut self.endpoint);
+                    self.end_report_interval();
                     self.models.handle_tick(self.clock.now(), &mut self.endpoint);
                 }
             }
@@ -171,9 +172,13 @@ impl Driver {
                     .reset(self.clock.to_instant(timeout_at).into());
             }
         }
-        self.reporter
-            .end_interval(self.clock.now(), &mut self.endpoint);
+        self.end_report_interval();
         self.endpoint.close().await;
+    }
+
+    fn end_report_interval(&mut self) {
+        let unreachable_count = self.manager.get_unreachable_count();
+        (self.reporter).end_interval(self.clock.now(), unreachable_count, &mut self.endpoint);
     }
 
     fn handle_network_event(&mut self, now: Timestamp, mut event: NetworkEvent) {

@@ -25,6 +25,10 @@ pub(crate) struct ModelCatalog {
     pub is_loading: bool,
     /// The gateway has never been ready, so it may not know the workers of any name.
     pub(super) is_starting: bool,
+    /// The deployments in the order in which their labels were bound, which is the same at every gateway.
+    pub(super) binding_order: Vec<DeploymentId>,
+    /// Labels that had workers before this gateway started, and may get them back.
+    pub(super) earlier_labels: Vec<String>,
     /// The most tokens of one request that each deployment's workers can hold, where that is known.
     pub(super) worker_limits: Vec<(DeploymentId, u32)>,
 }
@@ -67,13 +71,18 @@ impl ModelCatalog {
         names
     }
 
-    /// Returns the versions of `name` that have workers. If none has, it returns one that had, so that
-    /// the request is validated and then refused as unavailable.
+    /// Returns the versions of `name` that have workers, the oldest first. If none has, it returns one that
+    /// had, so that the request is validated and then refused as unavailable.
     pub fn resolve_name(&self, name: Option<&str>) -> Result<Versions, ApiError> {
         let name = name.map_or_else(|| self.get_default_name(), Ok)?;
         let has_name = |model: &&Arc<ServedModel>| model.config.model.has_served_name(name);
         let (live_models, departed_models) = self.models.split_at(self.live_count);
         let mut versions: Versions = live_models.iter().filter(has_name).cloned().collect();
+        versions.sort_by_key(|model| {
+            self.binding_order
+                .iter()
+                .position(|&id| id == model.deployment)
+        });
         if versions.is_empty() {
             versions.extend(departed_models.iter().rfind(has_name).cloned());
         }
@@ -85,6 +94,12 @@ impl ModelCatalog {
                         .into(),
                 ..Refusal::Unavailable.into()
             }),
+            (true, false) if self.has_earlier_label(name) => Err(ApiError {
+                message: format!(
+                    "the request was refused: no worker serves model {name:?} at present"
+                ),
+                ..Refusal::Unavailable.into()
+            }),
             (true, false) => Err(ApiError::reject(
                 StatusCode::NOT_FOUND,
                 "model_not_found",
@@ -94,6 +109,12 @@ impl ModelCatalog {
                 ),
             )),
         }
+    }
+
+    fn has_earlier_label(&self, name: &str) -> bool {
+        let mut suffixes =
+            (self.earlier_labels.iter()).filter_map(|label| label.strip_prefix(name));
+        suffixes.any(|suffix| suffix.is_empty() || suffix.starts_with('@'))
     }
 
     fn get_default_name(&self) -> Result<&str, ApiError> {

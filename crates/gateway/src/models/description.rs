@@ -1,5 +1,6 @@
 //! What a worker tells a gateway about its deployment, as gzipped JSON.
 
+use std::fmt;
 use std::io::read_to_string;
 use std::path::Path;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use kvfleet_config::{ApiConfig, Config, RequestsConfig};
 use kvfleet_model::{EngineKind, ModelConfig};
 use kvfleet_protocol::DeploymentId;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use super::{ServedModel, Tokenizers, list_served_models};
 use crate::tokenizer::TokenizerFiles;
@@ -53,14 +55,48 @@ pub fn describe_deployment(config: &Config) -> anyhow::Result<Bytes> {
     Ok(encoder.finish()?.into())
 }
 
-/// Returns the models in `bytes`, from a worker of `deployment`. `config` is the gateway's. Blocks while
-/// it builds the tokenizer.
+/// Returns a digest of all that turns a request into a prompt. Schedulers save it, so it must not change
+/// between releases.
+fn compute_prompt_format(files: &TokenizerFiles, api: &ApiConfig) -> anyhow::Result<u64> {
+    let inputs = serde_json::to_vec(&(
+        (&files.tokenizer, &files.named_tokens),
+        (&files.default_template, &files.tool_template),
+        (api.content_format, &api.template_variables),
+        (&api.reasoning_effort_map, api.exclude_unused_tools),
+    ))?;
+    Ok(u64::from_le_bytes(Sha256::digest(inputs)[..8].try_into()?))
+}
+
+/// The models of a deployment, the base model first.
+pub(crate) struct LoadedModels {
+    pub models: Vec<Arc<ServedModel>>,
+    pub prompt_format: u64,
+}
+
+/// The tokenizer or the chat template of a description is not that of its label.
+#[derive(Debug)]
+pub(super) struct FormatMismatch;
+
+impl fmt::Display for FormatMismatch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(
+            "the tokenizer or the chat template differs from the first one of this label. Others need \
+             another model.version, or `kvfleet traffic LABEL --release-label` once its workers have stopped",
+        )
+    }
+}
+
+/// Returns the models in `bytes`, from a worker of `deployment`. `config` is the gateway's. If the
+/// description lacks `bound_format`, they keep the tokenizer of `current`, which has it. Blocks while it
+/// builds the tokenizer.
 pub(super) fn load_models(
     deployment: DeploymentId,
     bytes: &[u8],
     mut config: Config,
     tokenizers: &Tokenizers,
-) -> anyhow::Result<Vec<Arc<ServedModel>>> {
+    bound_format: Option<u64>,
+    current: Option<Arc<ServedModel>>,
+) -> anyhow::Result<LoadedModels> {
     let description: Description = serde_json::from_str(&read_to_string(GzDecoder::new(bytes))?)
         .context("the worker's description is not valid")?;
     config.model = description.model;
@@ -75,6 +111,18 @@ pub(super) fn load_models(
     );
     let files =
         (description.tokenizer_files).map_or_else(|| TokenizerFiles::from_config(&config), Ok)?;
-    let tokenizer = tokenizers.get_or_build(&files, &config)?;
-    Ok(list_served_models(deployment, &config, &tokenizer))
+    let described_format = compute_prompt_format(&files, &config.api)?;
+    let prompt_format = bound_format.unwrap_or(described_format);
+    let tokenizer = if prompt_format == described_format {
+        tokenizers.get_or_build(&files, &config)?
+    } else {
+        let current = current.context(FormatMismatch)?;
+        tracing::warn!(deployment = %described_deployment, "keeping the loaded tokenizer: {FormatMismatch}");
+        config.api.clone_from(&current.config.api);
+        current.tokenizer.clone()
+    };
+    Ok(LoadedModels {
+        models: list_served_models(deployment, &config, &tokenizer),
+        prompt_format,
+    })
 }

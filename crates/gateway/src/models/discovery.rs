@@ -1,20 +1,23 @@
 //! Keeps the catalog equal to the deployments of the connected workers. The description of a new
 //! deployment is pulled from one of its workers, a part at a time, so that it never delays their tokens.
+//!
+//! Invariant: the models of a deployment have the prompt format to which its label is bound. That of the
+//! gateway's own config follows that config instead.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use kvfleet_config::Config;
 use kvfleet_protocol::NetworkCommand;
 use kvfleet_protocol::{
     DEFAULT_MODEL_NAME, Deployment, DeploymentId, DeploymentState, DescriptionPart, Message,
-    NetworkEvent, NodeId, Timestamp,
+    NetworkEvent, NodeId, Timestamp, TrafficRules,
 };
 use kvfleet_transport::Endpoint;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::description::load_models;
+use super::description::{FormatMismatch, LoadedModels, load_models};
 use super::{ModelCatalog, ServedModel, Tokenizers, list_served_models};
 use crate::tokenizer::TokenizerFiles;
 
@@ -23,7 +26,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(3);
 /// How long a deployment without workers stays loaded. Until then its names get 503 instead of 404.
 const DEPARTED_RETENTION: Duration = Duration::from_secs(3600);
 
-type LoadResult = anyhow::Result<Vec<Arc<ServedModel>>>;
+type LoadResult = anyhow::Result<LoadedModels>;
 
 enum State {
     Downloading {
@@ -47,6 +50,10 @@ struct Entry {
     state: State,
     /// Those of the last description that was loaded.
     models: Vec<Arc<ServedModel>>,
+    /// That of `models`, until the label is released.
+    prompt_format: Option<u64>,
+    /// The workers whose descriptions have another prompt format than the label.
+    mismatched_workers: Vec<NodeId>,
     /// The last progress of the download or, once the entry is loaded, the last departure of a worker.
     changed_at: Timestamp,
     download_count: usize,
@@ -58,10 +65,16 @@ impl Entry {
             self.state = State::Failed;
             return;
         };
-        let (source, bytes) = (self.workers[index], Vec::new());
+        let mut candidates = self.workers[index..].iter().chain(&self.workers);
+        let source = candidates.find(|worker| !self.mismatched_workers.contains(worker));
+        let (source, bytes) = (*source.unwrap_or(&self.workers[index]), Vec::new());
         (self.state, self.changed_at) = (State::Downloading { source, bytes }, now);
         self.download_count += 1;
         request_part(endpoint, source, 0);
+    }
+
+    fn get_bound_format(&self, rules: &TrafficRules) -> Option<u64> {
+        rules.get_prompt_format(&self.deployment.to_string(), self.id)
     }
 
     fn is_downloading_from(&self, worker: NodeId) -> bool {
@@ -81,6 +94,9 @@ pub(crate) struct ModelDiscovery {
     /// `config` names a model, as opposed to having the default name of one that was never served.
     has_default_name: bool,
     is_starting: bool,
+    /// The gateway has run for less than [`DEPARTED_RETENTION`].
+    is_recently_started: bool,
+    rules: TrafficRules,
     states: Arc<[DeploymentState]>,
     loads: JoinSet<(DeploymentId, LoadResult)>,
     catalog: watch::Sender<Arc<ModelCatalog>>,
@@ -100,16 +116,29 @@ impl ModelDiscovery {
             workers: Vec::new(),
             state: State::Loaded { source: None },
             models: list_served_models(id, config, &tokenizer),
+            prompt_format: None,
+            mismatched_workers: Vec::new(),
             changed_at: Timestamp::ZERO,
             download_count: 0,
         }];
         let has_default_name = config.model.name != DEFAULT_MODEL_NAME;
         Ok(Self {
             config: config.clone(),
-            catalog: watch::Sender::new(build_catalog(&entries, &[], has_default_name, true)),
+            catalog: watch::Sender::new(
+                build_catalog(
+                    &entries,
+                    &[],
+                    &TrafficRules::default(),
+                    has_default_name,
+                    true,
+                )
+                .into(),
+            ),
             entries,
             has_default_name,
             is_starting: true,
+            is_recently_started: true,
+            rules: TrafficRules::default(),
             states: Arc::default(),
             loads: JoinSet::new(),
             tokenizers,
@@ -146,7 +175,48 @@ impl ModelDiscovery {
             NetworkEvent::Received(peer, Message::DescriptionPart(part)) => {
                 self.append_part(now, *peer, part, endpoint);
             }
+            NetworkEvent::Received(_, Message::TrafficRules(rules))
+                if self.rules.merge_rules(rules) =>
+            {
+                self.reload_rebound_entries(now, endpoint);
+            }
             _ => {}
+        }
+    }
+
+    /// Returns the schedulers' rules, with the prompt formats that this gateway has bound.
+    pub fn get_rules(&self) -> &TrafficRules {
+        &self.rules
+    }
+
+    /// A label may have been released, or another gateway may have bound it first.
+    fn reload_rebound_entries(&mut self, now: Timestamp, endpoint: &mut Endpoint) {
+        let mut unloaded_models = Vec::new();
+        for entry in &mut self.entries {
+            let bound_format = entry.get_bound_format(&self.rules);
+            if entry
+                .prompt_format
+                .take_if(|format| Some(*format) != bound_format)
+                .is_none()
+            {
+                continue;
+            }
+            // A scheduler releases the label of its own model while the label's workers still serve.
+            if bound_format.is_some() || entry.workers.is_empty() {
+                unloaded_models.append(&mut entry.models);
+                entry.download_count = 0;
+            }
+            entry.mismatched_workers.clear();
+            if !matches!(
+                entry.state,
+                State::Downloading { .. } | State::Loading { .. }
+            ) {
+                entry.start_download(now, endpoint);
+            }
+        }
+        self.publish_catalog();
+        if !unloaded_models.is_empty() {
+            tokio::task::spawn_blocking(|| drop(unloaded_models));
         }
     }
 
@@ -165,6 +235,8 @@ impl ModelDiscovery {
                 workers: Vec::new(),
                 state: State::Failed,
                 models: Vec::new(),
+                prompt_format: None,
+                mismatched_workers: Vec::new(),
                 changed_at: now,
                 download_count: 0,
             });
@@ -176,7 +248,7 @@ impl ModelDiscovery {
         if !entry.models.is_empty() {
             endpoint.execute(NetworkCommand::Send(worker, Message::DescriptionLoaded));
         }
-        if entry.workers.len() == 1 {
+        if entry.workers.len() == 1 + entry.mismatched_workers.len() {
             if let State::Failed = entry.state {
                 entry.start_download(now, endpoint);
             }
@@ -190,6 +262,7 @@ impl ModelDiscovery {
             return;
         };
         entry.workers.retain(|&other| other != worker);
+        entry.mismatched_workers.retain(|&other| other != worker);
         if entry.is_downloading_from(worker)
             || matches!(entry.state, State::Loaded { source } if source == Some(worker))
         {
@@ -221,9 +294,12 @@ impl ModelDiscovery {
             }
             let (id, bytes) = (entry.id, std::mem::take(bytes));
             let (config, tokenizers) = (self.config.clone(), self.tokenizers.clone());
+            let bound_format = entry.get_bound_format(&self.rules);
+            let current = entry.prompt_format.and(entry.models.first()).cloned();
             entry.state = State::Loading { source: worker };
             self.loads.spawn(async move {
-                let load = move || load_models(id, &bytes, config, &tokenizers);
+                let load =
+                    move || load_models(id, &bytes, config, &tokenizers, bound_format, current);
                 let result = tokio::task::spawn_blocking(load).await;
                 (id, result.unwrap_or_else(|error| Err(error.into())))
             });
@@ -246,11 +322,23 @@ impl ModelDiscovery {
             return;
         };
         let deployment = &entry.deployment;
+        let result = result.and_then(|loaded| {
+            let unix_milliseconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+            let (label, format) = (deployment.to_string(), loaded.prompt_format);
+            (self.rules).bind_prompt_format(&label, id, format, unix_milliseconds);
+            // Another gateway may have bound the label during the load.
+            anyhow::ensure!(
+                entry.get_bound_format(&self.rules) == Some(format),
+                FormatMismatch
+            );
+            Ok(loaded)
+        });
+        let mut has_untried_worker = false;
         entry.changed_at = now;
         entry.state = match result {
-            Ok(models) => {
+            Ok(loaded) => {
                 tracing::info!(%deployment, "loaded a deployment");
-                entry.models = models;
+                (entry.models, entry.prompt_format) = (loaded.models, Some(loaded.prompt_format));
                 for &worker in &entry.workers {
                     endpoint.execute(NetworkCommand::Send(worker, Message::DescriptionLoaded));
                 }
@@ -263,9 +351,20 @@ impl ModelDiscovery {
             }
             Err(error) => {
                 tracing::error!(%deployment, "cannot serve a deployment: {error:#}");
+                if let State::Loading { source } = entry.state
+                    && error.is::<FormatMismatch>()
+                    && entry.workers.contains(&source)
+                    && !entry.mismatched_workers.contains(&source)
+                {
+                    entry.mismatched_workers.push(source);
+                    has_untried_worker = entry.workers.len() > entry.mismatched_workers.len();
+                }
                 State::Failed
             }
         };
+        if has_untried_worker {
+            entry.start_download(now, endpoint);
+        }
         self.publish_catalog();
     }
 
@@ -276,6 +375,9 @@ impl ModelDiscovery {
         };
         let expired_entries = Vec::from_iter(self.entries.extract_if(1.., is_expired));
         let mut has_changed = !expired_entries.is_empty();
+        if self.is_recently_started && now - Timestamp::ZERO >= DEPARTED_RETENTION {
+            (self.is_recently_started, has_changed) = (false, true);
+        }
         for entry in &mut self.entries {
             if matches!(entry.state, State::Downloading { .. } | State::Failed)
                 && !entry.workers.is_empty()
@@ -293,24 +395,37 @@ impl ModelDiscovery {
     }
 
     fn publish_catalog(&self) {
-        (self.catalog).send_replace(build_catalog(
+        let mut catalog = build_catalog(
             &self.entries,
             &self.states,
+            &self.rules,
             self.has_default_name,
             self.is_starting,
-        ));
+        );
+        if self.is_recently_started {
+            catalog.earlier_labels = self.rules.iter_bound_labels().cloned().collect();
+        }
+        self.catalog.send_replace(catalog.into());
     }
 }
 
 fn build_catalog(
     entries: &[Entry],
     states: &[DeploymentState],
+    rules: &TrafficRules,
     has_default_name: bool,
     is_starting: bool,
-) -> Arc<ModelCatalog> {
+) -> ModelCatalog {
     let (live_entries, departed_entries): (Vec<_>, Vec<_>) =
         entries.iter().partition(|entry| !entry.workers.is_empty());
-    Arc::new(ModelCatalog {
+    let mut ordered_entries = live_entries.clone();
+    ordered_entries.sort_by_cached_key(|entry| {
+        let binding_time = rules.get_binding_time(&entry.deployment.to_string());
+        (binding_time.unwrap_or(u64::MAX), entry.id)
+    });
+    ModelCatalog {
+        binding_order: ordered_entries.iter().map(|entry| entry.id).collect(),
+        earlier_labels: Vec::new(),
         models: (live_entries.iter().chain(&departed_entries))
             .flat_map(|entry| entry.models.iter().cloned())
             .collect(),
@@ -320,13 +435,13 @@ fn build_catalog(
             .map(|state| (state.deployment.get_id(), state.max_context_tokens))
             .collect(),
         is_starting,
-        // Only a first attempt counts, or one broken deployment would keep the gateway unhealthy.
+        // Only a first attempt at each prompt format counts, or one broken deployment would keep the gateway unhealthy.
         is_loading: live_entries.iter().any(|entry| {
-            entry.download_count == 1
+            entry.download_count <= 1 + entry.mismatched_workers.len()
                 && matches!(
                     entry.state,
                     State::Downloading { .. } | State::Loading { .. }
                 )
         }),
-    })
+    }
 }

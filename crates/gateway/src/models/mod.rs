@@ -24,6 +24,8 @@ pub(crate) struct ServedModel {
     /// adapter, `[model]` is the result of [`kvfleet_model::ModelConfig::iter_adapter_models`].
     pub config: Config,
     pub tokenizer: Arc<Tokenizer>,
+    /// Equal for models in which each token id has the same text.
+    pub vocabulary_digest: u64,
     /// The name of the base model, if this is an adapter.
     pub parent: Option<String>,
 }
@@ -45,6 +47,7 @@ fn list_served_models(
 ) -> Vec<Arc<ServedModel>> {
     let base = &config.model;
     let adapters = (base.iter_adapter_models()).map(|model| (model, Some(base.name.clone())));
+    let vocabulary_digest = tokenizer.decoder.compute_vocabulary_digest();
     let create_model = |(model, parent)| {
         Arc::new(ServedModel {
             deployment,
@@ -53,6 +56,7 @@ fn list_served_models(
                 ..config.clone()
             },
             tokenizer: tokenizer.clone(),
+            vocabulary_digest,
             parent,
         })
     };

@@ -24,13 +24,13 @@ pub(super) struct OverloadDetector {
 }
 
 impl OverloadDetector {
-    pub fn end_interval(&mut self, now: Timestamp, totals: &OutcomeTotals) {
+    /// `unreachable_count` is [`crate::requests::RequestManager::get_unreachable_count`]. No gateway could
+    /// serve the other requests that are refused as unavailable.
+    pub fn end_interval(&mut self, now: Timestamp, totals: &OutcomeTotals, unreachable_count: u64) {
         let outcome_count =
             totals.completed_count + totals.failed_count + totals.get_refused_count();
-        let local_refusal_count = [Refusal::GatewayOverload, Refusal::Unavailable]
-            .iter()
-            .filter_map(|refusal| totals.refused_counts.get(refusal.as_str()))
-            .sum();
+        let overload_count = totals.refused_counts.get(Refusal::GatewayOverload.as_str());
+        let local_refusal_count = overload_count.unwrap_or(&0) + unreachable_count;
         let is_bad = (local_refusal_count - self.local_refusal_count) * BAD_SHARE_DIVISOR
             > outcome_count - self.outcome_count;
         (self.outcome_count, self.local_refusal_count) = (outcome_count, local_refusal_count);
@@ -49,7 +49,8 @@ impl OverloadDetector {
 mod tests {
     use super::*;
 
-    /// Returns the intervals of 500 ms with overload, for 1,000 completions in each.
+    /// Returns the intervals of 500 ms with overload, for 1,000 completions in each. The `reason`
+    /// "unreachable" stands for the `unavailable` refusals that another gateway may not have.
     fn find_overloaded_intervals(reason: &str, refused_counts: &[u64]) -> Vec<usize> {
         let (mut detector, mut totals) = (OverloadDetector::default(), OutcomeTotals::default());
         let mut now = Timestamp::ZERO;
@@ -58,7 +59,8 @@ mod tests {
             totals.completed_count += 1000;
             *totals.refused_counts.entry(reason.into()).or_default() +=
                 refused_counts.get(index).unwrap_or(&0);
-            detector.end_interval(now, &totals);
+            let unreachable_count = totals.refused_counts.get("unreachable").unwrap_or(&0);
+            detector.end_interval(now, &totals, *unreachable_count);
             detector.is_overloaded(now)
         };
         (0..40).filter(is_overloaded).collect()
@@ -71,11 +73,12 @@ mod tests {
             Vec::from_iter(4..24)
         );
         assert_eq!(
-            find_overloaded_intervals("unavailable", &[20; 3]),
+            find_overloaded_intervals("unreachable", &[20; 3]),
             Vec::from_iter(2..22)
         );
         assert!(find_overloaded_intervals("gateway_overload", &[5000, 5000]).is_empty());
         assert!(find_overloaded_intervals("gateway_overload", &[5; 40]).is_empty());
+        assert!(find_overloaded_intervals("unavailable", &[5000; 40]).is_empty());
         assert!(find_overloaded_intervals("prefill_overload", &[5000; 40]).is_empty());
     }
 }

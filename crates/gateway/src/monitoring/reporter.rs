@@ -87,8 +87,14 @@ impl Reporter {
     }
 
     /// Call it each [`REPORT_INTERVAL`], and before the endpoint closes.
-    pub fn end_interval(&mut self, now: Timestamp, endpoint: &mut Endpoint) {
-        self.overload.end_interval(now, &self.log.get_totals());
+    pub fn end_interval(
+        &mut self,
+        now: Timestamp,
+        unreachable_count: u64,
+        endpoint: &mut Endpoint,
+    ) {
+        self.overload
+            .end_interval(now, &self.log.get_totals(), unreachable_count);
         self.update_withdrawal(now);
         self.send_reports(now, endpoint);
     }

@@ -96,6 +96,32 @@ impl ScannedBody {
         memchr::memmem::find(&self.structure, br#""flex""#).is_some()
     }
 
+    /// Returns whether the prompt or a sampling field has token ids, or the body is not valid. It reads
+    /// the whole structure.
+    pub fn may_have_token_ids(&self) -> bool {
+        #[derive(Deserialize)]
+        struct IdFields {
+            /// The scanner leaves ids here if the key has escapes.
+            prompt: Option<serde_json::Value>,
+            stop_token_ids: Option<Vec<serde::de::IgnoredAny>>,
+            allowed_token_ids: Option<Vec<serde::de::IgnoredAny>>,
+            logit_bias: Option<std::collections::BTreeMap<u32, serde::de::IgnoredAny>>,
+        }
+        let has_ids = |fields: IdFields| {
+            let prompt = fields.prompt.unwrap_or_default();
+            let mut lists = fields
+                .stop_token_ids
+                .iter()
+                .chain(&fields.allowed_token_ids);
+            prompt[0].is_number()
+                || prompt[0][0].is_number()
+                || lists.any(|ids| !ids.is_empty())
+                || fields.logit_bias.is_some_and(|biases| !biases.is_empty())
+        };
+        (self.token_ids.as_ref()).is_some_and(|token_ids| token_ids.hasher.get_token_count() > 0)
+            || serde_json::from_slice(&self.structure).map_or(true, has_ids)
+    }
+
     /// Returns false if it has only the hashes of a prompt of token ids.
     pub fn has_all_token_ids(&self) -> bool {
         (self.token_ids.as_ref()).is_none_or(|token_ids| token_ids.keeps_ids)

@@ -184,6 +184,9 @@ impl<C> RequestManager<C> {
         refusal: Refusal,
         forecast: Duration,
     ) {
+        if refusal == Refusal::Unavailable {
+            self.record_unavailable_request(slot);
+        }
         let fingerprint = self.requests[slot].fingerprint;
         let delay = (self.client_retries).record_refusal(now, fingerprint, refusal, forecast);
         self.finish_request(now, slot, QueuedEvent::Refused(refusal, delay));

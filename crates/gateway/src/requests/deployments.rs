@@ -42,6 +42,21 @@ impl<C> RequestManager<C> {
         Some(&self.deployments[index])
     }
 
+    /// Counts the new requests that were refused as unavailable although the schedulers list a version
+    /// of theirs as ready. Another gateway may reach what this one does not.
+    pub fn get_unreachable_count(&self) -> u64 {
+        self.unreachable_count
+    }
+
+    /// The request is about to be refused as unavailable.
+    pub(super) fn record_unavailable_request(&mut self, slot: usize) {
+        let request = &self.requests[slot];
+        let others = request.submission.other_versions.iter();
+        let mut ids = (others.map(|other| other.deployment)).chain([request.submission.deployment]);
+        let is_served = ids.any(|id| self.find_deployment(id).is_some_and(|state| state.is_ready));
+        self.unreachable_count += u64::from(is_served && !request.is_admitted());
+    }
+
     /// The gateway's own targets apply to the deployment of its config.
     pub(super) fn get_targets(&self, slot: usize) -> LatencyTargets {
         let deployment =
@@ -146,7 +161,7 @@ impl<C> RequestManager<C> {
         request.submission.deployment == deployment
     }
 
-    pub(super) fn relay_traffic_rules(&mut self, rules: &TrafficRules) {
+    pub fn relay_traffic_rules(&mut self, rules: &TrafficRules) {
         if self.traffic_rules.merge_rules(rules) {
             let message = Message::TrafficRules(self.traffic_rules.clone().into());
             self.commands.extend(

@@ -96,6 +96,7 @@ pub struct RequestManager<C> {
     /// Those of `deployments`.
     deployment_ids: Vec<DeploymentId>,
     traffic_rules: TrafficRules,
+    unreachable_count: u64,
     progress_timeout: Duration,
     /// The least time for which the deletion log keeps a record.
     log_retention: Duration,
@@ -133,6 +134,7 @@ impl<C> RequestManager<C> {
             deployments: Arc::default(),
             deployment_ids: Vec::new(),
             traffic_rules: TrafficRules::default(),
+            unreachable_count: 0,
             progress_timeout: config.worker.stream_interval
                 + MIN_PROGRESS_TIMEOUT
                     .max(config.requests.token_interval_target * PROGRESS_TIMEOUT_TOKENS),

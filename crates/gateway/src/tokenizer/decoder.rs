@@ -2,6 +2,7 @@
 //! decoder needs. With any other, the library decodes each token after the ones before it.
 
 use std::char::REPLACEMENT_CHARACTER;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use anyhow::{Context, bail};
 use smallvec::SmallVec;
@@ -168,6 +169,12 @@ impl Decoder {
             texts: texts.collect(),
             tokenizer: (!is_byte_level).then_some(tokenizer),
         })
+    }
+
+    /// Equal for two decoders of this process whose ids have the same bytes.
+    pub fn compute_vocabulary_digest(&self) -> u64 {
+        let texts = Vec::from_iter(self.texts.iter().map(TokenText::as_bytes));
+        BuildHasherDefault::<DefaultHasher>::default().hash_one(texts)
     }
 
     /// Returns the text of every token, with U+FFFD for a part of a character.

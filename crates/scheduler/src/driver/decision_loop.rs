@@ -219,6 +219,7 @@ impl DecisionLoop {
         if now >= self.state.next_overview_at {
             self.state.next_overview_at = now + OVERVIEW_INTERVAL;
             self.overview.send_replace(self.scheduler.get_overview());
+            (self.scheduler).set_listed_count(self.gateways.count_schedulers());
             let deletions = self.scheduler.get_deletions_mut();
             (self.gateways).set_cluster_id(deletions.get_log_view().cluster);
             deletions.set_scheduler_count(self.gateways.count_schedulers());

@@ -37,6 +37,7 @@ use metrics::DecisionMetrics;
 use planner_thread::PlannerThread;
 use relay::Relay;
 use socket_threads::SocketThreads;
+pub use traffic_rules::release_saved_labels;
 
 /// Admin requests beyond this number wait in their HTTP handlers.
 const INSPECTION_QUEUE_CAPACITY: usize = 16;
@@ -91,6 +92,7 @@ pub async fn run_scheduler(
     deployment_metrics::register_deployment_metrics(&mut registry, inspector.clone());
     let mut scheduler = Scheduler::new(&config, rand::random(), clock.now(), log);
     scheduler.set_clock_origin(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
+    scheduler.set_listed_count(gateways.count_schedulers());
     scheduler.merge_traffic_rules(&rules);
     let index = scheduler.get_index().clone();
     let (relay, relay_task) = Relay::spawn(&relay_runtime, endpoint, index);

@@ -3,21 +3,29 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use axum::extract::{self, State};
+use axum::extract::{self, Extension, State};
 use axum::http::StatusCode;
 use axum::routing::{delete, put};
 use axum::{Json, Router};
-use kvfleet_protocol::TrafficRules;
-use tokio::sync::Mutex;
+use kvfleet_admin::ClientSocket;
+use kvfleet_protocol::{RuleChange, TrafficRules};
+use kvfleet_transport::measure_request_age;
+use tokio::time::{Instant, sleep};
 
 use super::inspector::{ErrorResponse, Inspector};
+use crate::Scheduler;
 
 const FILE_NAME: &str = "traffic-rules.json";
-/// The longest delay until a label's binding or a rule from another scheduler is saved.
-const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// The longest delay until a change of the rules is being saved.
+const SAVE_INTERVAL: Duration = Duration::from_millis(50);
+const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// For each of a change's two rounds. Both together are shorter than the timeout of `kvfleet traffic`.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
+const ROUND_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// A younger request is not compared with the revision, which a faster clock may have set.
+const MIN_OVERTAKEN_AGE: Duration = Duration::from_millis(50);
 
 /// A damaged file does not stop the scheduler, because the other schedulers and the gateways have the rules too.
 pub(super) fn read_rules(data_directory: Option<&Path>) -> TrafficRules {
@@ -43,69 +51,122 @@ fn write_rules(directory: &Path, rules: &TrafficRules) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }
 
-struct RuleStore {
-    inspector: Inspector,
-    data_directory: Option<PathBuf>,
-    /// The lock also orders the writes.
-    saved_rules: Mutex<TrafficRules>,
+/// Releases those of `labels` that are bound in the data `directories` of a stopped cluster's schedulers.
+pub fn release_saved_labels(directories: &[PathBuf], labels: &[String]) -> io::Result<()> {
+    let mut rules = TrafficRules::default();
+    for directory in directories {
+        rules.merge_rules(&read_rules(Some(directory)));
+    }
+    let saved_rules = rules.clone();
+    for label in labels {
+        if rules.get_label_owner(label).is_some() {
+            rules.release_label(label, 0);
+        }
+    }
+    (directories.iter())
+        .filter(|directory| rules != saved_rules && directory.exists())
+        .try_for_each(|directory| write_rules(directory, &rules))
 }
 
-impl RuleStore {
-    async fn save_changes(&self) -> Result<(), ErrorResponse> {
-        let mut saved_rules = self.saved_rules.lock().await;
-        let rules = self
-            .inspector
-            .access_scheduler(|scheduler, _| scheduler.get_traffic_rules().clone())
-            .await?;
-        if let Some(directory) = self.data_directory.clone()
-            && rules != *saved_rules
+/// Runs until the decision loop ends. The file has `saved_rules`.
+async fn save_changes(
+    inspector: Inspector,
+    data_directory: Option<PathBuf>,
+    mut saved_rules: TrafficRules,
+) -> Result<(), ErrorResponse> {
+    loop {
+        sleep(SAVE_INTERVAL).await;
+        let change = inspector.access_scheduler(|scheduler, _| scheduler.copy_unsaved_rules());
+        let Some((revision, rules)) = change.await? else {
+            continue;
+        };
+        if let Some(directory) = data_directory.clone()
+            && rules != saved_rules
         {
-            let result = tokio::task::spawn_blocking(move || {
-                write_rules(&directory, &rules).map(|()| rules)
-            })
-            .await;
-            *saved_rules = result
-                .unwrap_or_else(|error| Err(error.into()))
-                .map_err(|error| {
+            let write = move || write_rules(&directory, &rules).map(|()| rules);
+            let result = tokio::task::spawn_blocking(write).await;
+            match result.unwrap_or_else(|error| Err(error.into())) {
+                Ok(rules) => saved_rules = rules,
+                Err(error) => {
                     tracing::error!(%error, "cannot save {FILE_NAME}");
-                    (
-                        StatusCode::INTERNAL_SERVER_ERROR,
-                        format!("the rule applies, but {FILE_NAME} cannot be saved: {error}\n"),
-                    )
-                })?;
+                    sleep(SAVE_RETRY_INTERVAL).await;
+                    continue;
+                }
+            }
         }
-        Ok(())
-    }
-
-    /// `change` gets the wall-clock time as the minimum revision.
-    async fn change_rules(
-        &self,
-        change: impl FnOnce(&mut TrafficRules, u64) + Send + 'static,
-    ) -> Result<Json<()>, ErrorResponse> {
-        let min_revision = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        self.inspector
-            .access_scheduler(move |scheduler, _| {
-                let mut rules = scheduler.get_traffic_rules().clone();
-                change(&mut rules, min_revision);
-                scheduler.merge_traffic_rules(&rules);
-            })
+        (inspector.access_scheduler(move |scheduler, _| scheduler.record_rule_save(revision)))
             .await?;
-        self.save_changes().await.map(Json)
     }
+}
 
-    async fn set_share(
-        &self,
-        label: String,
-        share: Option<f64>,
-    ) -> Result<Json<()>, ErrorResponse> {
-        tracing::info!(?label, ?share, "setting the share of a deployment");
-        self.change_rules(move |rules, revision| rules.set_fixed_share(&label, share, revision))
-            .await
+/// Starts a round, and returns whether it `is_complete` within [`ROUND_TIMEOUT`].
+async fn run_round(
+    inspector: &Inspector,
+    is_complete: fn(&Scheduler, u64) -> bool,
+) -> Result<bool, ErrorResponse> {
+    let round = (inspector.access_scheduler(|scheduler, _| scheduler.start_rule_round())).await?;
+    let deadline = Instant::now() + ROUND_TIMEOUT;
+    while !(inspector.access_scheduler(move |scheduler, _| is_complete(scheduler, round))).await? {
+        if Instant::now() >= deadline {
+            return Ok(false);
+        }
+        sleep(ROUND_POLL_INTERVAL).await;
     }
+    Ok(true)
+}
+
+/// Reads the rules of a majority, so that the change replaces every confirmed one whatever the clocks say.
+async fn change_rules(
+    inspector: &Inspector,
+    socket: ClientSocket,
+    label: String,
+    change: RuleChange,
+) -> Result<Json<()>, ErrorResponse> {
+    let refuse = |status, message: &str| Err((status, format!("{message}\n")));
+    if !run_round(inspector, Scheduler::have_rules_been_read).await? {
+        let message = "the rule was not applied, because no majority of the schedulers answers";
+        return refuse(StatusCode::SERVICE_UNAVAILABLE, message);
+    }
+    // The request may have waited in the kernel for as long as this process was paused.
+    let Ok(age) = measure_request_age(&*socket.0) else {
+        let message = "the rule was not applied, because the client has closed its connection";
+        return refuse(StatusCode::REQUEST_TIMEOUT, message);
+    };
+    let measured_at = Instant::now();
+    let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default();
+    let arrival_milliseconds = unix_time.saturating_sub(age).as_millis() as u64;
+    let apply_change = move |scheduler: &mut Scheduler, _| {
+        let mut rules = scheduler.get_traffic_rules().clone();
+        if age + measured_at.elapsed() >= MIN_OVERTAKEN_AGE
+            && rules.has_later_change(&label, change, arrival_milliseconds)
+        {
+            return false;
+        }
+        tracing::info!(?label, ?change, "changing a traffic rule");
+        match change {
+            RuleChange::SetShare(share) => {
+                rules.set_fixed_share(&label, share, arrival_milliseconds)
+            }
+            RuleChange::ReleaseLabel => rules.release_label(&label, arrival_milliseconds),
+        }
+        scheduler.merge_traffic_rules(&rules);
+        true
+    };
+    if !inspector.access_scheduler(apply_change).await? {
+        let message =
+            "the rule was not applied, because the label has changed since the request arrived";
+        return refuse(StatusCode::CONFLICT, message);
+    }
+    if !run_round(inspector, Scheduler::have_rules_been_saved).await? {
+        let message = "the rule applies, but no majority of the schedulers has saved it yet";
+        return refuse(StatusCode::SERVICE_UNAVAILABLE, message);
+    }
+    Ok(Json(()))
 }
 
 async fn put_share(
-    State(store): State<Arc<RuleStore>>,
+    State(inspector): State<Inspector>,
+    Extension(socket): Extension<ClientSocket>,
     extract::Path((label, share)): extract::Path<(String, f64)>,
 ) -> Result<Json<()>, ErrorResponse> {
     if !(0.0..=1.0).contains(&share) {
@@ -114,47 +175,35 @@ async fn put_share(
             format!("the share is {share}, but must be from 0 to 1\n"),
         ));
     }
-    store.set_share(label, Some(share)).await
+    change_rules(&inspector, socket, label, RuleChange::SetShare(Some(share))).await
 }
 
 async fn delete_share(
-    State(store): State<Arc<RuleStore>>,
+    State(inspector): State<Inspector>,
+    Extension(socket): Extension<ClientSocket>,
     extract::Path(label): extract::Path<String>,
 ) -> Result<Json<()>, ErrorResponse> {
-    store.set_share(label, None).await
+    change_rules(&inspector, socket, label, RuleChange::SetShare(None)).await
 }
 
 async fn release_label(
-    State(store): State<Arc<RuleStore>>,
+    State(inspector): State<Inspector>,
+    Extension(socket): Extension<ClientSocket>,
     extract::Path(label): extract::Path<String>,
 ) -> Result<Json<()>, ErrorResponse> {
-    tracing::info!(?label, "releasing a label");
-    store
-        .change_rules(move |rules, revision| rules.release_label(&label, revision))
-        .await
+    change_rules(&inspector, socket, label, RuleChange::ReleaseLabel).await
 }
 
-/// Also starts a task that saves the rules from other schedulers, until the decision loop ends.
+/// Also starts the task that saves the rules.
 pub(super) fn create_router(
     inspector: Inspector,
     data_directory: Option<PathBuf>,
     saved_rules: TrafficRules,
 ) -> Router {
-    let store = Arc::new(RuleStore {
-        inspector,
-        data_directory,
-        saved_rules: saved_rules.into(),
-    });
-    let router = Router::new()
+    tokio::spawn(save_changes(inspector.clone(), data_directory, saved_rules));
+    Router::new()
         .route("/traffic/{label}", delete(delete_share))
         .route("/traffic/{label}/{share}", put(put_share))
         .route("/labels/{label}", delete(release_label))
-        .with_state(store.clone());
-    tokio::spawn(async move {
-        while !store.inspector.inspections.is_closed() {
-            tokio::time::sleep(SAVE_INTERVAL).await;
-            _ = store.save_changes().await;
-        }
-    });
-    router
+        .with_state(inspector)
 }

@@ -8,6 +8,7 @@ use kvfleet_protocol::{DeploymentState, Message, Role, RoleAuthority, Timestamp,
 
 use super::Scheduler;
 use super::roles::RoleObserver;
+use super::rollout_order::{ROLES, RoleDepartures};
 use crate::DeploymentIndex;
 use crate::planner::versions::{
     ShrinkDetector, VersionInput, VersionShare, compute_shares, is_routed_by_load,
@@ -22,6 +23,8 @@ pub(super) struct DeploymentControl {
     pub authority: RoleAuthority,
     pub min_drain_timeout: Duration,
     shrink_detector: ShrinkDetector,
+    /// For each of [`ROLES`].
+    pub role_departures: [RoleDepartures; 2],
     pub last_planned_at: Timestamp,
     pub traffic: TrafficHistory,
     totals: TrafficSummary,
@@ -46,6 +49,7 @@ impl Scheduler {
                     authority: RoleAuthority::default(),
                     min_drain_timeout: Duration::ZERO,
                     shrink_detector: ShrinkDetector::default(),
+                    role_departures: Default::default(),
                     last_planned_at: now,
                     traffic: TrafficHistory::new(now),
                     totals: TrafficSummary::default(),
@@ -54,6 +58,10 @@ impl Scheduler {
             control.roles.deployment = index;
             control.traffic.handle_tick(now);
             (control.shrink_detector).record_worker_count(now, entry.worker_count);
+            for (departures, role) in control.role_departures.iter_mut().zip(ROLES) {
+                let counts = self.fleet.get_workers().get_role_counts(index, role);
+                departures.record_active_count(now, counts.active - counts.draining);
+            }
             control.roles.handle_tick(
                 now,
                 control.last_planned_at,

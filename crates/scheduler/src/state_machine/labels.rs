@@ -4,7 +4,9 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{DeploymentId, Message, NetworkCommand, NodeInfo, Timestamp, TrafficRules};
+use kvfleet_protocol::{
+    DeploymentId, Message, NetworkCommand, NodeId, NodeInfo, RuleSync, Timestamp, TrafficRules,
+};
 
 use super::Scheduler;
 
@@ -18,11 +20,91 @@ impl Scheduler {
         &self.traffic_rules
     }
 
-    /// Applies the newer of `rules`, and passes them on through the gateways.
+    /// Sets the length of the list of schedulers that the driver dials, whose majority confirms rules.
+    pub fn set_listed_count(&mut self, listed_count: usize) {
+        if std::mem::replace(&mut self.rule_replica.listed_count, listed_count) != listed_count {
+            self.advance_rules();
+        }
+    }
+
+    /// Applies the newer of `rules`, and passes them on to the schedulers and the gateways.
     pub fn merge_traffic_rules(&mut self, rules: &TrafficRules) {
-        if !self.traffic_rules.merge_rules(rules) {
+        if self.apply_rules(rules) {
+            self.record_learned_rules();
+            self.advance_rules();
+        }
+    }
+
+    pub(super) fn handle_rule_sync(&mut self, sender: NodeId, sync: &RuleSync) {
+        if !self.rule_replica.has_peer(sender) {
             return;
         }
+        let has_changed = self.apply_rules(&sync.rules);
+        self.rule_replica.handle_sync(sender, sync);
+        if has_changed || self.rule_replica.is_answered(1) {
+            self.record_learned_rules();
+        }
+        self.advance_rules();
+    }
+
+    /// The workers that were refused until now reconnect.
+    fn record_learned_rules(&mut self) {
+        if !std::mem::replace(&mut self.has_learned_rules, true) {
+            let workers = std::mem::take(&mut self.refused_workers).into_keys();
+            self.outputs.extend(workers.map(NetworkCommand::Reset));
+        }
+    }
+
+    pub(crate) fn start_rule_round(&mut self) -> u64 {
+        let round = self.rule_replica.start_round();
+        self.advance_rules();
+        round
+    }
+
+    pub(crate) fn have_rules_been_read(&self, round: u64) -> bool {
+        self.rule_replica.is_answered(round)
+    }
+
+    pub(crate) fn have_rules_been_saved(&self, round: u64) -> bool {
+        self.rule_replica.is_saved(round) && self.rule_replica.find_unsaved_revision().is_none()
+    }
+
+    /// Also returns the revision for [`Self::record_rule_save`].
+    pub(crate) fn copy_unsaved_rules(&self) -> Option<(u64, TrafficRules)> {
+        let revision = self.rule_replica.find_unsaved_revision()?;
+        Some((revision, self.traffic_rules.clone()))
+    }
+
+    pub(crate) fn record_rule_save(&mut self, revision: u64) {
+        self.rule_replica.record_save(revision);
+        self.advance_rules();
+    }
+
+    /// Confirms the bindings that a majority has saved, and sends the other schedulers what is new.
+    pub(super) fn advance_rules(&mut self) {
+        loop {
+            if self.binding_confirmation.is_none() {
+                self.binding_confirmation = (self.traffic_rules.confirm_bindings())
+                    .map(|rules| (self.rule_replica.start_round(), rules));
+            }
+            let confirmation = (self.binding_confirmation)
+                .take_if(|(round, _)| self.rule_replica.is_saved(*round));
+            match confirmation {
+                Some((_, rules)) => _ = self.apply_rules(&rules),
+                None => break,
+            }
+        }
+        (self.rule_replica).send_syncs(&self.traffic_rules, &mut self.outputs);
+    }
+
+    /// Returns whether `rules` had anything new.
+    fn apply_rules(&mut self, rules: &TrafficRules) -> bool {
+        if !self.traffic_rules.merge_rules(rules) {
+            return false;
+        }
+        self.rule_replica.record_change();
+        // A provisional binding that has lost must not be confirmed.
+        self.binding_confirmation = None;
         let own_id = self.get_own_id();
         let mut conflicting_workers = Vec::new();
         for (worker, state) in self.fleet.get_workers().iter() {
@@ -39,6 +121,7 @@ impl Scheduler {
             self.remove_worker(worker);
         }
         self.send_to_gateways(Message::TrafficRules(self.traffic_rules.clone().into()));
+        true
     }
 
     /// Binds the label of `peer` to its weights and settings. Fails if it is bound to others.
@@ -47,6 +130,11 @@ impl Scheduler {
         let owner = self.traffic_rules.get_label_owner(&label);
         if owner == Some(id) {
             return Ok(());
+        }
+        if !self.has_learned_rules && !self.rule_replica.is_answered(1) && id != self.get_own_id() {
+            return Err(format!(
+                "this scheduler has no saved label bindings, and binds {label} only once a majority of the schedulers has answered"
+            ));
         }
         let mut rules = self.traffic_rules.clone();
         let unix_milliseconds = (self.clock_origin + (now - Timestamp::ZERO)).as_millis() as u64;
@@ -62,7 +150,8 @@ impl Scheduler {
             rules.release_label(&label, unix_milliseconds);
         }
         rules.bind_label(&label, id, unix_milliseconds);
-        self.merge_traffic_rules(&rules);
+        self.apply_rules(&rules);
+        self.advance_rules();
         Ok(())
     }
 

@@ -18,6 +18,8 @@ mod pool_queries;
 mod readiness;
 mod report_stream;
 mod roles;
+mod rollout_order;
+mod rule_replica;
 mod session;
 mod silence;
 mod tracker;
@@ -52,6 +54,7 @@ pub(crate) use plan_queue::Disposition;
 use plan_queue::{PlanQueue, QueuedRequest};
 use readiness::Readiness;
 use report_stream::{StreamSettings, select_report_interval};
+use rule_replica::RuleReplica;
 use tracker::FleetTracker;
 
 /// The time between checks of workers' silence and of readiness.
@@ -77,6 +80,11 @@ pub struct Scheduler {
     /// As last sent to the gateways.
     deployment_states: Arc<[DeploymentState]>,
     traffic_rules: TrafficRules,
+    rule_replica: RuleReplica,
+    /// The rules have come from the disk or from another node, or a majority has none.
+    has_learned_rules: bool,
+    /// A round, and the rules to merge once a majority has saved it.
+    binding_confirmation: Option<(u64, TrafficRules)>,
     /// The Unix time of [`Timestamp::ZERO`].
     clock_origin: Duration,
     /// Only for gateways: no decision of the scheduler reads it.
@@ -109,6 +117,9 @@ impl Scheduler {
             controls: BTreeMap::new(),
             deployment_states: Arc::default(),
             traffic_rules: TrafficRules::default(),
+            rule_replica: RuleReplica::default(),
+            has_learned_rules: false,
+            binding_confirmation: None,
             clock_origin: Duration::ZERO,
             rate_ledger: RateLedger::default(),
             readiness: Readiness::default(),
@@ -438,12 +449,18 @@ impl Scheduler {
         }
         self.telemetry.observe_connection(now, &event);
         self.deletions.handle_event(now, &event);
+        if self.rule_replica.observe_connection(&event) {
+            self.advance_rules();
+        }
         match event {
             NetworkEvent::Connected { peer, .. } => self.handle_connection(now, &peer),
             NetworkEvent::SchedulerRankChanged { .. } => {}
             NetworkEvent::Disconnected(peer) => self.handle_disconnection(peer),
             NetworkEvent::Received(peer, Message::Report(report)) => {
                 self.handle_report(now, peer, report)
+            }
+            NetworkEvent::Received(peer, Message::RuleSync(sync)) => {
+                self.handle_rule_sync(peer, &sync)
             }
             NetworkEvent::Received(peer, Message::Handover(message)) => {
                 let command =
@@ -473,6 +490,12 @@ impl Scheduler {
                 min_drain_timeout: control
                     .map_or(Duration::ZERO, |control| control.min_drain_timeout),
                 authority: control.map_or_else(RoleAuthority::default, |control| control.authority),
+                awaits_other_role: rollout_order::awaits_other_role(
+                    now,
+                    fleet,
+                    &self.controls,
+                    worker,
+                ),
                 ..self.stream_settings
             };
             fleet.handle_report(now, worker, report, settings, telemetry, &mut self.outputs);

@@ -28,6 +28,7 @@ pub(super) struct StreamSettings {
     pub gateway_count: usize,
     pub authority: RoleAuthority,
     pub min_drain_timeout: Duration,
+    pub awaits_other_role: bool,
     /// The total of [`Message::FleetDemand`] since the start.
     pub demand_bytes: u64,
 }
@@ -130,6 +131,7 @@ impl ReportStream {
                 gateway_count,
                 authority,
                 min_drain_timeout,
+                awaits_other_role,
                 demand_bytes,
             } = settings;
             let sent_bytes = self
@@ -141,6 +143,9 @@ impl ReportStream {
             }
             if std::mem::replace(&mut self.requested_interval, report_interval) != report_interval {
                 send(Message::ReportInterval(report_interval));
+            }
+            if awaits_other_role {
+                send(Message::AwaitOtherRole);
             }
             send(Message::FleetSize {
                 worker_count,

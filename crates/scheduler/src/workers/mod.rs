@@ -116,6 +116,8 @@ pub struct RoleCounts {
     pub healthy: u32,
     /// Of `active`.
     pub indexed: u32,
+    /// Of `active`.
+    pub draining: u32,
     /// Those that are degraded or have a slow SSD.
     pub impaired: u32,
 }
@@ -334,6 +336,7 @@ impl WorkerTable {
             (&mut counts.active, state.is_active()),
             (&mut counts.healthy, state.is_healthy()),
             (&mut counts.indexed, state.is_active() && state.is_indexed),
+            (&mut counts.draining, state.is_active() && state.is_draining),
             (&mut counts.impaired, is_impaired),
         ] {
             *count = count.wrapping_add_signed(sign * i32::from(is_counted));

@@ -87,6 +87,13 @@ impl CompletionHandler {
         if head.operation != Operation::Generate {
             versions.truncate(1);
         }
+        // Token ids are those of the first version, which `/tokenize` uses.
+        let vocabulary = versions[0].vocabulary_digest;
+        if (versions.iter()).any(|model| model.vocabulary_digest != vocabulary)
+            && body.may_have_token_ids()
+        {
+            versions.retain(|model| model.vocabulary_digest == vocabulary);
+        }
         Ok(Upload {
             body,
             versions,

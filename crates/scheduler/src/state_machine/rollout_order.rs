@@ -1,0 +1,68 @@
+//! Keeps a rollout that replaces both roles at once from stopping the old version's last worker of one
+//! role before the new version has both. An orchestrator waits for `/health`, so a new worker delays that.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kvfleet_protocol::{DeploymentId, Role, Timestamp};
+
+use super::deployments::DeploymentControl;
+use super::tracker::FleetTracker;
+use crate::WorkerIndex;
+
+/// The longest time from the start of a worker's drain until its replacement has loaded its engine.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+
+pub(super) const ROLES: [Role; 2] = [Role::Prefill, Role::Decode];
+
+/// The active workers of one role of a deployment, without those that drain.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RoleDepartures {
+    active_count: u32,
+    /// The count before workers left that have not returned, and when the last one left.
+    shortfall: Option<(u32, Timestamp)>,
+}
+
+impl RoleDepartures {
+    pub fn record_active_count(&mut self, now: Timestamp, active_count: u32) {
+        let previous_count = std::mem::replace(&mut self.active_count, active_count);
+        if active_count < previous_count {
+            let full_count = self.shortfall.map_or(previous_count, |(count, _)| count);
+            self.shortfall = Some((full_count, now));
+        }
+        self.shortfall
+            .take_if(|(full_count, _)| active_count >= *full_count);
+    }
+
+    fn is_replacement_expected(&self, now: Timestamp) -> bool {
+        (self.shortfall).is_some_and(|(_, left_at)| now - left_at < REPLACEMENT_TIMEOUT)
+    }
+}
+
+/// Returns whether the worker's version lacks the other role, while another version of its model has one
+/// worker left in the worker's role and is losing workers of the other. Without that loss, the operator
+/// replaces one worker at a time, and would wait forever.
+pub(super) fn awaits_other_role(
+    now: Timestamp,
+    fleet: &FleetTracker,
+    controls: &BTreeMap<DeploymentId, DeploymentControl>,
+    worker: WorkerIndex,
+) -> bool {
+    let (workers, deployments) = (fleet.get_workers(), fleet.get_deployments());
+    let (deployment, role) = (workers[worker].deployment, workers[worker].role);
+    let other_index = usize::from(role == ROLES[0]);
+    let name = &deployments[deployment].deployment.name;
+    let other_counts = workers.get_role_counts(deployment, ROLES[other_index]);
+    other_counts.active == 0
+        // Elastic workers of both roles are replaced in one sequence.
+        && !fleet.get_session(worker).role_status.is_elastic
+        && (deployments.iter())
+            .filter(|(index, entry)| *index != deployment && entry.deployment.name == *name)
+            .filter(|(index, _)| workers.has_both_roles(*index))
+            .filter_map(|(_, entry)| controls.get(&entry.id))
+            .map(|control| &control.role_departures)
+            .any(|departures| {
+                departures[1 - other_index].active_count == 1
+                    && departures[other_index].is_replacement_expected(now)
+            })
+}

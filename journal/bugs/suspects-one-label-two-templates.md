@@ -1,0 +1,15 @@
+# Two gateways built different prompts for one label
+
+**Found by** an independent tester (a model) of suspected bugs. Script: `suspects-one-label-two-templates.py`.
+
+**Symptom.** Simulated workers of one label had two chat templates. After restarts, one gateway built 7 prompt tokens and the other 3.
+
+**Cause.** The id of a simulated deployment omits `[api]`, and each gateway took the description from any worker.
+
+**Fix.** A label is [bound to a digest](../traffic-rule-order.md) of its tokenizer and template. A starting gateway tries the workers until
+one has that digest. The script and its control exit 0.
+
+**Test.** `a_label_keeps_its_first_template_at_every_gateway_until_it_is_released`.
+
+**Cost.** A new template needs a new version or a release. Once no worker has the first template, a restarted gateway gives 503 for the
+label and logs why.
