@@ -1,7 +1,6 @@
 //! Reads the usage records of gateways, and counts each answer once.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
@@ -47,8 +46,9 @@ pub fn read_usage_records(
 
 /// One record for each answer: a completed one, or else the one with the most output. It has the least
 /// `cached_tokens` of the records with tokens, since a regenerated answer hits its own first prefill.
+/// A forged event id can give an `answer_id` to a request with another tier or choice count, which is another answer.
 #[derive(Default)]
-pub struct MergedUsage(BTreeMap<(String, String), UsageRecord>);
+pub struct MergedUsage(BTreeMap<(String, String), Vec<UsageRecord>>);
 
 impl MergedUsage {
     pub fn add_record(&mut self, mut record: UsageRecord) {
@@ -61,24 +61,27 @@ impl MergedUsage {
                 record.arrived_at_ms,
             )
         };
-        match self
-            .0
-            .entry((record.tenant.clone(), record.answer_id.clone()))
-        {
-            Entry::Vacant(entry) => _ = entry.insert(record),
-            Entry::Occupied(entry) => {
-                let kept = entry.into_mut();
-                if get_rank(kept) < get_rank(&record) {
-                    std::mem::swap(kept, &mut record);
-                }
-                if record.prompt_tokens > 0 {
-                    kept.cached_tokens = kept.cached_tokens.min(record.cached_tokens);
-                }
-            }
+        let key = (record.tenant.clone(), record.answer_id.clone());
+        let answers = self.0.entry(key).or_insert_with(|| Vec::with_capacity(1));
+        let Some(kept) = answers.iter_mut().find(|kept| {
+            is_equal_or_unknown(&kept.tier, &record.tier)
+                && is_equal_or_unknown(&kept.choice_count, &record.choice_count)
+        }) else {
+            return answers.push(record);
+        };
+        if get_rank(kept) < get_rank(&record) {
+            std::mem::swap(kept, &mut record);
+        }
+        if record.prompt_tokens > 0 {
+            kept.cached_tokens = kept.cached_tokens.min(record.cached_tokens);
         }
     }
 
     pub fn iter_records(&self) -> impl Iterator<Item = &UsageRecord> {
-        self.0.values()
+        self.0.values().flatten()
     }
+}
+
+fn is_equal_or_unknown<T: PartialEq>(left: &Option<T>, right: &Option<T>) -> bool {
+    left.is_none() || right.is_none() || left == right
 }

@@ -11,6 +11,7 @@ use kvfleet_protocol::{CachePolicy, Chain, EngineInput, Namespace, OutputLimits,
 use serde_json::Value;
 
 use crate::api::{Api, Operation};
+use crate::clock::LocalTime;
 use crate::error::ApiError;
 use crate::json::write_token_ids;
 use crate::parsing::{
@@ -211,6 +212,7 @@ pub(crate) struct Preparer<'a> {
     pub tokenizer: &'a Tokenizer,
     /// See [`TextPrompt::deletion_batch_count`].
     pub deletion_batch_count: u64,
+    pub template_time: LocalTime,
 }
 
 impl Preparer<'_> {
@@ -253,7 +255,9 @@ impl Preparer<'_> {
             }
             PromptInput::Text(text) => self.start_tokenizing(pending, text, TextKind::Raw, 0),
             PromptInput::Chat(conversation) => {
-                self.render_chat(pending, self.tokenizer.build_chat_context(conversation)?)
+                let context =
+                    (self.tokenizer).build_chat_context(conversation, self.template_time)?;
+                self.render_chat(pending, context)
             }
         }
     }
@@ -415,6 +419,7 @@ pub(crate) fn run_steps_while(
 ) -> Step {
     let preparer = Preparer {
         is_adapter: false,
+        template_time: LocalTime::get_current(),
         deletion_batch_count: tokenizer.prompt_builder.count_deletion_batches(),
         api: if body["prompt"].is_null() {
             Api::Chat

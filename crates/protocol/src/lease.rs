@@ -8,13 +8,18 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::{
-    AttemptId, CacheLifetime, DeploymentId, FinishReason, OutputLimits, Prompt, RequestId,
+    AnswerDeltas, AttemptId, CacheLifetime, DeploymentId, FinishReason, Message, OutputLimits,
+    Prompt, RequestId,
 };
 
 /// How long a worker continues to generate an answer whose gateway is lost.
 pub const LEASE_DURATION: Duration = Duration::from_secs(10);
 /// The fencing token of an answer that no gateway may continue.
 pub const REVOKED_FENCING_TOKEN: u32 = u32::MAX;
+/// A lease carries deltas of up to this size itself. Nodes of 0.5.0 accept no others.
+const MAX_INLINE_DELTA_BYTES: usize = 8 << 20;
+/// The size of each message with larger ones, except the last.
+pub(crate) const DELTA_PART_BYTES: usize = 256 << 10;
 
 /// Names one answer across gateways. It is unguessable and bound to the tenant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -69,6 +74,9 @@ pub enum LeaseKind {
 pub struct LeaseTerms {
     pub stream: StreamKey,
     pub kind: LeaseKind,
+    /// Of the request that began a stream with event ids. No other request finds the lease.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub request_digest: Option<u64>,
 }
 
 impl LeaseTerms {
@@ -83,16 +91,62 @@ pub struct Lease {
     pub terms: LeaseTerms,
     pub fencing_token: u32,
     /// The client's prompt, with its deletion epoch. It is omitted if it is that of the attempt's
-    /// reservation, and dropped once the answer is complete.
+    /// reservation, and dropped once the answer is complete or has been stopped for long.
     pub prompt: Option<Arc<Prompt>>,
     /// Those of the whole answer.
     pub limits: OutputLimits,
     pub cached_tokens: u32,
     pub granted_lifetime: CacheLifetime,
+    /// The evidence that the request makes engines fail.
+    #[serde(default)]
+    pub engine_failure_score: u32,
     /// The answer so far, including the tokens of earlier attempts.
     pub tokens: Vec<u32>,
-    /// See [`crate::AnswerDeltas`].
+    /// See [`AnswerDeltas`] and [`Self::split_deltas`].
     pub deltas: Vec<String>,
+}
+
+impl Lease {
+    /// Returns the messages that open the lease for `attempt`.
+    pub fn split_into_messages(mut self, attempt: AttemptId) -> impl Iterator<Item = Message> {
+        let mut parts = self.split_deltas(attempt).into_iter();
+        if let Some(first_part) = parts.next() {
+            self.deltas = first_part.deltas;
+        }
+        std::iter::once(LeaseMessage::Open(attempt, self).into())
+            .chain(parts.map(|part| Message::AnswerDeltas(part.into())))
+    }
+
+    /// If the deltas are too large for one message, removes them all and returns them in parts.
+    pub fn split_deltas(&mut self, attempt: AttemptId) -> Vec<AnswerDeltas> {
+        let mut parts = Vec::<AnswerDeltas>::new();
+        if count_delta_bytes(&self.deltas) <= MAX_INLINE_DELTA_BYTES {
+            return parts;
+        }
+        let mut part_bytes = DELTA_PART_BYTES;
+        for (first_index, delta) in (0..).zip(std::mem::take(&mut self.deltas)) {
+            if part_bytes >= DELTA_PART_BYTES {
+                part_bytes = 0;
+                parts.push(AnswerDeltas {
+                    attempt,
+                    first_index,
+                    deltas: Vec::new(),
+                });
+            }
+            part_bytes += count_delta_bytes(std::slice::from_ref(&delta));
+            parts
+                .last_mut()
+                .expect("a part was added")
+                .deltas
+                .push(delta);
+        }
+        parts
+    }
+}
+
+/// Returns the memory of `deltas`, which exceeds their encoded size.
+pub fn count_delta_bytes(deltas: &[String]) -> usize {
+    size_of_val(deltas) + deltas.iter().map(String::len).sum::<usize>()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,6 +175,9 @@ pub struct LeaseQuery {
     /// An attempt without a token does not match while it has a gateway, since an attachment would restart it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub skips_prefill: bool,
+    /// See [`LeaseTerms::request_digest`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub request_digest: Option<u64>,
 }
 
 /// Which lease of a stream a gateway may attach to.
@@ -143,7 +200,8 @@ pub struct StreamFence {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum LeaseMessage {
     // Gateway to worker.
-    /// To the decode worker of a started attempt. It may be repeated until `Activate`.
+    /// To the decode worker of a started attempt. It may be repeated until `Activate`. If its deltas were
+    /// split, it has the first part, and the others follow.
     Open(AttemptId, Lease),
     /// To every worker, which replies with `Found`.
     Find {
@@ -167,7 +225,11 @@ pub enum LeaseMessage {
     Found {
         round: u64,
         matches: Vec<(RequestId, u32)>,
+        /// The highest fencing token of each other queried stream, unless it is 0.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        fencing_tokens: Vec<(RequestId, u32)>,
     },
+    /// If its deltas were split, they precede it.
     Attached(AttemptId, Option<Attachment>),
     /// The answer has a higher `fencing_token`, so the gateway must not continue it.
     Superseded {
@@ -178,7 +240,7 @@ pub enum LeaseMessage {
     Offer(LeaseTerms),
 }
 
-impl From<LeaseMessage> for crate::Message {
+impl From<LeaseMessage> for Message {
     fn from(message: LeaseMessage) -> Self {
         Self::Lease(Box::new(message))
     }

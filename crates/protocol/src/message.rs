@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::lease::DELTA_PART_BYTES;
 use crate::{
     AbortReason, AdmissionCredit, AnswerDeltas, AttemptId, DeletionMessage, DeploymentId,
     DeploymentState, DescriptionPart, FetchTrace, GatewayReport, HandoverMessage, LeaseMessage,
-    LookupMessage, MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest, PoolOrder, RateAmounts,
-    RateUpdate, RejectionReason, RemoteSource, RequestId, Reservation, RoleAuthority, RoleProposal,
-    RuleSync, SchedulerHeartbeat, TenantId, TokenBatch, TrafficRules, TrafficSummary, WorkerReport,
+    LookupMessage, MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest, PoolOrder,
+    PrefillProgress, RateAmounts, RateUpdate, RejectionReason, RemoteSource, RequestId,
+    Reservation, RoleAuthority, RoleProposal, RuleSync, SchedulerHeartbeat, StreamKey, TenantId,
+    TokenBatch, TrafficRules, TrafficSummary, WorkerReport, count_delta_bytes,
 };
 
 /// The blocks of a snapshot that the first report of a stream carries.
@@ -81,6 +83,8 @@ pub enum Message {
     StopMatched(AttemptId),
     /// Ahead of `Start`: asks for a `FetchTrace` of each fetch of the attempt.
     TraceFetches(AttemptId),
+    /// To the former decode worker of an answer that has a lease on another one: drops the lease of that attempt.
+    LeaseMoved(AttemptId, StreamKey),
     /// Asks for a `DescriptionPart`.
     DescriptionRequest {
         offset: usize,
@@ -95,8 +99,9 @@ pub enum Message {
         attempt: AttemptId,
         computed_tokens: u32,
     },
+    /// From a prefill that waits or takes several chunks.
+    PrefillProgress(AttemptId, PrefillProgress),
     Tokens(TokenBatch),
-    AnswerDeltas(Box<AnswerDeltas>),
     /// The worker has dropped the attempt. Tokens that it sent earlier remain valid.
     Aborted(AttemptId, AbortReason),
     /// The engine found the request invalid, so no other worker would serve it. `Aborted` follows.
@@ -109,6 +114,8 @@ pub enum Message {
 
     /// Between a gateway and a worker that share attempts, when nothing else was sent.
     Heartbeat,
+    /// From a decode worker, and from a gateway as part of a lease.
+    AnswerDeltas(Box<AnswerDeltas>),
     /// Between a gateway and a worker.
     Lease(Box<LeaseMessage>),
 
@@ -183,6 +190,20 @@ impl Message {
             | Self::ProbeLink { .. }
             | Self::ProbePath(_)
             | Self::ProbeEngine => true,
+            _ => false,
+        }
+    }
+
+    /// Returns whether the message carries the history of an answer. Many of these can be due at once, so
+    /// each waits until its connection has written the earlier ones.
+    pub fn is_bulk(&self) -> bool {
+        match self {
+            Self::Lease(message) => match &**message {
+                LeaseMessage::Open(_, lease) => lease.prompt.is_some(),
+                LeaseMessage::Attached(_, attachment) => attachment.is_some(),
+                _ => false,
+            },
+            Self::AnswerDeltas(message) => count_delta_bytes(&message.deltas) >= DELTA_PART_BYTES,
             _ => false,
         }
     }

@@ -89,6 +89,15 @@ pub struct TokenBatch {
     pub tokens: Vec<u32>,
 }
 
+/// Bounds what a prefill has computed, in case its worker is lost before it finishes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefillProgress {
+    /// Includes the running chunk. Each further chunk is reported before it runs.
+    pub started_tokens: u32,
+    /// The least time of one block.
+    pub time_per_block: Duration,
+}
+
 /// What consecutive tokens add to an answer that the engine formats. It precedes those tokens.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AnswerDeltas {
@@ -109,4 +118,18 @@ pub struct FetchTrace {
     pub duration: Duration,
     /// It ended before the source had answered for every block.
     pub is_abandoned: bool,
+}
+
+impl AbortReason {
+    /// After any other reason, a started prefill continues while other requests wait for its blocks.
+    pub fn stops_prefill(self) -> bool {
+        matches!(
+            self,
+            Self::OutOfMemory
+                | Self::Draining
+                | Self::Preempted
+                | Self::EngineFailed
+                | Self::ObsoleteEpoch
+        )
+    }
 }

@@ -14,6 +14,9 @@ pub struct UsageRecord {
     pub model: Option<String>,
     pub version: Option<String>,
     pub tier: Option<String>,
+    /// Absent in the records of 0.5.0.
+    #[serde(default)]
+    pub choice_count: Option<u32>,
     pub outcome: String,
     pub reason: String,
     pub prompt_tokens: u32,

@@ -126,6 +126,7 @@ fn is_frame(message: &Message) -> bool {
         Message::PlanReply(_)
             | Message::ReserveReply(..)
             | Message::PrefillFinished { .. }
+            | Message::PrefillProgress(..)
             | Message::Tokens(_)
             | Message::Aborted(..)
     )

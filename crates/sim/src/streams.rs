@@ -52,7 +52,11 @@ impl Streams {
                 response_id: Arc::default(),
             };
         }
-        LeaseTerms { stream, kind }
+        LeaseTerms {
+            stream,
+            kind,
+            request_digest: None,
+        }
     }
 
     /// Returns the detached requests of `stream`, each with its gateway.

@@ -1,6 +1,7 @@
 //! The task behind one control connection. It encodes, writes, reads and decodes, so the
 //! endpoint's owner only moves messages through channels.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -22,6 +23,8 @@ use crate::socket::enable_failure_detection;
 const MAX_QUEUED_MESSAGES: usize = 1 << 17;
 /// Encoded bytes that the socket has not accepted when another message is sent.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// A bulk message, and those after it, are not encoded while the socket has not accepted more than this.
+const MAX_BYTES_BEFORE_BULK: usize = 1 << 20;
 /// Droppable messages are dropped beyond this part of either queue, so that they never fill it.
 pub(crate) const DROPPABLE_QUEUE_DIVISOR: usize = 4;
 /// The time that a connection closed by this node has to deliver what is queued.
@@ -111,6 +114,7 @@ pub(crate) fn spawn_control_task(
         peer: peer_id,
         id,
         messages,
+        deferred: VecDeque::new(),
         events: PollSender::new(events.clone()),
         undelivered: Some(ControlEvent::Opened(opened)),
         shared: shared.clone(),
@@ -145,6 +149,8 @@ struct ControlTask {
     peer: NodeId,
     id: ConnectionId,
     messages: mpsc::Receiver<Message>,
+    /// Taken from `messages`, and not encoded. The first is a bulk message.
+    deferred: VecDeque<Message>,
     events: PollSender<ControlEvent>,
     /// Reading pauses until the endpoint has capacity for this.
     undelivered: Option<ControlEvent>,
@@ -154,48 +160,64 @@ struct ControlTask {
 impl ControlTask {
     /// Returns `Ok` when this node closes the connection.
     fn poll_exchange(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if self.poll_encode(context)?.is_ready() {
-            return Poll::Ready(Ok(()));
+        if self.poll_encode(context)?.is_pending() {
+            if self.connection.poll_flush(context)?.is_ready() && !self.deferred.is_empty() {
+                context.waker().wake_by_ref();
+            }
+            ready!(self.poll_receive(context))?;
         }
-        if let Poll::Ready(Err(error)) = self.connection.poll_flush(context) {
-            return Poll::Ready(Err(error));
-        }
-        ready!(self.poll_receive(context))?;
         // The endpoint may have sent more, and closed, since the messages above were encoded.
-        while let Ok(message) = self.messages.try_recv() {
+        let unread = std::iter::from_fn(|| self.messages.try_recv().ok());
+        for message in self.deferred.drain(..).chain(unread) {
             self.connection.queue_frame(&message)?;
         }
         Poll::Ready(Ok(()))
     }
 
-    /// Encodes every waiting message, so that one write carries them all.
+    /// Encodes the waiting messages, so that one write carries them all.
     fn poll_encode(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let backlog_bytes = self.connection.get_queued_byte_count();
+        while (self.deferred.front()).is_some_and(|message| self.can_encode(message))
+            && let Some(message) = self.deferred.pop_front()
+        {
+            self.encode_message(&message)?;
+        }
         let mut batch = Vec::new();
         while ready!(
             self.messages
                 .poll_recv_many(context, &mut batch, MAX_QUEUED_MESSAGES)
         ) > 0
         {
-            if backlog_bytes > MAX_QUEUED_BYTES {
+            if backlog_bytes > MAX_QUEUED_BYTES || self.deferred.len() > MAX_QUEUED_MESSAGES {
                 self.shared.metrics.send_overflows.inc();
                 return Poll::Ready(Err(io::Error::new(
                     io::ErrorKind::QuotaExceeded,
-                    format!("the peer left more than {MAX_QUEUED_BYTES} bytes unread"),
+                    format!(
+                        "the peer left more than {MAX_QUEUED_BYTES} bytes or {MAX_QUEUED_MESSAGES} messages unread"
+                    ),
                 )));
             }
             for message in batch.drain(..) {
-                let queued_bytes = self.connection.get_queued_byte_count();
-                if message.is_droppable()
-                    && queued_bytes > MAX_QUEUED_BYTES / DROPPABLE_QUEUE_DIVISOR
-                {
-                    self.shared.metrics.dropped_messages.inc();
-                } else {
-                    self.connection.queue_frame(&message)?;
+                match self.deferred.is_empty() && self.can_encode(&message) {
+                    true => self.encode_message(&message)?,
+                    false => self.deferred.push_back(message),
                 }
             }
         }
         Poll::Ready(Ok(()))
+    }
+
+    fn can_encode(&self, message: &Message) -> bool {
+        self.connection.get_queued_byte_count() <= MAX_BYTES_BEFORE_BULK || !message.is_bulk()
+    }
+
+    fn encode_message(&mut self, message: &Message) -> io::Result<()> {
+        let queued_bytes = self.connection.get_queued_byte_count();
+        if message.is_droppable() && queued_bytes > MAX_QUEUED_BYTES / DROPPABLE_QUEUE_DIVISOR {
+            self.shared.metrics.dropped_messages.inc();
+            return Ok(());
+        }
+        self.connection.queue_frame(message)
     }
 
     /// Returns `Ok` when the endpoint is gone.

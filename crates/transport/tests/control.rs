@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    BlockKey, MAX_FRAME_BYTES, MembershipUpdate, Message, NetworkCommand, NetworkEvent, NodeId,
-    PoolOrder, Role,
+    AnswerDeltas, BlockKey, MAX_FRAME_BYTES, MembershipUpdate, Message, NetworkCommand,
+    NetworkEvent, NodeId, PoolOrder, Role,
 };
 use kvfleet_transport::{Connection, Endpoint, HandshakeRequest, bind_listener};
 use tokio::net::TcpStream;
@@ -217,6 +217,35 @@ async fn excess_orders_are_dropped_and_their_connection_stays_open() {
         assert!((1..3 * order_count).contains(&received_order_count));
         assert!(scheduler.try_receive().is_none());
     }
+}
+
+#[tokio::test]
+async fn bulk_messages_wait_for_a_slow_peer_and_keep_their_order() {
+    const PART_COUNT: u32 = 100;
+    let (mut scheduler, peer, mut connection) = connect_idle_peer().await;
+    let create_messages = |first_index| {
+        let part = AnswerDeltas {
+            attempt: Default::default(),
+            first_index,
+            deltas: vec!["a".repeat(1 << 19)],
+        };
+        [
+            Message::AnswerDeltas(part.into()),
+            Message::Ping(first_index.into()),
+        ]
+    };
+    for message in (0..PART_COUNT).flat_map(create_messages) {
+        scheduler.execute(NetworkCommand::Send(peer, message));
+        tokio::task::yield_now().await;
+    }
+    for expected in (0..PART_COUNT).flat_map(create_messages) {
+        let frame = timeout(
+            TEST_TIMEOUT,
+            connection.read_frame::<Message>(MAX_FRAME_BYTES),
+        );
+        assert!(frame.await.unwrap().unwrap() == expected);
+    }
+    assert!(scheduler.try_receive().is_none());
 }
 
 #[tokio::test]

@@ -70,7 +70,6 @@ impl ChoicesFormat {
             None => Some(StreamPosition::default()),
         };
         let Some(position) = position else {
-            self.prompt_token_ids = None;
             return;
         };
         let mut write_id = |position, output: &mut Vec<u8>| {
@@ -235,7 +234,17 @@ impl AnswerFormat for ChoicesFormat {
     }
 
     fn set_last_event_id(&mut self, last_id: EventId) {
+        // The client has the first chunk, whichever choice that was.
+        if (last_id.positions.iter()).any(|&position| position != StreamPosition::default()) {
+            self.prompt_token_ids = None;
+        }
         self.event_ids = Some(EventIdWriter::new(last_id));
+    }
+
+    fn record_cached_tokens(&mut self, cached_tokens: u32) {
+        if let Some(ids) = &mut self.event_ids {
+            ids.record_cached_tokens(cached_tokens);
+        }
     }
 
     fn has_diverged(&self) -> bool {

@@ -17,6 +17,8 @@ struct QueueState {
     token_count: usize,
     /// They stay for the lease of a later attempt, and for each writer of a background response.
     deltas: Vec<String>,
+    /// The number of the last attempt whose lease has got the deltas.
+    leased_attempt: Option<u32>,
 }
 
 impl DeltaQueue {
@@ -28,15 +30,13 @@ impl DeltaQueue {
         }
     }
 
-    /// Returns the deltas of the first `token_count` tokens.
-    pub fn copy_deltas(&self, token_count: usize) -> Vec<String> {
-        self.0
-            .lock()
-            .deltas
-            .iter()
-            .take(token_count)
-            .cloned()
-            .collect()
+    /// Returns the deltas of the first `token_count` tokens, or none if the lease of that attempt has them.
+    pub fn copy_deltas_once(&self, attempt_number: u32, token_count: usize) -> Vec<String> {
+        let state = &mut *self.0.lock();
+        match state.leased_attempt.replace(attempt_number) == Some(attempt_number) {
+            true => Vec::new(),
+            false => state.deltas.iter().take(token_count).cloned().collect(),
+        }
     }
 
     /// Returns whether every token so far has its delta.

@@ -31,7 +31,7 @@ pub(crate) use self::background::{
 use self::choices::ChoicesFormat;
 pub(crate) use self::deltas::DeltaQueue;
 use self::event_ids::EventIdWriter;
-pub(crate) use self::event_ids::{EventId, StreamOrigin};
+pub(crate) use self::event_ids::{EventId, OriginExtension, StreamOrigin};
 use self::events::{AnswerEvent, EventDecoder};
 pub(crate) use self::events::{Completion, Usage, get_finish_reason_name};
 use self::messages::MessagesFormat;
@@ -72,6 +72,9 @@ trait AnswerFormat: Send {
 
     /// Gives the events ids that follow `last_id`, and omits those up to it.
     fn set_last_event_id(&mut self, _last_id: EventId) {}
+
+    /// See [`OriginExtension::cached_tokens`].
+    fn record_cached_tokens(&mut self, _cached_tokens: u32) {}
 
     /// Returns whether the answer differs from the one that it resumes.
     fn has_diverged(&self) -> bool {
@@ -188,6 +191,11 @@ impl AnswerWriter {
             .iter()
             .any(|position| position.token_count > 0);
         self.format.set_last_event_id(last_id);
+    }
+
+    /// Takes the count of a choice as soon as it is known, for the event ids.
+    pub fn record_cached_tokens(&mut self, cached_tokens: u32) {
+        self.format.record_cached_tokens(cached_tokens);
     }
 
     pub fn has_diverged(&self) -> bool {

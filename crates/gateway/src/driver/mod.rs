@@ -5,13 +5,13 @@ pub(crate) mod mailbox;
 mod progress;
 mod submitter;
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    Clock, LeaseMessage, Message, NetworkCommand, NetworkEvent, RequestId, Timestamp,
+    Clock, Lease, LeaseMessage, Message, NetworkCommand, NetworkEvent, RequestId, Timestamp,
 };
 use kvfleet_transport::Endpoint;
 use slab::Slab;
@@ -26,7 +26,7 @@ use crate::credentials::warn_of_unknown_tenants;
 use crate::models::{ModelDiscovery, Tokenizers};
 use crate::monitoring::{AttemptSpans, GatewayStatus, REPORT_INTERVAL, Reporter};
 use crate::requests::{
-    DeletedScopes, DeletionOutcome, LeasePresence, LeaseTask, Output, RequestEvent, RequestManager,
+    DeletedScopes, DeletionOutcome, LeaseTask, Output, ProbeResult, RequestEvent, RequestManager,
 };
 
 /// The most inputs of one kind that are handled before the other kinds get a turn.
@@ -55,8 +55,8 @@ pub(crate) struct Driver {
     reporter: Reporter,
     spans: AttemptSpans,
     deletions: Slab<oneshot::Sender<DeletionOutcome>>,
-    lease_probes: HashMap<RequestId, oneshot::Sender<LeasePresence>>,
     lease_tasks: Option<mpsc::UnboundedSender<LeaseTask>>,
+    probes: BTreeMap<RequestId, oneshot::Sender<ProbeResult>>,
     models: ModelDiscovery,
 }
 
@@ -87,8 +87,8 @@ impl Driver {
                 reporter,
                 spans: AttemptSpans::default(),
                 deletions: Slab::new(),
-                lease_probes: HashMap::new(),
                 lease_tasks: None,
+                probes: BTreeMap::new(),
                 models,
             },
             Submitter {
@@ -191,6 +191,7 @@ impl Driver {
         }
         if let NetworkEvent::Received(_, Message::Lease(message)) = &mut event
             && let LeaseMessage::Attached(attempt, Some(attachment)) = &mut **message
+            && !attachment.lease.deltas.is_empty()
             && let Some(queue) = self.find_deltas(attempt.request)
         {
             queue.insert_deltas(0, std::mem::take(&mut attachment.lease.deltas));
@@ -208,12 +209,20 @@ impl Driver {
     }
 
     /// The state machine knows no deltas, so a lease gets them here.
-    fn execute_command(&mut self, mut command: NetworkCommand) {
-        if let NetworkCommand::Send(_, Message::Lease(message)) = &mut command
-            && let LeaseMessage::Open(attempt, lease) = &mut **message
+    fn execute_command(&mut self, command: NetworkCommand) {
+        if let NetworkCommand::Send(worker, Message::Lease(message)) = &command
+            && let LeaseMessage::Open(attempt, lease) = &**message
             && let Some(queue) = self.find_deltas(attempt.request)
         {
-            lease.deltas = queue.copy_deltas(lease.tokens.len());
+            let lease = Lease {
+                deltas: queue.copy_deltas_once(attempt.number, lease.tokens.len()),
+                ..lease.clone()
+            };
+            for message in lease.split_into_messages(*attempt) {
+                self.endpoint
+                    .execute(NetworkCommand::Send(*worker, message));
+            }
+            return;
         }
         if let NetworkCommand::Send(peer, message) = &command
             && let Some(notice) = self.spans.observe_sent(*peer, message)
@@ -262,6 +271,18 @@ impl Driver {
             Command::Submit(submission, SubmitMode::Attach(condition), context) => self
                 .manager
                 .attach_stream(now, submission, condition, context),
+            Command::Submit(submission, SubmitMode::AttachAt(worker, token, position), context) => {
+                (self.manager).attach_probed_stream(
+                    now,
+                    submission,
+                    (worker, token),
+                    position,
+                    context,
+                )
+            }
+            Command::Submit(submission, SubmitMode::Replacement(replacement), context) => {
+                (self.manager).submit_replacement(now, submission, replacement, context)
+            }
             Command::SetLease(id, terms) => self.manager.set_lease(id, terms),
             Command::FinishClaim(id, result) => {
                 if let (
@@ -284,7 +305,7 @@ impl Driver {
             }
             Command::BroadcastFence(fence) => self.manager.broadcast_fence(now, fence),
             Command::ProbeLease(query, sender) => {
-                self.lease_probes.insert(query.request, sender);
+                self.probes.insert(query.request, sender);
                 self.manager.probe_lease(now, query);
             }
             Command::SetTenants(tenants) => self.manager.set_tenants(&tenants),
@@ -304,15 +325,15 @@ impl Driver {
         while let Some((id, outcome)) = self.manager.poll_deletion_outcome() {
             _ = self.deletions.remove(id as usize).send(outcome);
         }
-        while let Some((id, presence)) = self.manager.poll_probe_result() {
-            _ = (self.lease_probes.remove(&id)).map(|sender| sender.send(presence));
-        }
         while let Some((task, sender)) = self
             .manager
             .poll_lease_task()
             .zip(self.lease_tasks.as_ref())
         {
             _ = sender.send(task);
+        }
+        while let Some((id, result)) = self.manager.poll_probe_result() {
+            _ = self.probes.remove(&id).map(|sender| sender.send(result));
         }
         let deleted = self.manager.take_deleted_scopes();
         if deleted != DeletedScopes::default() {

@@ -23,7 +23,9 @@ use crate::credentials::warn_of_unknown_tenants;
 use crate::error::ApiError;
 use crate::models::{ModelCatalog, Tokenizers};
 use crate::monitoring::{GatewayStatus, SpanParent};
-use crate::requests::{CachedPrefix, DeletionOutcome, Failure, LeasePresence, Submission};
+use crate::requests::{
+    CachedPrefix, DeletionOutcome, Failure, ProbeResult, Replacement, Submission,
+};
 
 /// How the state machine opens a request.
 #[derive(Clone, Copy, PartialEq)]
@@ -38,6 +40,10 @@ pub(crate) enum SubmitMode {
     },
     /// It continues the answer of its lease.
     Attach(AttachCondition),
+    /// The same for a lease that a probe has found: its worker, its fencing token and the client's position.
+    AttachAt(NodeId, u32, StreamPosition),
+    /// Like `Held`, for an answer whose lease is lost.
+    Replacement(Replacement),
 }
 
 #[allow(
@@ -51,7 +57,7 @@ pub(super) enum Command {
     DeclineOffer(NodeId, StreamKey),
     RevokeStream(StreamKey, Duration),
     BroadcastFence(StreamFence),
-    ProbeLease(LeaseQuery, oneshot::Sender<LeasePresence>),
+    ProbeLease(LeaseQuery, oneshot::Sender<ProbeResult>),
     StartRequest(
         RequestId,
         Option<Arc<Prompt>>,
@@ -125,17 +131,11 @@ impl Submitter {
         _ = self.commands.send(Command::BroadcastFence(fence));
     }
 
-    /// See [`LeaseQuery::skips_prefill`].
-    pub async fn probe_lease(&self, stream: StreamKey, skips_prefill: bool) -> LeasePresence {
-        let query = LeaseQuery {
-            request: RequestId(rand::random()),
-            stream,
-            condition: AttachCondition::HasPrefix(StreamPosition::default()),
-            skips_prefill,
-        };
+    /// `query.request` must be random.
+    pub async fn probe_lease(&self, query: LeaseQuery) -> ProbeResult {
         let (sender, receiver) = oneshot::channel();
         _ = self.commands.send(Command::ProbeLease(query, sender));
-        receiver.await.unwrap_or(LeasePresence::Unknown)
+        receiver.await.unwrap_or_default()
     }
 
     /// `stop_text` is needed if the gateway applies a stop condition, and `deltas` if the engine

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfleet_protocol::{ServiceTier, Timestamp};
+use kvfleet_protocol::{RequestId, ServiceTier, Timestamp};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
@@ -11,10 +11,17 @@ use crate::driver::{OpenRequest, SharedProgress};
 use crate::models::ServedModel;
 use crate::monitoring::SpanParent;
 
+/// A choice's index is added to this bit of the request's id, which the gateway's counter never reaches.
+const CHOICE_INDEX_SHIFT: u32 = 56;
+/// The same for the number of its earlier submissions.
+const SUBMISSION_COUNT_SHIFT: u32 = CHOICE_INDEX_SHIFT - u8::BITS;
+
 #[derive(Default)]
 struct State {
     model: Option<(Arc<ServedModel>, ServiceTier)>,
     choices: SmallVec<[SharedProgress; 1]>,
+    /// By choice index.
+    submission_counts: SmallVec<[u8; 16]>,
 }
 
 #[derive(Default)]
@@ -50,6 +57,20 @@ impl RequestMeter {
         (self.state.lock().model.as_ref()).is_some_and(|(_, tier)| tier.is_flex())
     }
 
+    /// Returns the id of one submission of a choice of the request `id`. Each has its own, because
+    /// attempts are numbered within it, and a late token of a replaced choice must reach no other.
+    pub fn allocate_choice_id(&self, id: RequestId, choice_index: u32) -> RequestId {
+        let (counts, index) = (
+            &mut self.state.lock().submission_counts,
+            choice_index as usize,
+        );
+        counts.resize(counts.len().max(index + 1), 0);
+        let offset = (u64::from(choice_index) << CHOICE_INDEX_SHIFT)
+            + (u64::from(counts[index]) << SUBMISSION_COUNT_SHIFT);
+        counts[index] = counts[index].wrapping_add(1);
+        RequestId(id.0.wrapping_add(offset))
+    }
+
     /// A first choice replaces those of an attachment that has failed.
     pub fn add_choice(&self, choice_index: u32, request: &OpenRequest) {
         let choices = &mut self.state.lock().choices;
@@ -58,7 +79,7 @@ impl RequestMeter {
     }
 
     pub fn take_reading(&self) -> MeterReading {
-        let State { model, choices } = std::mem::take(&mut *self.state.lock());
+        let State { model, choices, .. } = std::mem::take(&mut *self.state.lock());
         let choices = SmallVec::<[_; 1]>::from_iter(choices.iter().map(|progress| progress.lock()));
         MeterReading {
             model,

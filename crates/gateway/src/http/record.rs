@@ -54,6 +54,7 @@ pub(super) struct RequestRecord {
     pub arrived_at: Instant,
     pub admitted_after: Option<Duration>,
     pub prompt_tokens: u32,
+    pub choice_count: Option<u32>,
     /// The tokens that a stream has written. They replace the meter's count.
     pub streamed_tokens: Option<u32>,
     pub meter: Arc<RequestMeter>,
@@ -97,6 +98,7 @@ impl RequestRecord {
             arrived_at: Instant::now(),
             admitted_after: None,
             prompt_tokens: 0,
+            choice_count: None,
             streamed_tokens: None,
             meter: RequestMeter::new(span_parent),
             permit: None,
@@ -163,6 +165,7 @@ impl RequestRecord {
                 .filter(|_| self.admitted_after.is_some())
                 .and_then(|model| model.version.clone()),
             tier: reading.model.as_ref().map(|(_, tier)| tier.as_str().into()),
+            choice_count: self.choice_count,
             outcome: self.outcome.into(),
             reason: self.reason.into(),
             prompt_tokens,

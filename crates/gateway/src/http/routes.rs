@@ -29,6 +29,7 @@ use super::resumption::{Reattachment, ResumedVersion, parse_resumption};
 use super::socket::BUFFER_BYTES;
 use super::thread_share::{ReadShare, is_light_tenant};
 use crate::api::{Api, Operation};
+use crate::clock::LocalTime;
 use crate::clock::get_unix_time;
 use crate::credentials::CurrentCredentials;
 use crate::error::ApiError;
@@ -299,6 +300,10 @@ impl Router {
                     .submitter
                     .tokenizers
                     .count_deletion_batches(),
+            },
+            template_time: match &reattachment {
+                Some(reattachment) => reattachment.last_event_id.get_template_time(),
+                None => LocalTime::get_current(),
             },
             reattachment,
         })

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kvfleet_protocol::{AttemptId, NodeId, Plan, PlanRequest, Prompt, Timestamp};
+use kvfleet_protocol::{AttemptId, NodeId, Plan, PlanRequest, PrefillProgress, Prompt, Timestamp};
 use smallvec::SmallVec;
 
 pub(super) struct Participant {
@@ -23,6 +23,10 @@ pub(super) struct Placement {
     pub plan: Option<Arc<Plan>>,
     /// The part of the planned tokens that prefill workers have reported as computed.
     pub reported_tokens: u32,
+    /// The last report of each prefill worker that has sent one.
+    pub progress: Vec<(NodeId, PrefillProgress)>,
+    /// Its unfinished prefill has been added to the request's computed tokens.
+    pub is_counted: bool,
 }
 
 impl Placement {

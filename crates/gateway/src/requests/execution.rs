@@ -10,9 +10,9 @@ use super::table::QueuedEvent;
 const INITIAL_OUTPUT_CAPACITY: u32 = 512;
 
 impl<C> RequestManager<C> {
-    /// Returns the context of the request whose started attempt is `attempt`.
+    /// Returns the context of the request whose started or attaching attempt is `attempt`.
     pub fn find_context(&self, attempt: AttemptId) -> Option<&C> {
-        let mut phases = [Phase::Streaming, Phase::Prefilling].into_iter();
+        let mut phases = [Phase::Streaming, Phase::Prefilling, Phase::Attaching].into_iter();
         let slot = phases.find_map(|phase| self.requests.find_attempt(attempt, phase))?;
         Some(&self.requests[slot].context)
     }

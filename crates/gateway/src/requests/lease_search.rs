@@ -3,7 +3,8 @@
 //! No scheduler takes part, so a stream can resume while none is reachable. Queries and fences are batched, so
 //! the messages to a worker do not grow with the number of streams that resume at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{LeaseMessage, LeaseQuery, RequestId, StreamFence, Timestamp};
@@ -13,6 +14,8 @@ use super::workers::WorkerLinks;
 
 /// The least time between two batches.
 const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// The most fences that are repeated to a worker that connects.
+const MAX_RETAINED_FENCES: usize = 1 << 13;
 
 struct Round {
     requests: Vec<RequestId>,
@@ -24,6 +27,8 @@ struct Round {
 pub(super) struct LeaseSearch {
     queries: Vec<LeaseQuery>,
     fences: Vec<StreamFence>,
+    /// The latest that were sent, each with its expiry.
+    retained_fences: VecDeque<(StreamFence, Timestamp)>,
     next_batch_at: Timestamp,
     /// Set while `queries` or `fences` wait for `next_batch_at`.
     batch_due_at: Option<Timestamp>,
@@ -38,6 +43,16 @@ impl LeaseSearch {
 
     pub fn queue_fence(&mut self, fence: StreamFence) {
         self.fences.push(fence);
+    }
+
+    /// Returns the fences that still hold, with their remaining durations.
+    pub fn list_retained_fences(&mut self, now: Timestamp) -> Arc<[StreamFence]> {
+        (self.retained_fences).retain(|&(_, expires_at)| now < expires_at);
+        let shorten_fence = |&(fence, expires_at): &(StreamFence, Timestamp)| StreamFence {
+            duration: expires_at - now,
+            ..fence
+        };
+        self.retained_fences.iter().map(shorten_fence).collect()
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
@@ -68,6 +83,13 @@ impl LeaseSearch {
             }
         };
         if !self.fences.is_empty() {
+            let retained = &mut self.retained_fences;
+            retained.extend(
+                self.fences
+                    .iter()
+                    .map(|&fence| (fence, now + fence.duration)),
+            );
+            retained.drain(..retained.len().saturating_sub(MAX_RETAINED_FENCES));
             broadcast_message(LeaseMessage::Fence(self.fences.drain(..).collect()));
         }
         if !self.queries.is_empty() {

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use kvfleet_protocol::{
     AnswerState, AttachCondition, Attachment, AttemptId, Lease, LeaseMessage, LeaseQuery,
-    LeaseTerms, NodeId, REVOKED_FENCING_TOKEN, RequestId, StreamFence, StreamKey, Timestamp,
+    LeaseTerms, Message, NodeId, REVOKED_FENCING_TOKEN, RequestId, StreamFence, StreamKey,
+    StreamPosition, Timestamp,
 };
 
 use super::attempt::Participant;
@@ -41,9 +42,19 @@ pub enum LeaseTask {
     Adopt(NodeId, LeaseTerms),
 }
 
+/// What an answer that is generated again keeps of its first request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Replacement {
+    /// Above that of every earlier lease of the stream.
+    pub fencing_token: u32,
+    pub max_cached_tokens: Option<u32>,
+}
+
 /// A request's part in its lease.
 #[derive(Default)]
 pub(super) struct LeaseState {
+    /// The request continues the lease of another one.
+    pub is_attached: bool,
     fencing_token: u32,
     /// An attempt has run under `fencing_token`.
     is_token_used: bool,
@@ -54,6 +65,8 @@ pub(super) struct LeaseState {
     is_searching: bool,
     /// Of an attaching request: the tokens that its client already has.
     received_tokens: u32,
+    /// The worker and the attempt that last had the lease after a prefill.
+    holder: Option<(NodeId, AttemptId)>,
 }
 
 impl<C> RequestManager<C> {
@@ -72,13 +85,9 @@ impl<C> RequestManager<C> {
             stream: terms.stream,
             condition,
             skips_prefill: false,
+            request_digest: terms.request_digest,
         });
-        let prompt_state = PromptState::Exact {
-            estimate_chain: None,
-        };
-        let admission = Admission::Admitted { charged_tokens: 0 };
-        let slot =
-            (self.requests).insert(Request::new(submission, prompt_state, admission, context));
+        let slot = self.insert_admitted_request(submission, context);
         let Some(query) = query.filter(|_| self.workers.get_connected_count() > 0) else {
             return self.refuse_request(now, slot, Refusal::Unavailable);
         };
@@ -89,6 +98,50 @@ impl<C> RequestManager<C> {
         (self.requests).enter_phase(now, slot, Phase::Attaching, Timestamp::MAX);
         self.lease_search.queue_query(query);
         self.send_lease_batch(now);
+    }
+
+    /// Like [`Self::attach_stream`], for a lease with the client's `position` that a probe has found on `worker`.
+    pub fn attach_probed_stream(
+        &mut self,
+        now: Timestamp,
+        submission: Submission,
+        (worker, fencing_token): (NodeId, u32),
+        position: StreamPosition,
+        context: C,
+    ) {
+        let slot = self.insert_admitted_request(submission, context);
+        let lease = &mut self.requests[slot].lease;
+        lease.received_tokens = position.token_count;
+        lease.candidates.push((worker, fencing_token));
+        self.try_next_candidate(now, slot);
+    }
+
+    fn insert_admitted_request(&mut self, submission: Submission, context: C) -> usize {
+        let prompt_state = PromptState::Exact {
+            estimate_chain: None,
+        };
+        let admission = Admission::Admitted { charged_tokens: 0 };
+        (self.requests).insert(Request::new(submission, prompt_state, admission, context))
+    }
+
+    /// Like [`Self::submit_held`], for an answer whose lease is lost. Broadcast a fence with its token
+    /// before [`Self::release_hold`].
+    pub fn submit_replacement(
+        &mut self,
+        now: Timestamp,
+        submission: Submission,
+        replacement: Replacement,
+        context: C,
+    ) {
+        let id = submission.id;
+        self.submit_held(now, submission, context);
+        if let Some(slot) = self.requests.find_slot(id) {
+            let request = &mut self.requests[slot];
+            request.lease.fencing_token = replacement.fencing_token;
+            let max_count = request.submission.count_prompt_tokens().saturating_sub(1);
+            request.history.computed_prompt.max_cached_tokens =
+                (replacement.max_cached_tokens).map(|count| count.min(max_count));
+        }
     }
 
     /// The request must be held or an estimate.
@@ -112,6 +165,14 @@ impl<C> RequestManager<C> {
     pub fn broadcast_fence(&mut self, now: Timestamp, fence: StreamFence) {
         self.lease_search.queue_fence(fence);
         self.send_lease_batch(now);
+    }
+
+    /// A worker that was paused or unreachable may still run an answer that this gateway has superseded.
+    pub(super) fn repeat_fences(&mut self, now: Timestamp, worker: NodeId) {
+        let fences = self.lease_search.list_retained_fences(now);
+        if !fences.is_empty() {
+            self.send_to_worker(now, worker, LeaseMessage::Fence(fences).into());
+        }
     }
 
     /// Has `worker` drop an answer whose outcome is stored.
@@ -181,11 +242,21 @@ impl<C> RequestManager<C> {
             limits: request.submission.limits,
             cached_tokens: request.predict_cached_tokens(),
             granted_lifetime: request.history.granted_lifetime,
+            engine_failure_score: request.history.engine_failure_score,
             tokens: request.output.clone(),
             deltas: Vec::new(),
         };
         request.lease.is_token_used = true;
         let (attempt, worker) = (request.attempt.id, request.attempt.participants[0].worker);
+        // A resumption that found the former lease would sample another continuation of it.
+        if is_activation
+            && let Some((former_worker, former_attempt)) =
+                request.lease.holder.replace((worker, attempt))
+            && former_worker != worker
+        {
+            let message = Message::LeaseMoved(former_attempt, lease.terms.stream);
+            self.send_to_worker(now, former_worker, message);
+        }
         self.send_to_worker(now, worker, LeaseMessage::Open(attempt, lease).into());
     }
 
@@ -208,9 +279,16 @@ impl<C> RequestManager<C> {
         message: LeaseMessage,
     ) {
         match message {
-            LeaseMessage::Found { round, matches } => {
+            LeaseMessage::Found {
+                round,
+                matches,
+                fencing_tokens,
+            } => {
+                for &(id, fencing_token) in fencing_tokens.iter().chain(&matches) {
+                    self.record_probed_token(id, fencing_token);
+                }
                 for (id, fencing_token) in matches {
-                    self.finish_probe(id, true);
+                    self.finish_probe(id, Some(worker));
                     if let Some(slot) = self.find_attaching_slot(id) {
                         let candidates = &mut self.requests[slot].lease.candidates;
                         candidates.push((worker, fencing_token));
@@ -269,7 +347,7 @@ impl<C> RequestManager<C> {
     }
 
     fn end_search(&mut self, now: Timestamp, id: RequestId) {
-        self.finish_probe(id, false);
+        self.finish_probe(id, None);
         if let Some(slot) = self.find_attaching_slot(id) {
             self.requests[slot].lease.is_searching = false;
             if self.requests[slot].lease.candidates.is_empty() {
@@ -283,7 +361,7 @@ impl<C> RequestManager<C> {
         if let Some(&(_, fencing_token)) = lease.candidates.first() {
             (self.requests).enter_phase(now, slot, Phase::Attaching, now + ATTACH_TIMEOUT);
             if !self.request_claim(slot, Claim::Attach { fencing_token }) {
-                self.send_attach(now, slot, fencing_token + 1);
+                self.send_attach(now, slot, fencing_token.saturating_add(1));
             }
         } else if !lease.is_searching {
             self.fail_request(now, slot, Failure::StreamLost);
@@ -361,18 +439,25 @@ impl<C> RequestManager<C> {
         let received_tokens = request.lease.received_tokens;
         request.lease = LeaseState {
             fencing_token: lease.fencing_token,
+            is_attached: true,
             is_token_used: true,
+            holder: Some((worker, request.attempt.id)),
             ..LeaseState::default()
         };
         let elapsed = now - request.submission.arrived_at;
         (request.submission.limits, request.submission.timeout) =
             (lease.limits, elapsed + deadline_after);
-        if let Some(prompt) = lease.prompt {
-            request.submission.prompt = prompt;
+        match lease.prompt {
+            Some(prompt) => request.submission.prompt = prompt,
+            // The repeated request has the same prompt, since the lease has its digest.
+            None if state == AnswerState::Stopped => self.assign_epoch(slot),
+            None => {}
         }
+        let request = &mut self.requests[slot];
         request.output = lease.tokens;
         request.history.started_attempt_count = 1;
-        request.history.leased_cached_tokens = Some(lease.cached_tokens);
+        request.history.computed_prompt.max_cached_tokens = Some(lease.cached_tokens);
+        request.history.engine_failure_score = lease.engine_failure_score;
         request.history.granted_lifetime = lease.granted_lifetime;
         let tokens = request.delivery.advance(now, request.output.len());
         self.resume_rate_charge(now, slot, received_tokens);

@@ -10,6 +10,7 @@
 mod admission;
 mod answer_lengths;
 mod attempt;
+mod cached_tokens;
 mod client_retries;
 mod credit;
 mod deletions;
@@ -59,10 +60,10 @@ use deletions::Deletions;
 pub use deletions::{DeletedScopes, DeletionOutcome};
 use flex_queue::FlexQueue;
 pub use interface::*;
-pub use lease_probes::LeasePresence;
 use lease_probes::LeaseProbes;
+pub use lease_probes::{LeasePresence, ProbeResult};
 use lease_search::LeaseSearch;
-pub use leases::{Claim, LeaseTask};
+pub use leases::{Claim, LeaseTask, Replacement};
 use playout::Playout;
 use rate_limits::RateLimiter;
 pub use rate_limits::RateStatus;
@@ -394,6 +395,7 @@ impl<C> RequestManager<C> {
                 }
                 None => {
                     self.workers.handle_connection(peer.id);
+                    self.repeat_fences(now, peer.id);
                     self.deletions.announce_version(peer.id);
                 }
             },
@@ -539,6 +541,9 @@ impl<C> RequestManager<C> {
                 attempt,
                 computed_tokens,
             } => self.handle_prefill_finished(now, worker, attempt, computed_tokens),
+            Message::PrefillProgress(attempt, progress) => {
+                self.record_prefill_progress(worker, attempt, progress)
+            }
             Message::Deletion(message) => self.deletions.handle_worker_message(worker, &message),
             Message::Lease(message) => self.handle_lease_message(now, worker, *message),
             Message::Aborted(attempt, reason) => self.handle_aborted(now, worker, attempt, reason),

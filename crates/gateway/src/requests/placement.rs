@@ -118,6 +118,8 @@ impl<C> RequestManager<C> {
             booking_schedulers: SmallVec::new(),
             plan: None,
             reported_tokens: 0,
+            progress: Vec::new(),
+            is_counted: false,
         }));
         if !self.ask_next_scheduler(now, slot) {
             self.handle_refusal(now, slot, Refusal::Unavailable);

@@ -357,7 +357,7 @@ impl RateLimiter {
             .answer_lengths
             .record_tokens(counted_tokens, token_count);
         if request.delivery.token_count >= PREDICTION_STEP_TOKENS as usize
-            && request.history.leased_cached_tokens.is_none()
+            && !request.lease.is_attached
         {
             state.tokens_per_second =
                 Some(f64::from(token_count) / (now - request.delivery.first_at).as_secs_f64());

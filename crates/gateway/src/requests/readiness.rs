@@ -11,6 +11,7 @@ const STARTUP_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct Readiness {
     majority_since: Option<Timestamp>,
     has_started: bool,
+    has_reached_fleet: bool,
     is_ready: bool,
 }
 
@@ -22,9 +23,16 @@ impl Readiness {
         };
         let has_majority = reaches_share(50);
         self.majority_since = has_majority.then(|| self.majority_since.unwrap_or(now));
-        self.has_started |= reaches_share(90)
+        self.has_reached_fleet |= active_count
+            .is_some_and(|count| connected_count >= count.max(1) as usize)
             || (self.majority_since).is_some_and(|since| now - since >= STARTUP_TIMEOUT);
+        self.has_started |= reaches_share(90) || self.has_reached_fleet;
         self.is_ready = self.has_started && has_majority;
+    }
+
+    /// Returns whether the gateway has been connected to every worker, or has stopped waiting for that.
+    pub fn has_reached_fleet(&self) -> bool {
+        self.has_reached_fleet
     }
 
     pub fn is_ready(&self) -> bool {

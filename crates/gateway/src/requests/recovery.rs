@@ -40,6 +40,7 @@ const PACING_PER_EXCLUSION: Duration = Duration::from_millis(3);
 impl<C> RequestManager<C> {
     /// Moves the worker's requests, the oldest first.
     pub(super) fn handle_worker_lost(&mut self, now: Timestamp, worker: NodeId) {
+        let silence = self.workers.get_silence(now, worker);
         let mut slots = self
             .workers
             .handle_disconnection(worker, &mut self.commands);
@@ -49,7 +50,7 @@ impl<C> RequestManager<C> {
         }
         slots.sort_unstable_by_key(|&slot| self.requests[slot].submission.arrived_at);
         for slot in slots {
-            self.handle_participant_lost(now, slot, worker);
+            self.handle_participant_lost(now, slot, worker, silence);
         }
     }
 
@@ -105,7 +106,8 @@ impl<C> RequestManager<C> {
             | AbortReason::WrongDeployment
             | AbortReason::Expired => {}
         }
-        self.handle_participant_lost(now, slot, worker);
+        let silence = reason.stops_prefill().then_some(Duration::ZERO);
+        self.handle_participant_lost(now, slot, worker, silence);
     }
 
     /// A request that has tokens was valid for an earlier engine. Its rejection is then a fault of
@@ -123,14 +125,21 @@ impl<C> RequestManager<C> {
         }
     }
 
-    fn handle_participant_lost(&mut self, now: Timestamp, slot: usize, worker: NodeId) {
+    /// `silence` is the time since the worker's last message, or `None` if its prefill may continue.
+    fn handle_participant_lost(
+        &mut self,
+        now: Timestamp,
+        slot: usize,
+        worker: NodeId,
+        silence: Option<Duration>,
+    ) {
         let request = &mut self.requests[slot];
         let Some(index) = request.attempt.find_participant(worker) else {
             return;
         };
         let is_pending = request.attempt.participants.remove(index).is_pending;
         if is_pending && request.phase == Phase::Prefilling {
-            request.count_unreported_prefill();
+            request.count_unreported_prefill(silence.map(|silence| (worker, silence)));
         }
         let phase = request.phase;
         self.workers
@@ -147,7 +156,7 @@ impl<C> RequestManager<C> {
     /// Abandons a started attempt and continues from the prompt plus the tokens already relayed.
     pub(super) fn migrate_request(&mut self, now: Timestamp, slot: usize) {
         if self.requests[slot].attempt.has_pending_participant() {
-            self.requests[slot].count_unreported_prefill();
+            self.requests[slot].count_unreported_prefill(None);
         }
         self.abandon_attempt(now, slot);
         let request = &mut self.requests[slot];

@@ -4,6 +4,7 @@ use kvfleet_protocol::{AttemptId, CacheLifetime, Chain, NodeId, Precedence, Stre
 use smallvec::SmallVec;
 
 use super::attempt::Attempt;
+use super::cached_tokens::ComputedPrompt;
 use super::client_retries::compute_fingerprint;
 use super::leases::LeaseState;
 use super::playout::Delivery;
@@ -72,14 +73,9 @@ pub(super) struct AttemptHistory {
     pub starts_without_token: u32,
     /// The evidence that the request makes engines fail.
     pub engine_failure_score: u32,
-    /// The longest suffix of the client's prompt that an attempt has computed as planned.
-    computed_tokens: u32,
-    /// What attempts have computed beyond their plans, because fetches failed.
-    unplanned_tokens: u32,
+    pub computed_prompt: ComputedPrompt,
     /// That of the last attempt whose prefill has finished.
     pub granted_lifetime: CacheLifetime,
-    /// The cached tokens of the request that began the answer, if that was another one.
-    pub leased_cached_tokens: Option<u32>,
 }
 
 pub(super) struct Request<C> {
@@ -118,7 +114,10 @@ impl<C> Request<C> {
     ) -> Self {
         Self {
             context,
-            precedence: Precedence::default(),
+            precedence: match submission.service_tier.is_flex() {
+                true => Precedence::Flex,
+                false => Precedence::default(),
+            },
             fingerprint: compute_fingerprint(&submission),
             phase: Phase::Waiting,
             phase_ends_at: Timestamp::MAX,
@@ -189,29 +188,6 @@ impl<C> Request<C> {
             && (self.attempt.placement.as_ref()).is_some_and(|placement| placement.is_estimate)
     }
 
-    pub fn get_cached_tokens(&self) -> u32 {
-        if let Some(cached_tokens) = self.history.leased_cached_tokens {
-            return cached_tokens;
-        }
-        let prompt_tokens = self.submission.count_prompt_tokens();
-        prompt_tokens.saturating_sub(
-            self.history
-                .computed_tokens
-                .saturating_add(self.history.unplanned_tokens),
-        )
-    }
-
-    /// Like `get_cached_tokens`, but the live attempt's plan counts as computed. Otherwise a gateway
-    /// that attaches during the prefill would report the whole prompt as cached.
-    pub fn predict_cached_tokens(&self) -> u32 {
-        let planned_tokens = (self.attempt.placement.as_ref()).map_or(0, |placement| {
-            placement.count_planned_tokens(self.submission.block_tokens)
-        });
-        let computed_tokens = planned_tokens.saturating_sub(self.attempt.offset);
-        let prompt_tokens = self.submission.count_prompt_tokens();
-        (self.get_cached_tokens()).min(prompt_tokens.saturating_sub(computed_tokens))
-    }
-
     pub fn record_granted_lifetime(&mut self) {
         let plan = (self.attempt.placement.as_ref()).and_then(|placement| placement.plan.as_ref());
         self.history.granted_lifetime = plan
@@ -231,39 +207,6 @@ impl<C> Request<C> {
                 .saturating_mul(self.submission.block_tokens),
             seconds: granted.duration.as_secs() as u32,
         })
-    }
-
-    /// Accounts for the `token_count` tokens that one prefill worker of the live attempt has computed.
-    pub fn count_reported_prefill(&mut self, token_count: u32) {
-        let Some(placement) = &mut self.attempt.placement else {
-            return;
-        };
-        let planned_count = token_count.min(
-            placement.count_planned_tokens(self.submission.block_tokens)
-                - placement.reported_tokens,
-        );
-        placement.reported_tokens += planned_count;
-        let suffix_tokens = placement.reported_tokens;
-        self.history.unplanned_tokens =
-            (self.history.unplanned_tokens).saturating_add(token_count - planned_count);
-        self.count_computed_suffix(suffix_tokens);
-    }
-
-    /// An attempt's prompt ends with the answer so far, which is no part of the client's prompt.
-    fn count_computed_suffix(&mut self, token_count: u32) {
-        let prompt_tokens = token_count.saturating_sub(self.attempt.offset);
-        self.history.computed_tokens = self.history.computed_tokens.max(prompt_tokens);
-    }
-
-    /// Accounts for a started attempt that ends before its prefill workers have all reported.
-    /// The next attempt may find their blocks cached, although they were computed for this
-    /// request, so every token that the plan did not find cached counts as computed.
-    pub fn count_unreported_prefill(&mut self) {
-        if let Some(placement) = &self.attempt.placement {
-            self.count_computed_suffix(
-                placement.count_planned_tokens(self.submission.block_tokens),
-            );
-        }
     }
 
     /// Returns whether `worker` computes for the live attempt: a prefill segment that has not

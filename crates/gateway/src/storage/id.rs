@@ -80,6 +80,7 @@ impl ResponseId {
                 tenant: tenant.into(),
                 response_id: self.to_string().into(),
             },
+            request_digest: None,
         }
     }
 

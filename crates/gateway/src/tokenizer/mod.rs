@@ -38,6 +38,7 @@ pub(crate) use self::text_estimate::TYPICAL_BYTES_PER_TOKEN;
 pub(crate) use self::text_options::TextOptions;
 use self::text_prompt::TextPromptBuilder;
 pub(crate) use self::text_prompt::{TextInput, TextPrompt};
+use crate::clock::LocalTime;
 use crate::error::ApiError;
 
 pub(crate) struct Tokenizer {
@@ -112,8 +113,12 @@ impl Tokenizer {
         })
     }
 
-    pub fn build_chat_context(&self, conversation: Conversation) -> Result<ChatContext, ApiError> {
-        (self.chat_template).build_context(conversation, &self.control_tokens)
+    pub fn build_chat_context(
+        &self,
+        conversation: Conversation,
+        time: LocalTime,
+    ) -> Result<ChatContext, ApiError> {
+        (self.chat_template).build_context(conversation, time, &self.control_tokens)
     }
 
     /// Returns `None` if `context` needs another call.

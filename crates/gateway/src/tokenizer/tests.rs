@@ -119,7 +119,8 @@ fn load_from(path: &std::path::Path) -> anyhow::Result<Tokenizer> {
 
 fn render_chat(tokenizer: &Tokenizer, messages: Value) -> Result<String, ApiError> {
     let conversation = parse_conversation(&json!({"messages": messages}));
-    let text = tokenizer.render_chat(&mut tokenizer.build_chat_context(conversation)?)?;
+    let text = tokenizer
+        .render_chat(&mut tokenizer.build_chat_context(conversation, LocalTime::get_current())?)?;
     Ok(text.unwrap().text)
 }
 
@@ -399,7 +400,12 @@ fn the_control_tokens_of_all_messages_together_are_limited() {
     for (last_text, is_valid) in [("a", true), ("\u{FDD0}", false)] {
         let messages = [&text, last_text].map(|text| json!({"role": "user", "content": text}));
         let conversation = parse_conversation(&json!({"messages": messages}));
-        assert_eq!(BUILT_IN.build_chat_context(conversation).is_ok(), is_valid);
+        assert_eq!(
+            BUILT_IN
+                .build_chat_context(conversation, LocalTime::default())
+                .is_ok(),
+            is_valid
+        );
     }
 }
 

@@ -52,7 +52,6 @@ struct Gateway {
     batch: TokenBatch,
 }
 
-#[derive(Default)]
 pub(super) struct Gateways {
     pub leases: LeaseTable,
     entries: SlotMap<GatewayId, Gateway>,
@@ -67,6 +66,18 @@ pub(super) struct Gateways {
 }
 
 impl Gateways {
+    pub fn new(leases: LeaseTable) -> Self {
+        Self {
+            leases,
+            entries: SlotMap::default(),
+            ids: FxHashMap::default(),
+            attempts: FxHashMap::default(),
+            unsent: Vec::new(),
+            updates: Vec::new(),
+            outputs: VecDeque::new(),
+        }
+    }
+
     pub fn insert_gateway(&mut self, now: Timestamp, node: NodeId, incarnation: u64) {
         self.ids.entry(node).or_insert_with(|| {
             self.entries.insert(Gateway {
@@ -102,7 +113,7 @@ impl Gateways {
 
     /// Returns the unfinished orphans to their gateways, if those were only silent for a time.
     pub fn renew_leases(&mut self) {
-        for answer in self.leases.iter_answers_mut() {
+        for answer in self.leases.iter_watched_answers_mut() {
             if let Some((gateway, orphaned_at)) = answer.gateway.zip(answer.orphaned_at)
                 && !matches!(answer.state, AnswerState::Finished(_))
                 && self.entries[gateway].last_received_at > orphaned_at
@@ -114,7 +125,7 @@ impl Gateways {
 
     /// The gateway must have no attempt without a lease.
     pub fn remove_gateway(&mut self, now: Timestamp, id: GatewayId) {
-        for answer in self.leases.iter_answers_mut() {
+        for answer in self.leases.iter_watched_answers_mut() {
             if answer.gateway.take_if(|gateway| *gateway == id).is_some() {
                 answer.orphaned_at.get_or_insert(now);
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kvfleet_protocol::{
     AbortReason, AnswerState, Attachment, AttemptId, LEASE_DURATION, Lease, LeaseKind,
-    LeaseMessage, NodeId, StreamKey,
+    LeaseMessage, Message, NodeId, StreamKey,
 };
 
 use super::gateways::{AttemptEnd, GatewayId, RequestKey};
@@ -30,10 +30,22 @@ impl Requests {
             }
             LeaseMessage::Find { round, queries } => {
                 let leases = &self.gateways.leases;
-                let matches = (queries.iter())
-                    .filter_map(|query| Some((query.request, leases.find_match(query)?)))
-                    .collect();
-                LeaseMessage::Found { round, matches }
+                let (mut matches, mut fencing_tokens) = (Vec::new(), Vec::new());
+                for query in queries.iter() {
+                    match (
+                        leases.find_match(query),
+                        leases.get_fencing_token(query.stream),
+                    ) {
+                        (Some(token), _) => matches.push((query.request, token)),
+                        (None, 0) => {}
+                        (None, token) => fencing_tokens.push((query.request, token)),
+                    }
+                }
+                LeaseMessage::Found {
+                    round,
+                    matches,
+                    fencing_tokens,
+                }
             }
             LeaseMessage::Attach {
                 attempt,
@@ -45,10 +57,19 @@ impl Requests {
                 stream,
                 fencing_token,
                 ..
-            } => LeaseMessage::Attached(
-                attempt,
-                self.attach_gateway(context, gateway, attempt, stream, fencing_token),
-            ),
+            } => {
+                let mut attachment =
+                    self.attach_gateway(context, gateway, attempt, stream, fencing_token);
+                let lease = attachment.as_mut().map(|attachment| &mut attachment.lease);
+                for part in lease
+                    .into_iter()
+                    .flat_map(|lease| lease.split_deltas(attempt))
+                {
+                    let message = Message::AnswerDeltas(part.into());
+                    self.gateways.send_message(context.now, gateway, message);
+                }
+                LeaseMessage::Attached(attempt, attachment)
+            }
             LeaseMessage::Detach(attempt, stream) => {
                 let answer = self.gateways.leases.find_answer_mut(stream);
                 if let Some(answer) = answer.filter(|answer| answer.attempt == attempt) {
@@ -105,6 +126,9 @@ impl Requests {
                 offset: lease.tokens.len() as u32,
             },
             lease,
+            tenant: parameters.reservation.tenant,
+            has_discarded_deltas: false,
+            charge: Default::default(),
             attempt,
             engine_attempt: attempt,
             gateway: Some(gateway),
@@ -114,7 +138,7 @@ impl Requests {
             deadline_at: parameters.deadline_at,
             expires_at: parameters.deadline_at,
         };
-        self.gateways.leases.insert_answer(answer);
+        self.gateways.leases.insert_answer(answer.into());
     }
 
     /// Frees the lease of `stream` and its attempt. Its gateway is told if `fencing_token` supersedes it.
@@ -162,6 +186,7 @@ impl Requests {
         stream: StreamKey,
         fencing_token: u32,
     ) -> Option<Attachment> {
+        (self.gateways.leases.find_answer_mut(stream)).filter(|answer| answer.has_all_deltas())?;
         let former_attempt = self.notify_superseded(context, stream, fencing_token)?;
         if let Some(key @ RequestKey::Decode(id)) = self.gateways.find_attempt(former_attempt)
             && !(self.decode).transfer_sequence(&mut self.gateways, id, gateway, attempt)
@@ -214,7 +239,7 @@ impl Requests {
         context: &mut Context<E>,
         process: (NodeId, u64),
     ) {
-        let attempts = (self.gateways.leases.iter_answers_mut())
+        let attempts = (self.gateways.leases.iter_watched_answers_mut())
             .filter(|answer| answer.gateway.is_none() && answer.gateway_process == process)
             .map(|answer| answer.attempt);
         for attempt in Vec::from_iter(attempts) {
@@ -235,7 +260,7 @@ impl Requests {
         self.gateways.leases.remove_expired(now);
         self.gateways.renew_leases();
         let (mut expired_attempts, mut offers) = (Vec::new(), Vec::new());
-        for answer in self.gateways.leases.iter_answers_mut() {
+        for answer in self.gateways.leases.iter_watched_answers_mut() {
             let orphaned_for = now - answer.orphaned_at.unwrap_or(now);
             if answer.is_running() && orphaned_for >= LEASE_DURATION {
                 expired_attempts.push(answer.attempt);

@@ -10,6 +10,7 @@ mod decode_memory;
 mod estimator;
 mod fence;
 mod gateways;
+mod lease_memory;
 mod lease_table;
 mod leases;
 mod prefill;
@@ -33,6 +34,7 @@ use estimator::Estimator;
 use fence::EpochFence;
 use gateways::{AttemptEnd, Gateways, RequestKey};
 pub(crate) use gateways::{GatewayId, RequestOutput};
+use lease_table::LeaseTable;
 use prefill::PrefillRequests;
 
 use crate::blocks::{BlockEvent, RecomputeTime};
@@ -58,6 +60,7 @@ pub(crate) struct Requests {
 impl Requests {
     pub fn new(config: &Config, worker: NodeId, role: Role, engine: &EngineProfile) -> Self {
         let first_token_target = config.requests.first_token_target;
+        let dram_bytes = config.hardware.scale_to(&config.model).dram_bytes;
         Self {
             settings: AttemptSettings {
                 worker,
@@ -66,15 +69,14 @@ impl Requests {
                 block_tokens: engine.block_tokens,
                 first_token_target,
             },
-            max_block_count: config.hardware.scale_to(&config.model).dram_bytes
-                / engine.block_bytes,
+            max_block_count: dram_bytes / engine.block_bytes,
             heartbeat_interval: config.worker.heartbeat_interval,
             step_flush_interval: (config.worker.get_ticks_per_flush() == 0)
                 .then_some(config.worker.stream_interval),
             next_step_flush_at: Timestamp::ZERO,
             is_flush_due: false,
             next_lease_scan_at: Timestamp::ZERO,
-            gateways: Gateways::default(),
+            gateways: Gateways::new(LeaseTable::new(dram_bytes)),
             migration_pacer: MigrationPacer::new(config),
             estimator: Estimator::new(engine.cost),
             prefill: PrefillRequests::new(engine.block_tokens, first_token_target, engine.cost),
@@ -147,6 +149,10 @@ impl Requests {
                 }
             }
             Message::Lease(message) => self.handle_lease_message(context, gateway, *message),
+            Message::AnswerDeltas(mut deltas) => self.gateways.leases.record_deltas(&mut deltas),
+            Message::LeaseMoved(attempt, stream) => {
+                self.gateways.leases.remove_stopped_answer(attempt, stream)
+            }
             Message::StopMatched(attempt) => {
                 if let Some(key @ RequestKey::Decode(_)) = self.gateways.find_attempt(attempt) {
                     self.cancel_request(context, key, AttemptEnd::Finished(FinishReason::Stop));

@@ -73,6 +73,8 @@ pub struct Cluster {
     /// Of the workers that start from now on.
     pub speed_factor: f64,
     pub handover_message_count: usize,
+    /// Those to the gateway that no record has.
+    pub other_messages: Vec<Message>,
     /// What the gateway's `Start` and `Activate` name.
     pub admitted_deployment: DeploymentId,
     model: RealBlocks,
@@ -99,6 +101,7 @@ impl Cluster {
             timer_lateness: Duration::ZERO,
             speed_factor: 1.0,
             handover_message_count: 0,
+            other_messages: Vec::new(),
             prefill_count,
             requests: BTreeMap::new(),
             streams: Vec::new(),
@@ -658,7 +661,8 @@ impl Cluster {
                     .get_or_insert(reason);
                 self.cancel_attempt(attempt);
             }
-            _ => {}
+            Message::Heartbeat => {}
+            message => self.other_messages.push(message),
         }
     }
 }

@@ -68,7 +68,7 @@ fn start_of_an_unknown_attempt_is_answered_with_an_abort() {
     );
 }
 
-fn get_other_deployment() -> DeploymentId {
+pub fn get_other_deployment() -> DeploymentId {
     let version = Some("other".to_owned());
     Deployment {
         version,
@@ -88,44 +88,6 @@ fn a_start_for_another_deployment_aborts_the_attempt_before_any_work() {
         (Some(AbortReason::WrongDeployment), false)
     );
     cluster.expect_idle();
-}
-
-#[test]
-fn an_attachment_for_another_deployment_leaves_the_answer_with_its_gateway() {
-    for (deployment, is_attached) in [(get_other_deployment(), false), (Default::default(), true)] {
-        let mut cluster = Cluster::new(Config::default(), 1, 1);
-        let request = create_reader(0, &[], 1).with_max_tokens(100);
-        let (limits, stream) = (request.limits, StreamKey([1; 16]));
-        let attempt = cluster.submit_request(request);
-        let lease = Lease {
-            terms: LeaseTerms {
-                stream,
-                kind: LeaseKind::Resumable,
-            },
-            fencing_token: 0,
-            prompt: None,
-            limits,
-            cached_tokens: 0,
-            granted_lifetime: Default::default(),
-            tokens: Vec::new(),
-            deltas: Vec::new(),
-        };
-        let attachment = LeaseMessage::Attach {
-            attempt: AttemptId {
-                number: attempt.number + 1,
-                ..attempt
-            },
-            deployment,
-            stream,
-            fencing_token: 1,
-        };
-        cluster.run_for(milliseconds(10));
-        cluster.send_message(GATEWAY, 1, LeaseMessage::Open(attempt, lease).into());
-        cluster.send_message(GATEWAY, 1, attachment.into());
-        cluster.run_for(milliseconds(5000));
-        let is_finished = cluster.get_record(attempt).finish_reason.is_some();
-        assert_eq!(is_finished, !is_attached);
-    }
 }
 
 #[test]

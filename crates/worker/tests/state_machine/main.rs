@@ -8,6 +8,7 @@ mod devices;
 mod engine;
 mod faults;
 mod handover;
+mod leases;
 mod lifecycle;
 mod prefill;
 mod random_plans;

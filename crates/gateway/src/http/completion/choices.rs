@@ -30,11 +30,6 @@ use crate::preparation::{Estimate, PreparedRequest};
 use crate::requests::{Failure, PromptVersion, Resumption, Submission, subtract_delivery_margin};
 use crate::storage::{ResponseId, derive_stream_key};
 
-/// A choice's index is added to this bit of the request's id, which the gateway's counter never reaches.
-const CHOICE_INDEX_SHIFT: u32 = 56;
-/// Keeps late messages about the replaced choices from reaching the new ones.
-const RESUBMISSION_ID_OFFSET: u64 = 1 << (CHOICE_INDEX_SHIFT - 1);
-
 #[derive(Default)]
 pub(super) struct Choices {
     pub requests: SmallVec<[OpenRequest; 1]>,
@@ -107,9 +102,22 @@ struct Candidate<'a> {
     limits: OutputLimits,
     prompt: Arc<Prompt>,
     mode: SubmitMode,
+    /// Of its leases. A held choice or an estimate gets it when it starts.
+    request_digest: Option<u64>,
 }
 
-impl Candidate<'_> {
+impl<'a> Candidate<'a> {
+    fn new(model: &'a Arc<ServedModel>, prepared: &'a PreparedRequest, mode: SubmitMode) -> Self {
+        Self {
+            model,
+            options: &prepared.options,
+            limits: prepared.limits,
+            prompt: prepared.prompt.clone(),
+            mode,
+            request_digest: None,
+        }
+    }
+
     fn count_prompt_tokens(&self) -> u32 {
         match self.mode {
             SubmitMode::Estimate { token_count, .. } => token_count,
@@ -186,9 +194,10 @@ impl ChoiceSubmitter<'_> {
                     || (other.options.text == first.options.text
                         && Arc::ptr_eq(&other_model.tokenizer, &model.tokenizer)))
         };
-        // The lease of a background response needs its id, which depends on the version.
+        // A lease needs the id of its background response or the digest of its request, which depend on the version.
         let needs_hold = first.options.choice_count > 1
             || first.options.is_background
+            || (first.options.has_event_ids() && versions.len() > 1)
             || !versions[1..].iter().all(ends_like_first);
         let mode = match needs_hold {
             true => SubmitMode::Held,
@@ -196,11 +205,10 @@ impl ChoiceSubmitter<'_> {
         };
         let candidates: SmallVec<[_; 2]> = (versions.iter())
             .map(|(model, prepared)| Candidate {
-                model,
-                options: &prepared.options,
-                limits: prepared.limits,
-                prompt: prepared.prompt.clone(),
-                mode,
+                request_digest: (!needs_hold)
+                    .then(|| self.compute_lease_digest(self.id, prepared))
+                    .flatten(),
+                ..Candidate::new(model, prepared, mode)
             })
             .collect();
         let index = self.submit_choices(&candidates, choices).await?;
@@ -232,7 +240,6 @@ impl ChoiceSubmitter<'_> {
         self.cutoff_extension += delay;
         let submitter = ChoiceSubmitter {
             head: &head,
-            id: RequestId(self.id.0.wrapping_add(RESUBMISSION_ID_OFFSET)),
             ..*self
         };
         let submitting = async {
@@ -272,6 +279,7 @@ impl ChoiceSubmitter<'_> {
                         .previous_id
                         .and_then(ResponseId::get_cached_prefix),
                 },
+                request_digest: None,
             }
         }));
         self.submit_choices(&candidates, choices).await
@@ -295,14 +303,33 @@ impl ChoiceSubmitter<'_> {
         ) {
             return Ok(());
         }
+        let digest = self.compute_lease_digest(self.id, prepared);
         for (index, request) in (0..).zip(&mut choices.requests) {
+            if digest.is_some()
+                && let Some(terms) =
+                    self.create_lease_terms(&prepared.options, self.stream_secret, digest, index)
+            {
+                request.set_lease(terms);
+            }
             let prompt = (choices.mode != Some(SubmitMode::Held))
                 .then(|| self.derive_choice_prompt(&prepared.prompt, index));
-            let stop_text = create_stop_text(model, &prepared.options);
-            let deltas = prepared.options.is_engine_formatted.then(Arc::default);
-            request.start_request(prompt, prepared.limits, timeout, stop_text, deltas);
+            self.start_choice(request, prompt, model, prepared);
         }
         Ok(())
+    }
+
+    /// `request` must be held, or an estimate that gets `prompt`.
+    pub fn start_choice(
+        &self,
+        request: &mut OpenRequest,
+        prompt: Option<Arc<Prompt>>,
+        model: &ServedModel,
+        prepared: &PreparedRequest,
+    ) {
+        let timeout = self.get_timeout(model, &prepared.options, prepared.limits);
+        let stop_text = create_stop_text(model, &prepared.options);
+        let deltas = prepared.options.is_engine_formatted.then(Arc::default);
+        request.start_request(prompt, prepared.limits, timeout, stop_text, deltas);
     }
 
     fn derive_choice_prompt(&self, prompt: &Prompt, choice_index: u32) -> Arc<Prompt> {
@@ -323,6 +350,7 @@ impl ChoiceSubmitter<'_> {
         &self,
         options: &RequestOptions,
         secret: u64,
+        request_digest: Option<u64>,
         choice_index: u32,
     ) -> Option<LeaseTerms> {
         let kind = match options.api {
@@ -336,6 +364,7 @@ impl ChoiceSubmitter<'_> {
         Some(LeaseTerms {
             stream: derive_stream_key(&self.head.tenant, secret, choice_index),
             kind,
+            request_digest,
         })
     }
 
@@ -347,22 +376,44 @@ impl ChoiceSubmitter<'_> {
         lease: Option<LeaseTerms>,
         condition: AttachCondition,
     ) -> OpenRequest {
-        let candidate = Candidate {
-            model,
-            options: &prepared.options,
-            limits: prepared.limits,
-            prompt: prepared.prompt.clone(),
-            mode: SubmitMode::Attach(condition),
-        };
-        self.open_request(choice_index, &[candidate], lease)
+        let mode = SubmitMode::Attach(condition);
+        self.open_choice(choice_index, model, prepared, lease, mode)
     }
 
-    /// Returns the index of the candidate that answers. The first choice selects it for all.
-    async fn submit_choices(
+    pub fn open_choice(
+        &self,
+        choice_index: u32,
+        model: &Arc<ServedModel>,
+        prepared: &PreparedRequest,
+        lease: Option<LeaseTerms>,
+        mode: SubmitMode,
+    ) -> OpenRequest {
+        self.open_request(
+            choice_index,
+            &[Candidate::new(model, prepared, mode)],
+            lease,
+        )
+    }
+
+    /// Precedes [`Self::open_choice`] for choices that are generated from their start.
+    pub fn check_request_memory(
+        &self,
+        model: &Arc<ServedModel>,
+        prepared: &PreparedRequest,
+        choices: &mut Choices,
+    ) -> Result<(), ApiError> {
+        self.check_memory(
+            &[Candidate::new(model, prepared, SubmitMode::Held)],
+            choices,
+        )
+    }
+
+    /// Charges a flex request for what it keeps while it waits, and fails if the choices can never run together.
+    fn check_memory(
         &self,
         candidates: &[Candidate<'_>],
         choices: &mut Choices,
-    ) -> Result<usize, ApiError> {
+    ) -> Result<(), ApiError> {
         if candidates[0].options.service_tier.is_flex() && choices.flex_charge.is_none() {
             let byte_count = choices.retained_bytes + candidates[0].count_token_id_bytes();
             let memory = &self.handler.body_memory;
@@ -375,6 +426,16 @@ impl ChoiceSubmitter<'_> {
                 .map(|candidate| candidate.check_decode_memory(&deployments));
             results.reduce(Result::or).transpose()?;
         }
+        Ok(())
+    }
+
+    /// Returns the index of the candidate that answers. The first choice selects it for all.
+    async fn submit_choices(
+        &self,
+        candidates: &[Candidate<'_>],
+        choices: &mut Choices,
+    ) -> Result<usize, ApiError> {
+        self.check_memory(candidates, choices)?;
         choices.requests.push(self.submit_choice(0, candidates));
         let mut index = 0;
         if candidates.len() > 1 {
@@ -397,8 +458,8 @@ impl ChoiceSubmitter<'_> {
     }
 
     fn submit_choice(&self, choice_index: u32, candidates: &[Candidate<'_>]) -> OpenRequest {
-        let lease =
-            self.create_lease_terms(candidates[0].options, self.stream_secret, choice_index);
+        let (options, digest) = (candidates[0].options, candidates[0].request_digest);
+        let lease = self.create_lease_terms(options, self.stream_secret, digest, choice_index);
         self.open_request(choice_index, candidates, lease)
     }
 
@@ -423,11 +484,13 @@ impl ChoiceSubmitter<'_> {
             _ => limits,
         };
         let get_prompt = |candidate: &Candidate| match mode {
-            SubmitMode::Held => self.derive_choice_prompt(&candidate.prompt, choice_index),
+            SubmitMode::Held | SubmitMode::Replacement(_) | SubmitMode::AttachAt(..) => {
+                self.derive_choice_prompt(&candidate.prompt, choice_index)
+            }
             _ => candidate.prompt.clone(),
         };
         let submission = Submission {
-            id: RequestId((self.id.0).wrapping_add(u64::from(choice_index) << CHOICE_INDEX_SHIFT)),
+            id: self.meter.allocate_choice_id(self.id, choice_index),
             choice_index,
             arrived_at: submitter.clock.to_timestamp(self.arrived_at),
             deployment: model.deployment,

@@ -7,6 +7,7 @@ mod pending;
 mod reattachment;
 mod recovery;
 mod relay;
+mod request_digest;
 mod resubmission;
 mod steps;
 mod stored;
@@ -28,7 +29,6 @@ use tokio::time::sleep_until;
 
 use self::choices::{ChoiceSubmitter, Choices};
 pub(super) use self::memory::{BodyMemory, MemoryCharge};
-use self::reattachment::compute_request_digest;
 use self::resubmission::RetainedRequest;
 use self::steps::{JobHandle, PreparationState, unwrap_job_result};
 use self::stored::UnsavedResponse;
@@ -38,13 +38,13 @@ pub(super) use self::upload::check_body_size;
 use self::versions::{PerVersion, PreparedVersions, select_valid_versions};
 use super::body::RequestBody;
 use super::rate_headers::insert_rate_headers;
-use super::record::{AnswerId, RequestRecord};
+use super::record::RequestRecord;
 use super::response::{ADMITTED_AFTER_HEADER, build_json_response, insert_duration_header};
 use super::resumption::{Reattachment, ResumedVersion, insert_resumption_headers};
 use super::socket::SocketActivity;
 use crate::answer::{AnswerHead, AnswerWriter, EventId};
 use crate::api::{Api, Operation};
-use crate::clock::get_unix_time;
+use crate::clock::{LocalTime, get_unix_time};
 use crate::cpu_pool::CpuPool;
 use crate::driver::Submitter;
 use crate::error::{ApiError, ErrorKind};
@@ -74,6 +74,7 @@ pub(super) struct RequestHead {
     /// The tokenizer's count when the headers arrived. 0 for a resumption, whose first request may
     /// have preceded any deletion.
     pub deletion_batch_count: u64,
+    pub template_time: LocalTime,
 }
 
 pub(super) type Response = http::Response<Either<Full<Bytes>, EventStream>>;
@@ -246,6 +247,7 @@ impl CompletionHandler {
                 let resuming = submitter.resume_stream(
                     select_valid_versions(prepared)?,
                     reattachment,
+                    record,
                     choices,
                 );
                 let (model, prepared, last_id) = Box::pin(resuming).await?;
@@ -411,11 +413,7 @@ impl ChoiceSubmitter<'_> {
             ..
         } = &*model;
         record.prompt_tokens = prepared.prompt.get_token_count(model.block_tokens);
-        record.answer_id = Some(AnswerId {
-            first_request: id,
-            request_digest: (last_event_id.is_some() && record.has_usage_log())
-                .then(|| compute_request_digest(&self.head.tenant, id, &prepared)),
-        });
+        self.set_answer_id(record, id, &prepared);
         let answer_head = AnswerHead {
             id,
             stored_id: unsaved.as_ref().map(|unsaved| unsaved.id),

@@ -1,69 +1,44 @@
 //! Continues a completion or chat stream whose request is repeated with `Last-Event-ID`.
+//!
+//! An attachment ends the earlier connection, so it comes last: every choice is looked up first, and those
+//! that no worker has are admitted again. See `journal/resumed-streams.md`.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::{join_all, try_join_all};
 use kvfleet_model::EngineKind;
-use kvfleet_protocol::{AttachCondition, RequestId, StreamPosition};
-use sha2::{Digest, Sha256};
+use kvfleet_protocol::{
+    AttachCondition, LeaseQuery, LeaseTerms, RequestId, StreamFence, StreamPosition,
+};
 use smallvec::smallvec;
-use twox_hash::XxHash3_64;
 
 use super::RequestHead;
 use super::choices::{ChoiceSubmitter, Choices};
 use super::versions::PerVersion;
-use crate::answer::{EventId, StreamOrigin};
+use crate::answer::{EventId, OriginExtension, StreamOrigin};
 use crate::clock::{get_time_until, get_unix_time, to_unix_milliseconds};
-use crate::error::ApiError;
+use crate::driver::{OpenRequest, SubmitMode};
+use crate::error::{ApiError, ErrorKind};
+use crate::http::record::RequestRecord;
 use crate::http::resumption::{Reattachment, refuse_other_deployment};
 use crate::models::ServedModel;
 use crate::preparation::PreparedRequest;
-use crate::requests::{Failure, Resumption};
+use crate::requests::{Failure, LeasePresence, ProbeResult, Refusal, Replacement, Resumption};
 
-/// Returns what decides the tokens and their text.
-fn serialize_request(tenant: &str, request: &PreparedRequest) -> Vec<u8> {
-    let PreparedRequest {
-        options,
-        prompt,
-        limits,
-        ..
-    } = request;
-    let fields = (
-        tenant,
-        prompt.namespace,
-        prompt.last_prefix_hash,
-        &prompt.tail,
-        options.api as u8,
-        options.returns_token_ids,
-        limits,
-        &options.text,
-        &options.sampling,
-        &options.answer_format,
-    );
-    rmp_serde::to_vec(&fields).expect("the fields are plain data")
-}
-
-fn compute_request_checksum(tenant: &str, request: &PreparedRequest) -> u32 {
-    XxHash3_64::oneshot(&serialize_request(tenant, request)) as u32
-}
-
-/// A client can forge an event id and its checksum, but cannot give another request this digest.
-pub(super) fn compute_request_digest(
-    tenant: &str,
-    first_id: RequestId,
-    request: &PreparedRequest,
-) -> u64 {
-    let hasher = Sha256::new_with_prefix(first_id.0.to_le_bytes());
-    let digest = hasher
-        .chain_update(serialize_request(tenant, request))
-        .finalize();
-    u64::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes"))
-}
+/// A lease can move or end between its lookup and the attachment, which then starts again.
+const MAX_LOOKUP_COUNT: u32 = 3;
+/// A regenerated choice exceeds the highest known fencing token by a step in this range. It overtakes the
+/// attachments that only a silent worker knows, and two concurrent regenerations get different tokens.
+const FENCING_TOKEN_STEPS: std::ops::Range<u32> = 1 << 8..1 << 16;
+/// Leaves room for attachments below the token of a revocation.
+const MAX_REGENERATED_TOKEN: u32 = 1 << 31;
 
 /// Returns whether a new attempt is likely to repeat the tokens of the first.
 fn is_repeatable(model: &ServedModel, request: &PreparedRequest) -> bool {
     let sampling = &request.options.sampling;
     model.config.model.engine == EngineKind::Simulated
+        || request.prompt.cache_hints.is_prewarm
         || sampling.temperature == Some(0.0)
         || sampling.seed.is_some()
 }
@@ -75,8 +50,9 @@ impl ChoiceSubmitter<'_> {
         model: &ServedModel,
         request: &PreparedRequest,
     ) -> Option<EventId> {
-        request.options.has_event_ids().then(|| {
-            let created_at = get_unix_time();
+        let options = &request.options;
+        options.has_event_ids().then(|| {
+            let (created_at, time) = (get_unix_time(), self.head.template_time);
             let deadline_ms = to_unix_milliseconds(self.get_failure_time(model, request));
             EventId {
                 origin: StreamOrigin {
@@ -86,88 +62,221 @@ impl ChoiceSubmitter<'_> {
                     deadline_after_ms: deadline_ms.saturating_sub(created_at * 1000),
                     deployment: model.deployment,
                     cache_epoch: None,
-                    request_checksum: compute_request_checksum(&self.head.tenant, request),
+                    request_checksum: self.compute_request_checksum(request),
                 },
-                positions: smallvec![StreamPosition::default(); request.options.choice_count as usize],
+                extension: Some(OriginExtension {
+                    is_flex: options.service_tier.is_flex(),
+                    choice_count: options.choice_count,
+                    cached_tokens: u32::MAX,
+                    template_time_after_ms: time.unix_milliseconds - created_at as i64 * 1000,
+                    utc_offset_seconds: time.utc_offset_seconds,
+                }),
+                positions: smallvec![StreamPosition::default(); options.choice_count as usize],
             }
         })
     }
 
-    /// Sets `choices` to requests that yield the answer from its first token. Returns the version that answers,
-    /// and the id of the last event that the client has.
+    /// Sets `choices` to started requests that yield the answer from its first token. Returns the version that
+    /// answers, and the id of the last event that the client has.
     pub(super) async fn resume_stream(
         &self,
         mut versions: PerVersion<PreparedRequest>,
         reattachment: &Reattachment,
+        record: &mut RequestRecord,
         choices: &mut Choices,
     ) -> Result<(Arc<ServedModel>, PreparedRequest, EventId), ApiError> {
-        let mut last_id = reattachment.last_event_id.clone();
-        let origin = &mut last_id.origin;
+        let last_id = &reattachment.last_event_id;
+        let origin = &last_id.origin;
         versions.retain(|(model, _)| model.deployment == origin.deployment);
         let (model, request) = versions.pop().ok_or_else(refuse_other_deployment)?;
-        if !request.options.has_event_ids()
-            || request.options.choice_count as usize != last_id.positions.len()
-            || compute_request_checksum(&self.head.tenant, &request) != origin.request_checksum
+        let options = &request.options;
+        let has_other_terms = |first: OriginExtension| {
+            (first.is_flex, first.choice_count)
+                != (options.service_tier.is_flex(), options.choice_count)
+        };
+        if !options.has_event_ids()
+            || options.choice_count as usize != last_id.positions.len()
+            || last_id.extension.is_some_and(has_other_terms)
+            || self.compute_request_checksum(&request) != origin.request_checksum
         {
             return Err(ApiError::reject_value(
                 "`Last-Event-ID` is from another request: repeat that request unchanged, with the same tenant's API key",
             ));
         }
-        let attach_choice = |(index, &position)| {
-            let terms = self.create_lease_terms(&request.options, origin.secret, index);
-            self.attach_choice(
-                index,
-                &model,
-                &request,
-                terms,
-                AttachCondition::HasPrefix(position),
-            )
-        };
-        choices.requests = (0..).zip(&last_id.positions).map(attach_choice).collect();
+        self.set_answer_id(record, origin.request_id, &request);
+        self.meter.set_model(&model, options.service_tier);
         choices.model = Some(model.clone());
-        let Err(error) = choices.wait_for_admission().await else {
-            return Ok((model, request, last_id));
+        let digest = self.compute_lease_digest(origin.request_id, &request);
+        let stream = ResumedStream {
+            submitter: ChoiceSubmitter {
+                head: &RequestHead {
+                    resumption: Some(Resumption::WithToken(origin.cache_epoch)),
+                    ..self.head.clone()
+                },
+                ..*self
+            },
+            model: &model,
+            request: &request,
+            reattachment,
+            leases: (0..options.choice_count)
+                .filter_map(|index| self.create_lease_terms(options, origin.secret, digest, index))
+                .collect(),
         };
-        let deadline_ms = origin
-            .created_at
-            .saturating_mul(1000)
-            .saturating_add(origin.deadline_after_ms);
-        let timeout = get_time_until(deadline_ms).min(self.get_timeout(
-            &model,
-            &request.options,
-            request.limits,
-        ));
-        if timeout.is_zero() {
-            return Err(Failure::DeadlineExceeded.into());
+        for _ in 0..MAX_LOOKUP_COUNT {
+            if stream.continue_choices(choices).await? {
+                return Ok((model, request, last_id.clone()));
+            }
         }
-        if !(error.is_failure(Failure::StreamLost)
-            && reattachment.may_regenerate
-            && is_repeatable(&model, &request))
-        {
-            return Err(error);
-        }
-        // The old keys may be fenced.
-        origin.secret = self.stream_secret;
-        let head = RequestHead {
-            timeout: Some(timeout),
-            resumption: Some(Resumption::WithToken(origin.cache_epoch)),
-            ..self.head.clone()
-        };
-        let submitter = ChoiceSubmitter {
-            head: &head,
+        Err(Refusal::Unavailable.into())
+    }
+}
+
+/// A repeated request that matches its event id.
+struct ResumedStream<'a> {
+    submitter: ChoiceSubmitter<'a>,
+    model: &'a Arc<ServedModel>,
+    request: &'a PreparedRequest,
+    reattachment: &'a Reattachment,
+    /// One for each choice.
+    leases: Vec<LeaseTerms>,
+}
+
+impl ResumedStream<'_> {
+    /// Returns false if a lease that was found could not be attached.
+    async fn continue_choices(&self, choices: &mut Choices) -> Result<bool, ApiError> {
+        let results = self.probe_leases().await;
+        let timeout = self.get_remaining_time();
+        // Its refusal cutoff starts after the lookup, and its deadline is that of the first request.
+        let regenerator = ChoiceSubmitter {
+            head: &RequestHead {
+                timeout: Some(timeout),
+                ..self.submitter.head.clone()
+            },
             arrived_at: Instant::now(),
             cutoff_extension: Duration::ZERO,
-            ..*self
+            ..self.submitter
         };
-        *choices = Choices::default();
-        let submitting = async {
-            let (model, request) = submitter
-                .submit_versions(smallvec![(model, request)], choices)
-                .await?;
-            choices.wait_for_admission().await?;
-            Ok::<_, ApiError>((model, request, last_id))
-        };
-        // After the search, it is too late for a refusal.
-        submitting.await.or(Err(error))
+        let (mut regenerated, fences) =
+            (self.submit_lost_choices(&regenerator, &results, timeout, choices)).await?;
+        let mut attached = Vec::new();
+        for (index, result) in results.iter().enumerate() {
+            if let LeasePresence::Present(worker) = result.presence {
+                let position = self.reattachment.last_event_id.positions[index];
+                let mode = SubmitMode::AttachAt(worker, result.fencing_token, position);
+                attached.push((index, self.open_choice(&self.submitter, index, mode)));
+            }
+        }
+        match wait_for_admissions(&attached).await {
+            Err(error) if error.is_failure(Failure::StreamLost) => return Ok(false),
+            result => result?,
+        }
+        for fence in fences {
+            self.submitter.handler.submitter.broadcast_fence(fence);
+        }
+        for (_, request) in &mut regenerated {
+            regenerator.start_choice(request, None, self.model, self.request);
+        }
+        attached.append(&mut regenerated);
+        attached.sort_by_key(|&(index, _)| index);
+        for (index, request) in attached {
+            self.submitter.meter.add_choice(index as u32, &request);
+            choices.requests.push(request);
+        }
+        Ok(true)
     }
+
+    async fn probe_leases(&self) -> Vec<ProbeResult> {
+        let positions = &self.reattachment.last_event_id.positions;
+        let probe_lease = |(terms, &position): (&LeaseTerms, _)| {
+            self.submitter.handler.submitter.probe_lease(LeaseQuery {
+                request: RequestId(rand::random()),
+                stream: terms.stream,
+                condition: AttachCondition::HasPrefix(position),
+                skips_prefill: false,
+                request_digest: terms.request_digest,
+            })
+        };
+        join_all(self.leases.iter().zip(positions).map(probe_lease)).await
+    }
+
+    /// Returns the time until the first request's deadline. A forged one gives no more than a new request has.
+    fn get_remaining_time(&self) -> Duration {
+        let origin = &self.reattachment.last_event_id.origin;
+        let deadline_ms =
+            (origin.created_at.saturating_mul(1000)).saturating_add(origin.deadline_after_ms);
+        let (options, limits) = (&self.request.options, self.request.limits);
+        get_time_until(deadline_ms).min(self.submitter.get_timeout(self.model, options, limits))
+    }
+
+    /// Returns an admitted and held request for each choice without a lease, and the fences that end its earlier
+    /// attempts wherever they still run.
+    async fn submit_lost_choices(
+        &self,
+        regenerator: &ChoiceSubmitter<'_>,
+        results: &[ProbeResult],
+        timeout: Duration,
+        choices: &mut Choices,
+    ) -> Result<(Vec<(usize, OpenRequest)>, Vec<StreamFence>), ApiError> {
+        let last_id = &self.reattachment.last_event_id;
+        let is_lost =
+            |&index: &usize| !matches!(results[index].presence, LeasePresence::Present(_));
+        let indices = Vec::from_iter((0..results.len()).filter(is_lost));
+        // A choice has no lease before its prefill has finished, and then any answer may follow.
+        let is_unstarted = indices.len() < results.len()
+            && (indices.iter()).all(|&index| last_id.positions[index].token_count == 0);
+        if indices.is_empty() {
+            return Ok(Default::default());
+        } else if timeout.is_zero() {
+            return Err(Failure::DeadlineExceeded.into());
+        } else if (results.iter()).any(|result| result.presence == LeasePresence::Unknown) {
+            return Err(Refusal::Unavailable.into());
+        } else if !(is_unstarted
+            || self.reattachment.may_regenerate && is_repeatable(self.model, self.request))
+        {
+            return Err(Failure::StreamLost.into());
+        }
+        let submitting = async {
+            regenerator.check_request_memory(self.model, self.request, choices)?;
+            let submit_choice = |&index: &usize| {
+                let fencing_token = (results[index].fencing_token.min(MAX_REGENERATED_TOKEN))
+                    + rand::random_range(FENCING_TOKEN_STEPS);
+                let mode = SubmitMode::Replacement(Replacement {
+                    fencing_token,
+                    max_cached_tokens: last_id.extension.map(|first| first.cached_tokens),
+                });
+                let fence = StreamFence {
+                    stream: self.leases[index].stream,
+                    fencing_token,
+                    duration: timeout,
+                };
+                ((index, self.open_choice(regenerator, index, mode)), fence)
+            };
+            let (requests, fences): (Vec<_>, _) = indices.iter().map(submit_choice).unzip();
+            wait_for_admissions(&requests).await?;
+            Ok((requests, fences))
+        };
+        submitting
+            .await
+            .map_err(|error: ApiError| match error.kind {
+                // The answer is not lost, so the client should repeat the resumption.
+                ErrorKind::Refused(_) if is_unstarted => error,
+                // After the lookup, it is too late for a refusal.
+                _ => Failure::StreamLost.into(),
+            })
+    }
+
+    fn open_choice(
+        &self,
+        submitter: &ChoiceSubmitter<'_>,
+        index: usize,
+        mode: SubmitMode,
+    ) -> OpenRequest {
+        let lease = Some(self.leases[index].clone());
+        submitter.open_choice(index as u32, self.model, self.request, lease, mode)
+    }
+}
+
+async fn wait_for_admissions(requests: &[(usize, OpenRequest)]) -> Result<(), ApiError> {
+    let admissions = (requests.iter()).map(|(_, request)| request.wait_for_admission());
+    try_join_all(admissions).await.map(drop)
 }

@@ -105,7 +105,7 @@ impl StoredResponse<'_> {
             return Ok(false);
         }
         // A lease that this gateway cannot reach has a running holder too, or is offered to one that can.
-        if self.probe_lease(false).await == LeasePresence::Present {
+        if let LeasePresence::Present(_) = self.probe_lease(false).await {
             return Ok(true);
         }
         match self.find_holder(pending).await?.owner {

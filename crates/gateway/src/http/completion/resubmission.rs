@@ -23,8 +23,6 @@ use crate::requests::{Failure, Resumption};
 
 /// The wait after the gateway had no CPU time or memory to prepare the request.
 const PREPARATION_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// Keeps late messages about the replaced choices from reaching the new ones. The gateway's counter never reaches it.
-const VERSION_CHANGE_ID_OFFSET: u64 = 1 << 48;
 
 /// What a flex request keeps until its client has received a token.
 pub(super) struct RetainedRequest {
@@ -118,7 +116,6 @@ impl RetainedRequest {
                 Err(_) => return Err(error),
             }
         };
-        self.id.0 = self.id.0.wrapping_add(VERSION_CHANGE_ID_OFFSET);
         choices.requests.clear();
         let submitter = self.create_submitter(meter);
         let (model, prepared) = submitter.submit_versions(prepared, choices).await?;

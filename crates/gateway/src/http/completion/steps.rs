@@ -148,6 +148,7 @@ impl CompletionHandler {
             },
             tokenizer: &model.tokenizer,
             deletion_batch_count: head.deletion_batch_count,
+            template_time: head.template_time,
         }
     }
 }

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use http::StatusCode;
 use http_body_util::Either;
 use kvfleet_protocol::{
-    AttachCondition, Backoff, LEASE_DURATION, NodeId, ServiceTier, StreamPosition,
+    AttachCondition, Backoff, LEASE_DURATION, LeaseQuery, NodeId, RequestId, ServiceTier,
+    StreamPosition,
 };
 use memchr::memmem;
 use serde_json::json;
@@ -168,7 +169,7 @@ impl StoredResponse<'_> {
             let result = match self.probe_lease(true).await {
                 // A later connection may have the stream.
                 _ if disconnection.is_cancelled() => return Err(Failure::StreamLost.into()),
-                LeasePresence::Present => {
+                LeasePresence::Present(_) => {
                     let condition = AttachCondition::HasPrefix(StreamPosition::default());
                     (self.attach_answer(pending, condition, &mut reader, create_record()?)).await
                 }
@@ -219,13 +220,16 @@ impl StoredResponse<'_> {
         Ok(())
     }
 
-    /// See [`kvfleet_protocol::LeaseQuery::skips_prefill`].
+    /// See [`LeaseQuery::skips_prefill`].
     pub(super) async fn probe_lease(&self, skips_prefill: bool) -> LeasePresence {
-        let stream = self.id.derive_stream_key(&self.tenant);
-        self.handler
-            .submitter
-            .probe_lease(stream, skips_prefill)
-            .await
+        let query = LeaseQuery {
+            request: RequestId(rand::random()),
+            stream: self.id.derive_stream_key(&self.tenant),
+            condition: AttachCondition::HasPrefix(StreamPosition::default()),
+            skips_prefill,
+            request_digest: None,
+        };
+        self.handler.submitter.probe_lease(query).await.presence
     }
 
     pub async fn save_claim(&self, claim: Claim) -> Result<u32, Failure> {

@@ -175,6 +175,9 @@ impl AnswerStream {
         for (index, request) in self.choices.requests.iter().enumerate() {
             self.tokens.clear();
             let poll = request.poll_progress(context, |progress| {
+                if let Some(cached_tokens) = progress.cached_tokens {
+                    self.writer.record_cached_tokens(cached_tokens);
+                }
                 std::mem::swap(&mut self.tokens, &mut progress.tokens);
                 // Tokens that precede a failure are delivered first, for a client that resumes.
                 progress

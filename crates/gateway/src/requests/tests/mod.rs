@@ -1,12 +1,14 @@
 //! Drives the state machine with scripted schedulers and workers.
 
 mod admission;
+mod cached_tokens;
 mod client_retries;
 mod credit;
 mod engine_failures;
 mod epochs;
 mod estimates;
 mod flex;
+mod leases;
 mod migration;
 mod playout;
 mod rate_limits;

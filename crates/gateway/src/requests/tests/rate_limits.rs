@@ -288,6 +288,7 @@ fn a_resumed_stream_pays_for_the_tokens_that_its_client_lacks() {
         let terms = LeaseTerms {
             stream: StreamKey([1; 16]),
             kind,
+            request_digest: None,
         };
         let submission = Submission {
             lease: Some(terms.clone()),
@@ -300,6 +301,7 @@ fn a_resumed_stream_pays_for_the_tokens_that_its_client_lacks() {
             limits: submission.limits,
             cached_tokens: 0,
             granted_lifetime: Default::default(),
+            engine_failure_score: 0,
             tokens: vec![1; 15],
             deltas: Vec::new(),
         };

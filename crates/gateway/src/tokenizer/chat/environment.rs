@@ -7,6 +7,7 @@ use regex::Regex;
 
 use super::python_json::format_json;
 use super::values::{create_error, is_large_integer};
+use crate::clock::LocalTime;
 
 pub(super) fn build_environment() -> Result<Environment<'static>, Error> {
     let mut environment = Environment::new();
@@ -32,10 +33,13 @@ pub(super) fn build_environment() -> Result<Environment<'static>, Error> {
     environment.add_function("raise_exception", |message: String| {
         Err::<String, _>(create_error(message))
     });
-    environment.add_function("strftime_now", |format: &str| {
-        jiff::fmt::strtime::format(format, &jiff::Zoned::now()).map_err(create_error)
-    });
     Ok(environment)
+}
+
+/// Returns the name and the value of the function with which a template reads `time`.
+pub(super) fn create_time_function(time: LocalTime) -> (String, Value) {
+    let format_time = move |format: &str| time.format_time(format).map_err(create_error);
+    ("strftime_now".into(), Value::from_function(format_time))
 }
 
 /// Jinja reads CRLF as LF. A `generation` block marks text for training; in rendering it is only a

@@ -25,6 +25,7 @@ use self::token_boundaries::TokenBoundaries;
 use super::control_tokens::{ControlTokens, MAX_MARKED_COUNT};
 use super::files::TokenizerFiles;
 use super::{Conversation, Message};
+use crate::clock::LocalTime;
 use crate::error::ApiError;
 use crate::json::parse_with_literals;
 
@@ -148,6 +149,7 @@ impl ChatTemplate {
     pub(super) fn build_context(
         &self,
         conversation: Conversation,
+        time: LocalTime,
         control_tokens: &ControlTokens,
     ) -> Result<ChatContext, ApiError> {
         let has_tools = !conversation.variables["tools"].is_null();
@@ -158,10 +160,10 @@ impl ChatTemplate {
                 variables: conversation.variables.clone(),
                 ..conversation
             };
-            self.build_variables(tagged, template, control_tokens)
+            self.build_variables(tagged, time, template, control_tokens)
         });
         let (variables, continued_text) =
-            self.build_variables(conversation, template, control_tokens)?;
+            self.build_variables(conversation, time, template, control_tokens)?;
         Ok(ChatContext {
             variables,
             tagged_variables: tagged_variables
@@ -177,6 +179,7 @@ impl ChatTemplate {
     fn build_variables(
         &self,
         conversation: Conversation,
+        time: LocalTime,
         template: &NamedTemplate,
         control_tokens: &ControlTokens,
     ) -> Result<(minijinja::Value, Option<String>), ApiError> {
@@ -220,7 +223,10 @@ impl ChatTemplate {
             false => None,
         };
         variables.insert("messages".into(), messages.into());
-        Ok((values::convert_json(variables.into()), continued_text))
+        let pairs =
+            (variables.into_iter()).map(|(name, value)| (name, values::convert_json(value)));
+        let pairs = std::iter::once(environment::create_time_function(time)).chain(pairs);
+        Ok((minijinja::Value::from_pairs(pairs), continued_text))
     }
 
     /// Returns `None` if `context` needs another attempt.

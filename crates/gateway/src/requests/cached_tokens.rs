@@ -1,0 +1,147 @@
+//! Counts the prompt tokens that a request's attempts have computed. The others are its `cached_tokens`.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use kvfleet_protocol::{AttemptId, NodeId, PrefillProgress};
+
+use super::RequestManager;
+use super::request::{Phase, Request};
+
+#[derive(Default)]
+pub(super) struct ComputedPrompt {
+    /// The longest suffix of the client's prompt that an attempt has computed as planned.
+    suffix_tokens: u32,
+    /// What attempts have computed beyond their plans, because fetches failed.
+    unplanned_tokens: u32,
+    /// The token indices that unfinished prefills may have computed. Sorted and disjoint.
+    abandoned_ranges: Vec<Range<u32>>,
+    /// The cached tokens of the request that began the answer, if that was another one.
+    pub max_cached_tokens: Option<u32>,
+}
+
+impl ComputedPrompt {
+    fn insert_abandoned_range(&mut self, range: Range<u32>) {
+        self.abandoned_ranges.push(range);
+        self.abandoned_ranges.sort_by_key(|range| range.start);
+        self.abandoned_ranges.dedup_by(|next, previous| {
+            let is_joined = next.start <= previous.end;
+            if is_joined {
+                previous.end = previous.end.max(next.end);
+            }
+            is_joined
+        });
+    }
+
+    fn count_tokens(&self, prompt_tokens: u32) -> u32 {
+        let suffix_start = prompt_tokens.saturating_sub(self.suffix_tokens);
+        let abandoned_tokens: u32 = (self.abandoned_ranges.iter())
+            .map(|range| range.end.min(suffix_start).saturating_sub(range.start))
+            .sum();
+        (self.suffix_tokens + abandoned_tokens).saturating_add(self.unplanned_tokens)
+    }
+}
+
+impl<C> Request<C> {
+    pub fn get_cached_tokens(&self) -> u32 {
+        let (computed, prompt_tokens) = (
+            &self.history.computed_prompt,
+            self.submission.count_prompt_tokens(),
+        );
+        match (
+            computed.count_tokens(prompt_tokens),
+            computed.max_cached_tokens,
+        ) {
+            // The request may lack the prompt, if it has attached to a finished answer.
+            (0, Some(cached_tokens)) => cached_tokens,
+            // The last token is computed for the answer, even if another request has computed its block.
+            (token_count, limit) => {
+                (prompt_tokens.saturating_sub(token_count.max(1))).min(limit.unwrap_or(u32::MAX))
+            }
+        }
+    }
+
+    /// Like `get_cached_tokens`, but the live attempt's plan counts as computed. Otherwise a gateway
+    /// that attaches during the prefill would report the whole prompt as cached.
+    pub fn predict_cached_tokens(&self) -> u32 {
+        let planned_tokens = (self.attempt.placement.as_ref()).map_or(0, |placement| {
+            placement.count_planned_tokens(self.submission.block_tokens)
+        });
+        let computed_tokens = planned_tokens.saturating_sub(self.attempt.offset);
+        let prompt_tokens = self.submission.count_prompt_tokens();
+        (self.get_cached_tokens()).min(prompt_tokens.saturating_sub(computed_tokens))
+    }
+
+    /// Accounts for the `token_count` tokens that one prefill worker of the live attempt has computed.
+    pub fn count_reported_prefill(&mut self, token_count: u32) {
+        let Some(placement) = &mut self.attempt.placement else {
+            return;
+        };
+        let planned_count = token_count.min(
+            placement.count_planned_tokens(self.submission.block_tokens)
+                - placement.reported_tokens,
+        );
+        placement.reported_tokens += planned_count;
+        let computed = &mut self.history.computed_prompt;
+        computed.unplanned_tokens =
+            (computed.unplanned_tokens).saturating_add(token_count - planned_count);
+        // An attempt's prompt ends with the answer so far, which is no part of the client's prompt.
+        let suffix_tokens = placement
+            .reported_tokens
+            .saturating_sub(self.attempt.offset);
+        computed.suffix_tokens = computed.suffix_tokens.max(suffix_tokens);
+    }
+
+    /// Accounts for a started attempt that ends before its prefill workers have all reported. The next attempt may
+    /// find their blocks cached, and a released worker even continues for it, so whole segments count as computed.
+    /// The exception is `stopped`: a worker that computes no more, with the time since its last message.
+    pub fn count_unreported_prefill(&mut self, stopped: Option<(NodeId, Duration)>) {
+        let Some(placement) = &mut self.attempt.placement else {
+            return;
+        };
+        let Some(plan) = placement.plan.as_ref().filter(|_| !placement.is_counted) else {
+            return;
+        };
+        placement.is_counted = true;
+        let block_tokens = self.submission.block_tokens;
+        let mut start = plan.cached_blocks.saturating_mul(block_tokens);
+        for (index, segment) in plan.prefill.iter().enumerate() {
+            let end = match index + 1 == plan.prefill.len() {
+                true => placement.plan_request.prompt_tokens,
+                false => segment.block_count.saturating_mul(block_tokens),
+            };
+            let report = (placement.progress.iter()).find(|(worker, _)| *worker == segment.worker);
+            let max_tokens = match report.zip(stopped) {
+                Some((&(worker, progress), (stopped_worker, silence)))
+                    if worker == stopped_worker =>
+                {
+                    let block_count = silence.div_duration_f64(progress.time_per_block) as u32;
+                    (progress.started_tokens)
+                        .saturating_add(block_count.saturating_mul(block_tokens))
+                }
+                _ => u32::MAX,
+            };
+            if start < end {
+                let range = start..end.min(start.saturating_add(max_tokens));
+                self.history.computed_prompt.insert_abandoned_range(range);
+                start = end;
+            }
+        }
+    }
+}
+
+impl<C> RequestManager<C> {
+    pub(super) fn record_prefill_progress(
+        &mut self,
+        worker: NodeId,
+        attempt: AttemptId,
+        progress: PrefillProgress,
+    ) {
+        if let Some(slot) = self.requests.find_attempt(attempt, Phase::Prefilling)
+            && let Some(placement) = &mut self.requests[slot].attempt.placement
+        {
+            placement.progress.retain(|report| report.0 != worker);
+            placement.progress.push((worker, progress));
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The cached tokens that a request reports after its prefill has failed.
+
+use super::*;
+
+/// Completes the request with `attempt`, which computes `computed_tokens`, and returns its cached tokens.
+fn complete_with_hit(harness: &mut Harness, attempt: AttemptId, computed_tokens: u32) -> u32 {
+    harness.cached_blocks = 1;
+    harness.accept_attempt(attempt, 1);
+    let message = Message::PrefillFinished {
+        attempt,
+        computed_tokens,
+    };
+    harness.receive(get_prefill(1), message);
+    harness.receive_tokens(1, attempt, 0, &[9], true);
+    match harness.events.last() {
+        Some(&Observed::Completed { cached_tokens, .. }) => cached_tokens,
+        event => panic!("the last event is {event:?}"),
+    }
+}
+
+#[test]
+fn only_the_progress_of_a_stopped_prefill_counts_as_computed() {
+    let abort =
+        |reason| NetworkEvent::Received(get_prefill(0), Message::Aborted(get_attempt(1), reason));
+    let disconnection = || NetworkEvent::Disconnected(get_prefill(0));
+    for (started_tokens, silence_ms, event, expected) in [
+        (Some(100), 0, disconnection(), 412),
+        (Some(100), 0, abort(AbortReason::EngineFailed), 412),
+        // It may have computed a block since its report.
+        (Some(100), 15, disconnection(), 0),
+        (None, 0, disconnection(), 0),
+        // These prefills continue for the next attempt.
+        (Some(100), 0, abort(AbortReason::TooLate), 0),
+        (Some(100), 0, NetworkEvent::Disconnected(get_decode(0)), 0),
+    ] {
+        let mut harness = Harness::new();
+        harness.submit(REQUEST);
+        harness.accept_attempt(get_attempt(1), 0);
+        if let Some(started_tokens) = started_tokens {
+            let progress = PrefillProgress {
+                started_tokens,
+                time_per_block: Duration::from_millis(10),
+            };
+            harness.receive(
+                get_prefill(0),
+                Message::PrefillProgress(get_attempt(1), progress),
+            );
+        }
+        harness
+            .live_workers
+            .retain(|&worker| worker != get_prefill(0));
+        harness.advance_milliseconds(silence_ms);
+        let description = format!("{started_tokens:?}, {silence_ms} ms, {event:?}");
+        harness.handle_event(event);
+        let cached_tokens = complete_with_hit(&mut harness, get_attempt(2), PROMPT_TOKENS - 512);
+        assert_eq!(cached_tokens, expected, "{description}");
+    }
+}
+
+#[test]
+fn the_last_prompt_token_is_never_cached() {
+    let mut harness = Harness::new();
+    harness.submit(REQUEST);
+    assert_eq!(
+        complete_with_hit(&mut harness, get_attempt(1), 0),
+        PROMPT_TOKENS - 1
+    );
+}

@@ -1,0 +1,89 @@
+//! Leases, and the reports that let a gateway continue after this worker's loss.
+
+use kvfleet_config::Config;
+use kvfleet_protocol::*;
+
+use crate::acquisition::create_reader;
+use crate::cluster::*;
+use crate::lifecycle::get_other_deployment;
+
+const STREAM: StreamKey = StreamKey([1; 16]);
+
+/// Starts an answer, and opens its lease with the deltas of `earlier_tokens` as a gateway does.
+fn open_lease(cluster: &mut Cluster, earlier_tokens: usize, delta: &str) -> AttemptId {
+    let request = create_reader(0, &[], 1).with_max_tokens(100);
+    let lease = Lease {
+        terms: LeaseTerms {
+            stream: STREAM,
+            kind: LeaseKind::Resumable,
+            request_digest: None,
+        },
+        fencing_token: 0,
+        prompt: None,
+        limits: request.limits,
+        cached_tokens: 0,
+        granted_lifetime: Default::default(),
+        engine_failure_score: 0,
+        tokens: vec![1; earlier_tokens],
+        deltas: vec![delta.to_owned(); earlier_tokens],
+    };
+    let attempt = cluster.submit_request(request);
+    cluster.run_for(milliseconds(10));
+    for message in lease.split_into_messages(attempt) {
+        cluster.send_message(GATEWAY, 1, message);
+    }
+    attempt
+}
+
+fn attach_stream(cluster: &mut Cluster, attempt: AttemptId, deployment: DeploymentId) {
+    let message = LeaseMessage::Attach {
+        attempt: AttemptId {
+            number: attempt.number + 1,
+            ..attempt
+        },
+        deployment,
+        stream: STREAM,
+        fencing_token: 1,
+    };
+    cluster.send_message(GATEWAY, 1, message.into());
+    cluster.run_for(milliseconds(5000));
+}
+
+#[test]
+fn an_attachment_for_another_deployment_leaves_the_answer_with_its_gateway() {
+    for (deployment, is_attached) in [(get_other_deployment(), false), (Default::default(), true)] {
+        let mut cluster = Cluster::new(Config::default(), 1, 1);
+        let attempt = open_lease(&mut cluster, 0, "");
+        attach_stream(&mut cluster, attempt, deployment);
+        let is_finished = cluster.get_record(attempt).finish_reason.is_some();
+        assert_eq!(is_finished, !is_attached);
+    }
+}
+
+#[test]
+fn deltas_beyond_the_size_of_a_frame_reach_the_gateway_that_attaches() {
+    let (mut cluster, delta) = (Cluster::new(Config::default(), 1, 1), "a".repeat(1000));
+    let token_count = MAX_FRAME_BYTES / delta.len() + 1;
+    let attempt = open_lease(&mut cluster, token_count, &delta);
+    attach_stream(&mut cluster, attempt, Default::default());
+    let (mut deltas, mut attached_tokens) = (Vec::new(), None);
+    for message in cluster.other_messages {
+        let mut frame = Vec::new();
+        encode_frame(&message, &mut frame).unwrap();
+        assert!(frame.len() < 1 << 20);
+        match message {
+            Message::AnswerDeltas(part) if attached_tokens.is_none() => {
+                assert_eq!(part.first_index as usize, deltas.len());
+                deltas.extend(part.deltas);
+            }
+            Message::Lease(message) => {
+                if let LeaseMessage::Attached(_, Some(attachment)) = *message {
+                    attached_tokens = Some(attachment.lease.tokens.len());
+                }
+            }
+            _ => {}
+        }
+    }
+    assert_eq!(attached_tokens, Some(token_count));
+    assert!(deltas == vec![delta; token_count]);
+}
