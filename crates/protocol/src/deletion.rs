@@ -61,6 +61,8 @@ pub struct WorkerLogState {
     pub other_directories: Vec<WorkerId>,
     /// The directories that the worker no longer uses. Their entries count as absent.
     pub lost_directory_count: u32,
+    /// Those of them that have saved a revision after their last write, with that revision.
+    pub lost_starts: Vec<DirectoryStart>,
     /// Before the verification: the clusters other than [`FollowerState::cluster`] of some directories.
     pub outvoted_clusters: Vec<ClusterId>,
     /// In the first state: the earlier starts of the working directories.

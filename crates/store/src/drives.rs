@@ -18,6 +18,8 @@ pub struct DriveStatus {
 pub(crate) struct Drive {
     /// It gets no further job, and the worker confirms no deletion for it.
     pub is_lost: bool,
+    /// The revision that it has saved after its loss, and so after its last write.
+    pub final_revision: Option<u64>,
     /// [`crate::LogIdentity::starts`].
     pub starts: Vec<DirectoryStart>,
     /// [`crate::LogIdentity::first_sequence_number`].
@@ -47,6 +49,7 @@ impl Drives {
     pub fn new(options: &StoreOptions, disks: &[RecoveredDisk]) -> Self {
         let create_drive = |disk @ RecoveredDisk { saved, .. }: &RecoveredDisk| Drive {
             is_lost: false,
+            final_revision: None,
             starts: saved.metadata.starts.clone(),
             first_sequence_number: saved.metadata.first_sequence_number,
             saved_bounds: saved.log.get_bounds().clone(),

@@ -28,8 +28,8 @@ pub(crate) struct DeletionSync {
     scheduler_count: usize,
     verified_generation: Option<u32>,
     announced_version: LogVersion,
-    /// The store's start revision, whether it has a disk error, and its working drives.
-    announced_disk_state: (u64, bool, u32),
+    /// The store's start revision, whether it has a disk error, its working drives and its final starts.
+    announced_disk_state: (u64, bool, u32, usize),
     is_decommissioned: bool,
     commands: VecDeque<NetworkCommand>,
 }
@@ -38,7 +38,7 @@ impl DeletionSync {
     pub fn new<P: Payload>(store: &mut Store<P>) -> Self {
         store.mark_unverified();
         Self {
-            announced_disk_state: (0, false, store.count_working_drives()),
+            announced_disk_state: (0, false, store.count_working_drives(), 0),
             ..Self::default()
         }
     }
@@ -123,6 +123,7 @@ impl DeletionSync {
             store.get_start_revision(),
             store.has_disk_error(),
             store.count_working_drives(),
+            store.iter_final_starts().count(),
         );
         if self.announced_version != *store.get_confirmed_version()
             || self.announced_disk_state != disk_state
@@ -190,6 +191,7 @@ impl DeletionSync {
                 .collect(),
             lost_directory_count: store.get_options().drive_count as u32
                 - store.count_working_drives(),
+            lost_starts: store.iter_final_starts().collect(),
             outvoted_clusters: store.list_outvoted_clusters(),
             start_revision: store.get_start_revision(),
             has_disk_error: store.has_disk_error(),

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    AbortReason, AttemptId, CacheScope, Chain, DataDirectory, DeletionMessage, FetchReply,
-    FetchRequest, FlowMessage, HandoverMessage, Message, NetworkCommand, NetworkEvent, NodeId,
-    RequestId, Role, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
+    AbortReason, AttemptId, CacheScope, Chain, DataDirectory, DeletionMessage, DirectoryStart,
+    FetchReply, FetchRequest, FlowMessage, HandoverMessage, Message, NetworkCommand, NetworkEvent,
+    NodeId, RequestId, Role, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
 };
 use kvfleet_store::{DriveIndex, SsdErasure, SsdWrite, Store};
 
@@ -273,6 +273,11 @@ impl<E: Engine> Worker<E> {
         self.apply_input(now, |worker| {
             worker.blocks.get_store_mut().lose_drive(drive)
         });
+    }
+
+    /// See [`Store::record_final_start`].
+    pub fn handle_final_start(&mut self, drive: DriveIndex, start: DirectoryStart) {
+        self.blocks.get_store_mut().record_final_start(drive, start);
     }
 
     /// The volume of `drive` lacks `byte_count` bytes of its reserve.

@@ -187,7 +187,11 @@ impl Follower {
         let start_revision = self
             .get_worker_state()
             .map_or(0, |state| state.start_revision);
-        for id in self.iter_roster_ids() {
+        let lost_starts =
+            (self.get_worker_state().into_iter()).flat_map(|state| &state.lost_starts);
+        let revisions = (self.iter_roster_ids().map(|id| (id, start_revision)))
+            .chain(lost_starts.map(|start| (start.id, start.revision)));
+        for (id, start_revision) in revisions {
             if (storage.get_state().roster.get(&id))
                 .is_some_and(|entry| entry.start_revision < start_revision)
             {

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
-use kvfleet_protocol::{Block, DataDirectory, Timestamp};
+use kvfleet_protocol::{Block, DataDirectory, DirectoryStart, Timestamp};
 use rustix::fs::fstatvfs;
 use rustix::io::ReadWriteFlags;
 
@@ -211,8 +211,7 @@ impl FileDisk {
             )?;
         }
         if let Some(start) = job.start {
-            (self.start_file.lock().expect("no holder panics"))
-                .save_revision(&self.directory_lock, start)?;
+            self.save_revision(start)?;
         }
         if let Some(write) = &job.log_write {
             remove_version_1_files(&self.directory)?;
@@ -225,6 +224,11 @@ impl FileDisk {
             self.count_metadata_write(1);
         }
         Ok(())
+    }
+
+    pub fn save_revision(&self, start: DirectoryStart) -> io::Result<()> {
+        (self.start_file.lock().expect("no holder panics"))
+            .save_revision(&self.directory_lock, start)
     }
 
     /// Spares the next start its scrub. The store must [be consistent](crate::Store::is_disk_consistent),

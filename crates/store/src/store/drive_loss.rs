@@ -1,6 +1,6 @@
 //! The state of the drives, and the loss of one.
 
-use kvfleet_protocol::{Payload, Timestamp};
+use kvfleet_protocol::{DirectoryStart, Payload, Timestamp};
 
 use super::Store;
 use crate::drives::{DriveIndex, DriveStatus};
@@ -34,6 +34,29 @@ impl<P: Payload> Store<P> {
             }
             self.normalize_extent(id);
         }
+    }
+
+    /// Returns what a lost drive should try to save once its jobs have ended, so that no earlier copy
+    /// replaces it on the roster. A running erasure may have the revision after the announced one.
+    pub fn get_final_start(&self, drive: DriveIndex) -> Option<DirectoryStart> {
+        let revision = self.get_start_revision().saturating_add(2);
+        (self.drives.all[drive].starts.last()).map(|&start| DirectoryStart { revision, ..start })
+    }
+
+    /// The drive has saved `start`. An unsaved revision would keep its return from replacing its entry.
+    pub fn record_final_start(&mut self, drive: DriveIndex, start: DirectoryStart) {
+        self.drives.all[drive].final_revision = Some(start.revision);
+    }
+
+    /// Yields the starts that [`Self::record_final_start`] has received.
+    pub fn iter_final_starts(&self) -> impl Iterator<Item = DirectoryStart> {
+        self.drives.all.iter().filter_map(|drive| {
+            let revision = drive.final_revision?;
+            Some(DirectoryStart {
+                revision,
+                ..*drive.starts.last()?
+            })
+        })
     }
 
     pub fn is_drive_lost(&self, drive: DriveIndex) -> bool {

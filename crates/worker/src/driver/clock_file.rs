@@ -19,7 +19,7 @@ const SAVES_PER_IDLE_AGE: u32 = 16;
 
 /// Saved as two decimal numbers of nanoseconds.
 #[derive(Clone, Copy)]
-struct Reading {
+pub(super) struct Reading {
     own_time: Timestamp,
     unix_time: Timestamp,
 }
@@ -28,7 +28,7 @@ fn get_unix_time() -> Timestamp {
     Timestamp::ZERO + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
-fn load_reading(data_directory: &Path) -> Option<Reading> {
+pub(super) fn load_reading(data_directory: &Path) -> Option<Reading> {
     let text = read_file(data_directory, FILE_NAME)?;
     let (own_time, unix_time) = text.trim().split_once(' ')?;
     Some(Reading {
@@ -39,10 +39,7 @@ fn load_reading(data_directory: &Path) -> Option<Reading> {
 
 /// Continues the latest of the directories' clocks, so that no block expires late. Without a saved
 /// reading, it starts at the Unix time.
-pub(super) fn start_clock(data_directories: &[PathBuf]) -> Clock {
-    let readings = data_directories
-        .iter()
-        .filter_map(|directory| load_reading(directory));
+pub(super) fn start_clock(readings: impl Iterator<Item = Reading>) -> Clock {
     let times = readings.map(|saved| saved.own_time + (get_unix_time() - saved.unix_time));
     Clock::start_at(times.max().unwrap_or_else(get_unix_time))
 }

@@ -14,7 +14,7 @@ use kvfleet_store::{
     DiskError, DriveIndex, FileDisk, RecoveredDisk, Store, StoreOptions, is_drive_failure,
 };
 use kvfleet_transport::BlockMemory;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
@@ -29,7 +29,10 @@ const STARTUP_SCRUB_TIMEOUT: Duration = Duration::from_secs(1);
 const STARTUP_SCRUB_READ_BLOCKS: u32 = 1;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A drive has failed if its reads or its writes make no progress for this long. It is Linux's timeout for NVMe commands.
-const HANG_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const HANG_TIMEOUT: Duration = Duration::from_secs(30);
+/// The wait for the running jobs of a drive that is lost.
+const LOST_JOB_TIMEOUT: Duration = Duration::from_secs(2);
+const LOST_JOB_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A slow disk must not delay the exit for longer.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -118,17 +121,22 @@ impl Drop for Drive {
 }
 
 /// Opens `directories` in parallel, and returns the store with what survived in them. An unusable
-/// directory costs only its blocks.
+/// directory costs only its blocks. Those whose indices `is_hung` accepts count as unusable.
 pub(super) fn open_store(
     config: &Config,
     directories: &[PathBuf],
+    is_hung: impl Fn(DriveIndex) -> bool,
     now: Timestamp,
 ) -> Result<(Store<Block>, Vec<Drive>)> {
     let mut options = StoreOptions::new(&config.hardware.scale_to(&config.model), config);
     let (mut drives, (sender, results)) = (Vec::new(), mpsc::channel());
     for (index, directory) in directories.iter().cloned().enumerate() {
         let (drive, sender) = (Drive::new(&directory)?, sender.clone());
-        drive.spawn_job(move || _ = sender.send((index, FileDisk::open(&directory, options, now))));
+        if !is_hung(index) {
+            drive.spawn_job(move || {
+                _ = sender.send((index, FileDisk::open(&directory, options, now)))
+            });
+        }
         drives.push(drive);
     }
     drop(sender);
@@ -164,21 +172,47 @@ pub(super) fn open_store(
 }
 
 /// Scrubs a small tier before the worker joins, so that no deletion waits for it.
+///
+/// The reads run on another thread, from which a hang takes the store back.
 pub(super) fn start_scrub(
     now: Timestamp,
-    store: &mut Store<Block>,
+    store: Store<Block>,
     drives: &[Drive],
     memory: &BlockMemory,
-) {
-    let start_time = Instant::now();
-    while start_time.elapsed() < STARTUP_SCRUB_TIMEOUT
-        && let Some(job) = store.begin_scrub_read(now, STARTUP_SCRUB_READ_BLOCKS)
-    {
-        let disk = drives[job.get_drive()]
-            .get_disk()
-            .expect("only open drives have blocks");
-        let blocks = disk.read(&job, |length| memory.allocate_plaintext(length));
-        store.finish_ssd_read(job, blocks.len() as u32);
+) -> Store<Block> {
+    if store.get_unscrubbed_bytes() == 0 {
+        return store;
+    }
+    // The store, and the drive of the last read.
+    let progress = Arc::new(Mutex::new(Some((store, 0))));
+    let (thread_progress, memory) = (progress.clone(), memory.clone());
+    let disks = Vec::from_iter(drives.iter().map(Drive::get_disk));
+    let (sender, ended) = mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        let (_sender, start_time) = (sender, Instant::now());
+        let mut guard = thread_progress.lock();
+        while start_time.elapsed() < STARTUP_SCRUB_TIMEOUT
+            && let Some((store, drive)) = &mut *guard
+            && let Some(job) = store.begin_scrub_read(now, STARTUP_SCRUB_READ_BLOCKS)
+        {
+            *drive = job.get_drive();
+            let disk = disks[*drive]
+                .as_ref()
+                .expect("only open drives have blocks");
+            let blocks = MutexGuard::unlocked(&mut guard, || {
+                disk.read(&job, |length| memory.allocate_plaintext(length))
+            });
+            if let Some((store, _)) = &mut *guard {
+                store.finish_ssd_read(job, blocks.len() as u32);
+            }
+        }
+    });
+    let is_hung = ended.recv_timeout(HANG_TIMEOUT) == Err(mpsc::RecvTimeoutError::Timeout);
+    let (mut store, index) = progress.lock().take().expect("only this call takes it");
+    if is_hung {
+        tracing::error!(directory = %drives[index].directory.display(), "a read of the scrub hangs");
+        store.lose_drive(index);
+        (drives[index].disk.lock()).take_if(|_| store.is_drive_lost(index));
     }
     if let remaining_bytes @ 1.. = store.get_unscrubbed_bytes() {
         tracing::warn!(
@@ -186,6 +220,7 @@ pub(super) fn start_scrub(
             "the SSD tier was not closed, so deletions stay pending until its blocks have been read"
         );
     }
+    store
 }
 
 impl<E: ProcessEngine> Node<E> {
@@ -236,7 +271,23 @@ impl<E: ProcessEngine> Node<E> {
         if is_lost && let Some(disk) = drive.disk.lock().take() {
             tracing::error!(directory = %drive.directory.display(), %error, "the drive is lost until the worker restarts");
             // Closing a file of a failed drive can block.
-            drive.spawn_job(|| drop(disk));
+            let node = self.clone();
+            drive.spawn_job(move || node.close_lost_disk(index, disk));
+        }
+    }
+
+    /// An unmounted drive is still writable through its open directory.
+    fn close_lost_disk(self: &Arc<Self>, index: DriveIndex, disk: Arc<FileDisk>) {
+        let _context = self.executors.control.enter();
+        let deadline = Instant::now() + LOST_JOB_TIMEOUT;
+        while Arc::strong_count(&disk) > 1 && Instant::now() < deadline {
+            std::thread::sleep(LOST_JOB_POLL_INTERVAL);
+        }
+        let start = self.inspect_worker(|worker, _| worker.get_store().get_final_start(index));
+        if let Some(start) = start.filter(|_| Arc::strong_count(&disk) == 1)
+            && disk.save_revision(start).is_ok()
+        {
+            self.apply_input(|worker, _| worker.handle_final_start(index, start));
         }
     }
 

@@ -18,6 +18,7 @@ mod node;
 mod options;
 mod outbound;
 mod role_file;
+mod saved_state;
 mod shared_fetches;
 mod stall;
 mod timer;
@@ -43,6 +44,7 @@ pub use engine::{EngineResources, JobRunner, ProcessEngine};
 pub use memory_limit::{read_memory_limit, share_memory};
 use node::Node;
 pub use options::DriverOptions;
+use saved_state::SavedState;
 
 /// A hung disk must not delay the exit.
 const CLOCK_SAVE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -103,9 +105,11 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
     });
     let audit_log = audit_log.transpose()?;
     let memory = memory::create_block_memory(&mut config, memory_limit);
-    let clock = clock_file::start_clock(&options.data_directories);
-    let (mut store, drives) = drives::open_store(&config, &options.data_directories, clock.now())?;
-    drives::start_scrub(clock.now(), &mut store, &drives, &memory);
+    let saved = SavedState::read_directories(&options.data_directories, drives::HANG_TIMEOUT);
+    let (clock, is_hung) = (saved.start_clock(), |index| saved.is_directory_hung(index));
+    let (store, drives) =
+        drives::open_store(&config, &options.data_directories, is_hung, clock.now())?;
+    let store = drives::start_scrub(clock.now(), store, &drives, &memory);
     let clock_stop = CancellationToken::new();
     let open_drives = drives.iter().filter(|drive| drive.get_disk().is_some());
     let clock_tasks = JoinSet::from_iter(open_drives.map(|drive| {
@@ -132,7 +136,7 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
         &config,
         &options,
         (endpoint, description),
-        (store, drives, clock),
+        (store, drives, clock, saved.find_role()),
         memory,
         audit_log,
         create_engine,

@@ -104,7 +104,7 @@ impl<E: ProcessEngine> Node<E> {
         config: &Config,
         options: &DriverOptions,
         (endpoint, description): (Endpoint, Bytes),
-        (store, drives, clock): (Store<Block>, Vec<Drive>, Clock),
+        (store, drives, clock, saved_role): (Store<Block>, Vec<Drive>, Clock, Option<Role>),
         memory: BlockMemory,
         audit_log: Option<File>,
         create_engine: impl FnOnce(EngineResources<E::JobResult>) -> (E, JobRunner<E>),
@@ -114,13 +114,16 @@ impl<E: ProcessEngine> Node<E> {
         timer.set_deadline(Timestamp::ZERO);
         let worker_options = WorkerOptions {
             id: endpoint.get_info().id,
-            role: options.select_first_role(),
+            role: options.select_first_role(saved_role),
             is_elastic: options.role == Role::Auto,
             seed,
         };
         let (roles, role_changes) = watch::channel(worker_options.role);
-        for directory in options.data_directories.clone() {
-            tokio::spawn(role_file::save_roles(directory, role_changes.clone()));
+        for drive in drives.iter().filter(|drive| drive.get_disk().is_some()) {
+            tokio::spawn(role_file::save_roles(
+                drive.directory.clone(),
+                role_changes.clone(),
+            ));
         }
         let block_bytes = config.model.get_block_bytes();
         let executors = Arc::new(Executors::new(

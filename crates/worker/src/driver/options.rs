@@ -7,8 +7,6 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use kvfleet_config::Config;
 use kvfleet_protocol::Role;
 
-use super::role_file::read_role;
-
 /// The settings of one worker process.
 #[derive(Clone, Debug, clap::Args)]
 pub struct DriverOptions {
@@ -49,14 +47,9 @@ fn create_role_parser(roles: &'static [Role]) -> impl TypedValueParser<Value = R
 
 impl DriverOptions {
     /// Returns the role that the process starts in, or `Role::Auto` if it must be assigned one.
-    pub(super) fn select_first_role(&self) -> Role {
-        let saved_role = || {
-            self.data_directories
-                .iter()
-                .find_map(|directory| read_role(directory))
-        };
+    pub(super) fn select_first_role(&self, saved_role: Option<Role>) -> Role {
         match self.role {
-            Role::Auto => saved_role().or(self.initial_role).unwrap_or(Role::Auto),
+            Role::Auto => saved_role.or(self.initial_role).unwrap_or(Role::Auto),
             role => role,
         }
     }

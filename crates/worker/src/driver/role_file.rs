@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use kvfleet_protocol::Role;
 use kvfleet_store::open_regular_file;
@@ -16,6 +17,15 @@ pub(super) fn read_role(data_directory: &Path) -> Option<Role> {
     [Role::Prefill, Role::Decode]
         .into_iter()
         .find(|role| role.as_str() == text.trim())
+}
+
+pub(super) fn read_save_time(data_directory: &Path) -> Option<SystemTime> {
+    data_directory
+        .join(FILE_NAME)
+        .metadata()
+        .ok()?
+        .modified()
+        .ok()
 }
 
 /// Saves each new value of `roles`, one write at a time, until their sender is dropped.
