@@ -1,6 +1,7 @@
 //! Confirms the roster in place of an operator, if this process knows every worker with blocks.
 //!
-//! That holds if it runs every worker directory of the state directory, and no external worker, one
+//! That holds if it runs every worker directory of the state directory that is not decommissioned,
+//! and no external worker, one
 //! that another program has started, has joined. It never confirms a log that is known to be lost.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,8 +11,9 @@ use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
 use http::Method;
 use kvfleet_admin::Unauthorized;
-use kvfleet_protocol::Role;
+use kvfleet_protocol::{Role, WorkerId};
 use kvfleet_scheduler::deletion::DeletionStatus;
+use kvfleet_store::{list_starts, read_log_identity};
 use tokio::time::{Duration, sleep, timeout};
 
 use super::layout::{CONFIG_FILE_NAME, DRIVE_SEPARATOR};
@@ -26,6 +28,28 @@ const POLL_TIMEOUT: Duration = Duration::from_millis(250);
 const FINAL_POLL_TIMEOUT: Duration = Duration::from_secs(3);
 const SAVE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The worker directories in the state directory.
+#[derive(Default)]
+struct LocalDirectories {
+    /// Of this and earlier runs.
+    names: BTreeSet<String>,
+    running_names: BTreeSet<String>,
+    start_ids: BTreeSet<WorkerId>,
+}
+
+impl LocalDirectories {
+    /// Returns whether the roster has an external worker, whatever its name.
+    fn lacks_member(&self, status: &DeletionStatus) -> bool {
+        let mut counts = BTreeMap::<&str, usize>::new();
+        for name in (self.names.iter()).filter_map(|name| name.split(DRIVE_SEPARATOR).next()) {
+            *counts.entry(name).or_default() += 1;
+        }
+        (status.directory_ids.iter()).any(|id| !self.start_ids.contains(id))
+            || (status.roster.chunk_by(PartialEq::eq))
+                .any(|entries| Some(&entries.len()) > counts.get(entries[0].as_str()))
+    }
+}
 
 impl LocalCluster {
     /// Follows a rotation of the admin token in the generated config file.
@@ -46,11 +70,17 @@ impl LocalCluster {
     /// The poll before the schedulers stop, which no later one makes up for.
     pub(super) async fn poll_final_roster(&mut self) {
         self.reload_admin_token();
+        let directories = self.list_local_directories().unwrap_or_default();
         let processes = self.get_manifest().processes.iter().zip(&self.children);
         let requests = Vec::from_iter(
             processes
                 .filter(|(entry, child)| entry.role == Role::Scheduler && child.is_some())
-                .map(|(entry, _)| timeout(FINAL_POLL_TIMEOUT, self.fetch_roster_status(entry))),
+                .map(|(entry, _)| {
+                    timeout(
+                        FINAL_POLL_TIMEOUT,
+                        self.fetch_roster_status(entry, &directories),
+                    )
+                }),
         );
         let results = join_all(requests).await;
         // A scheduler that has exited refuses the connection, and has accepted no join since.
@@ -67,22 +97,29 @@ impl LocalCluster {
         File::create(self.get_state_directory().join(EXTERNAL_WORKERS_FILE_NAME)).map(drop)
     }
 
-    /// Returns the names of the worker directories of this run, and those with the earlier runs' added.
-    fn list_local_directories(&self) -> std::io::Result<[BTreeSet<String>; 2]> {
-        let running_directories = BTreeSet::from_iter(
+    fn list_local_directories(&self) -> std::io::Result<LocalDirectories> {
+        let running_names = BTreeSet::from_iter(
             (self.get_manifest().get_workers())
                 .flat_map(|worker| worker.data_dir.iter().chain(&worker.other_data_dirs))
                 .filter_map(|path| Some(path.file_name()?.to_string_lossy().into_owned())),
         );
-        let local_directories =
-            &self.state_directory.list_worker_directories()? | &running_directories;
-        Ok([running_directories, local_directories])
+        let names = &self.state_directory.list_worker_directories()? | &running_names;
+        let paths = names
+            .iter()
+            .map(|name| self.get_state_directory().join(name));
+        let starts = paths.flat_map(|path| list_starts(&path).unwrap_or_default());
+        Ok(LocalDirectories {
+            start_ids: starts.map(|start| start.id).collect(),
+            running_names,
+            names,
+        })
     }
 
     /// Returns the scheduler's status, and whether its roster has an external worker, which this records.
     async fn fetch_roster_status(
         &self,
         scheduler: &ProcessEntry,
+        directories: &LocalDirectories,
     ) -> anyhow::Result<(DeletionStatus, bool)> {
         let result: anyhow::Result<DeletionStatus> = (self
             .admin_client
@@ -96,16 +133,9 @@ impl LocalCluster {
             self.record_external_workers()?;
         }
         let status = result?;
-        let [_, local_directories] = self.list_local_directories()?;
-        let mut directory_counts = BTreeMap::<&str, usize>::new();
-        for name in local_directories
-            .iter()
-            .filter_map(|name| name.split(DRIVE_SEPARATOR).next())
-        {
-            *directory_counts.entry(name).or_default() += 1;
-        }
-        let has_external_worker = (status.roster.chunk_by(PartialEq::eq))
-            .any(|entries| Some(&entries.len()) > directory_counts.get(entries[0].as_str()));
+        // A worker may have started, or renamed its id file, during or since the first listing.
+        let has_external_worker = directories.lacks_member(&status)
+            && self.list_local_directories()?.lacks_member(&status);
         if has_external_worker {
             self.record_external_workers()?;
         }
@@ -117,8 +147,10 @@ impl LocalCluster {
     pub(super) async fn update_roster(&self) -> anyhow::Result<()> {
         let (manifest, client) = (self.get_manifest(), &self.admin_client);
         let file_path = self.get_state_directory().join(EXTERNAL_WORKERS_FILE_NAME);
+        let directories = self.list_local_directories()?;
         let schedulers = || manifest.get_processes(Role::Scheduler);
-        let statuses = join_all(schedulers().map(|entry| self.fetch_roster_status(entry))).await;
+        let statuses =
+            join_all(schedulers().map(|entry| self.fetch_roster_status(entry, &directories))).await;
         let statuses = statuses.into_iter().collect::<Result<Vec<_>, _>>()?;
         if file_path.try_exists()? {
             if statuses.iter().all(|(status, has_external_worker)| {
@@ -128,9 +160,12 @@ impl LocalCluster {
             }
             return Ok(());
         }
-        let [running_directories, local_directories] = self.list_local_directories()?;
+        let is_decommissioned = |name: &String| {
+            read_log_identity(&self.get_state_directory().join(name))
+                .is_ok_and(|identity| identity.is_decommissioned)
+        };
         let mut processes = manifest.processes.iter().zip(&self.children);
-        if local_directories != running_directories
+        if !(directories.names.difference(&directories.running_names)).all(is_decommissioned)
             || processes.any(|(entry, child)| entry.role != Role::Gateway && child.is_none())
         {
             return Ok(());
@@ -139,10 +174,12 @@ impl LocalCluster {
             let ProcessEntry {
                 name, admin_url, ..
             } = scheduler;
-            // A lost drive needs an operator, which must not delay the start.
-            let has_lost_drive =
-                (status.lost_drive_workers.iter()).any(|name| status.absent_workers.contains(name));
-            if (!status.is_roster_new && !status.has_majority_restarted) || has_lost_drive {
+            // A lost drive or an unfinished decommissioning needs an operator, which must not delay the start.
+            let needs_operator = status.absent_workers.iter().any(|name| {
+                status.lost_drive_workers.contains(name)
+                    || !directories.running_names.contains(name)
+            });
+            if (!status.is_roster_new && !status.has_majority_restarted) || needs_operator {
                 continue;
             }
             // A verification reveals any join that the schedulers have lost.

@@ -29,12 +29,13 @@ mod wear;
 
 pub use accounting::StoreCounters;
 pub use disk::{
-    DiskError, FileDisk, MemoryDisk, RecoveredDisk, TornWrite, is_drive_failure, lock_directory,
+    DiskError, FileDisk, MemoryDisk, RecoveredDisk, TornWrite, is_drive_failure, list_starts,
+    lock_directory,
 };
 pub use drives::{DriveIndex, DriveStatus};
 pub use events::SnapshotCursor;
 pub use jobs::{MAX_JOB_BYTES, SsdErasure, SsdRead, SsdWrite};
-pub use log::{LogFile, LogIdentity, LogMetadata, LogWrite, SavedLog};
+pub use log::{LogFile, LogIdentity, LogMetadata, LogWrite, SavedLog, read_log_identity};
 pub use options::StoreOptions;
 pub use pin::{Pin, ReservedBytes};
 pub use regular_file::open_regular_file;

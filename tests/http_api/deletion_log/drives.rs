@@ -89,6 +89,34 @@ fn a_worker_starts_without_a_broken_drive_and_is_decommissioned_once_that_is_dec
 }
 
 #[test]
+fn a_copy_from_before_the_loss_of_a_drive_does_not_replace_it() {
+    let (cluster, client) = start_with_documents(FLAGS);
+    let (holder, _, directory) = find_holder(&cluster);
+    let [copy, unmounted] = ["copy", "unmounted"].map(|name| directory.with_extension(name));
+    // While the worker is paused, the copy gets its latest revision.
+    cluster.send_signal(holder, Signal::SIGSTOP);
+    copy_directory(&directory, &copy);
+    std::fs::rename(&directory, &unmounted).unwrap();
+    cluster.send_signal(holder, Signal::SIGCONT);
+    wait_for_lost_drive(&cluster, holder);
+    wait_until("the lost drive has saved a later revision", || {
+        let [old, new] = [&copy, &unmounted].map(|path| kvfleet_store::list_starts(path).unwrap());
+        (old != new).then_some(())
+    });
+    cluster.send_signal(holder, Signal::SIGTERM);
+    wait_for_exit(&cluster, holder);
+    std::fs::rename(&copy, &directory).unwrap();
+    let _worker = restart_node(&cluster, holder);
+    wait_for_status(&cluster, "scheduler-0", |status| {
+        status["deletions"]["absent_workers"] == json!([holder])
+    });
+    assert_eq!(
+        delete_cache(&client, QUERY, 202)["unconfirmed_workers"],
+        json!([holder])
+    );
+}
+
+#[test]
 fn a_new_roster_is_not_confirmed_beside_a_lost_drive() {
     let (cluster, client) = start_with_documents(FLAGS);
     let (holder, _, directory) = find_holder(&cluster);

@@ -400,3 +400,34 @@ fn up_confirms_no_roster_after_an_external_worker_has_joined() {
     confirm_roster(&cluster, &client);
     delete_cache(&restart_cluster(&mut cluster, flags), QUERY, 200);
 }
+
+#[test]
+fn up_records_a_local_worker_whose_directory_has_left_the_state_directory() {
+    let (mut cluster, _) = start_with_documents("--schedulers 1");
+    kill_node(&cluster, "decode-0");
+    let parent = tempfile::tempdir().unwrap();
+    let directory = parent.path().join("moved");
+    std::fs::rename(get_directory(&cluster, "decode-0"), &directory).unwrap();
+    let _worker = restart_with_flag(
+        &cluster,
+        "decode-0",
+        "--data-dir",
+        directory.to_str().unwrap(),
+    );
+    cluster.stop();
+    assert!(
+        cluster
+            .state_directory
+            .path()
+            .join("external-workers")
+            .exists()
+    );
+}
+
+#[test]
+fn up_confirms_the_roster_beside_a_decommissioned_directory() {
+    let mut cluster = TestCluster::start(&list_flags("--prefill 1 --decode 2 --schedulers 1"));
+    require_success(&cluster, &["decommission", "decode-1"]);
+    let client = restart_cluster(&mut cluster, "--prefill 1 --decode 1 --schedulers 1");
+    delete_cache(&client, QUERY, 200);
+}

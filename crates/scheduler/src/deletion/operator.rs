@@ -40,6 +40,8 @@ pub struct DeletionStatus {
     pub unresponsive_members: Vec<String>,
     /// The workers that may hold blocks, once for each data directory.
     pub roster: Vec<String>,
+    /// The ids of the members that are known by a data directory, and not by their name.
+    pub directory_ids: Vec<WorkerId>,
     /// Those of `roster` that are not connected to this scheduler.
     pub absent_workers: Vec<String>,
     /// Those of `roster` that cannot write to their data directories.
@@ -128,6 +130,16 @@ impl DeletionService {
             missing_members,
             unresponsive_members,
             roster,
+            directory_ids: (state.roster.iter())
+                .filter(|(id, entry)| {
+                    let name_ids = [
+                        WorkerId::from_name(&entry.name),
+                        WorkerId::from_released_name(&entry.name),
+                    ];
+                    entry.is_member() && !name_ids.contains(id)
+                })
+                .map(|(&id, _)| id)
+                .collect(),
             absent_workers: absent_entries()
                 .map(|entry| entry.name.to_string())
                 .chain(unlisted_drive_workers.iter().cloned())

@@ -16,3 +16,4 @@ pub use file::{DiskError, FileDisk, is_drive_failure, lock_directory};
 pub use memory::{MemoryDisk, TornWrite};
 pub use recovery::RecoveredDisk;
 pub(crate) use recovery::{RecoveredExtent, merge_logs, rebuild_extents};
+pub use starts::list_starts;

@@ -68,7 +68,8 @@ impl StartFile {
     }
 }
 
-fn list_starts(directory: &Path) -> io::Result<Vec<DirectoryStart>> {
+/// Reads the starts without locking or changing `directory`.
+pub fn list_starts(directory: &Path) -> io::Result<Vec<DirectoryStart>> {
     let mut starts = Vec::new();
     for entry in fs::read_dir(directory)? {
         starts.extend(entry?.file_name().to_str().and_then(parse_file_name));

@@ -150,7 +150,7 @@ fn sync_parent(path: &Path) -> io::Result<()> {
 }
 
 /// Returns the content of the valid entries, and their length.
-fn decode_log<M: LogMetadata>(bytes: &[u8]) -> io::Result<(SavedLog<M>, usize)> {
+pub(super) fn decode_log<M: LogMetadata>(bytes: &[u8]) -> io::Result<(SavedLog<M>, usize)> {
     let (mut saved, mut remaining) = (SavedLog::default(), bytes);
     while let Some(payload) = take_entry(&mut remaining) {
         saved.apply_write(&rmp_serde::from_slice(payload).map_err(io::Error::other)?);

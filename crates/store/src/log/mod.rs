@@ -5,5 +5,5 @@ mod released;
 mod worker;
 
 pub use file::{LogFile, LogMetadata, LogWrite, SavedLog};
-pub use worker::LogIdentity;
 pub(crate) use worker::open_worker_log;
+pub use worker::{LogIdentity, read_log_identity};

@@ -7,7 +7,7 @@ use std::{fs, io};
 use kvfleet_protocol::{ClusterId, DirectoryStart, LogBounds, LogVersion};
 use serde::{Deserialize, Serialize};
 
-use super::file::{LogFile, LogMetadata, LogWrite, SavedLog};
+use super::file::{LogFile, LogMetadata, LogWrite, SavedLog, decode_log};
 use super::released::{RELEASED_LOG_FILE_NAME, ReleasedLog};
 use crate::regular_file::read_regular_file;
 
@@ -41,6 +41,13 @@ impl LogMetadata for LogIdentity {
         let previous = std::mem::replace(self, change.clone());
         previous.cluster.is_none() || previous.cluster == change.cluster
     }
+}
+
+/// Reads a worker's identity without locking or changing `directory`.
+pub fn read_log_identity(directory: &Path) -> io::Result<LogIdentity> {
+    Ok(decode_log(&fs::read(directory.join(FILE_NAME))?)?
+        .0
+        .metadata)
 }
 
 /// Opens the log, and converts that of release 0.2.0.
