@@ -95,6 +95,58 @@ fn a_minority_sets_no_rule_and_schedulers_exchange_rules_without_a_gateway() {
 }
 
 #[test]
+fn a_backup_of_the_log_restores_the_rules() {
+    let flags = list_flags("--prefill 1 --decode 1 --schedulers 1");
+    let mut cluster = TestCluster::start(&flags);
+    set_share(&cluster, "scheduler-0", 0.5);
+    let directory = get_data_directory(cluster.get_process("scheduler-0")).to_owned();
+    let backup = std::fs::read(directory.join("kvfleet-v3.log")).unwrap();
+    cluster.stop();
+    std::fs::remove_dir_all(&directory).unwrap();
+    std::fs::create_dir(&directory).unwrap();
+    std::fs::write(directory.join("kvfleet-v3.log"), backup).unwrap();
+    cluster.restart(&flags);
+    assert_eq!(get_fixed_share(&cluster, "scheduler-0"), 0.5);
+}
+
+#[test]
+#[should_panic(expected = "the alias is unknown")]
+fn known_issue_a_new_gateway_knows_the_alias_of_a_model_without_workers() {
+    let cluster = TestCluster::start(&list_flags("--prefill 2 --decode 1 --schedulers 1"));
+    let client = Client::new(cluster.get_gateway_url(0));
+    kill_node(&cluster, "prefill-1");
+    let worker = restart_node_with(&cluster, "prefill-1", |argv| {
+        argv.extend(["--set=model.name=m", "--set=model.aliases=['alias']"].map(String::from));
+    });
+    let get_status = || client.get("/v1/models/alias").status;
+    wait_until("the alias is listed", || {
+        (get_status() == 200).then_some(())
+    });
+    drop(worker);
+    kill_node(&cluster, "gateway-0");
+    let _gateway = restart_node(&cluster, "gateway-0");
+    wait_for_health(&client);
+    assert_ne!(get_status(), 404, "the alias is unknown");
+}
+
+#[test]
+#[should_panic(expected = "the gateways build different prompts")]
+fn known_issue_gateways_with_one_simulated_label_in_their_configs_share_its_template() {
+    let cluster = TestCluster::start(&list_flags("--prefill 1 --decode 1 --gateways 2"));
+    kill_node(&cluster, "gateway-1");
+    let _gateway = restart_node_with(&cluster, "gateway-1", |argv| {
+        argv.push("--set=api.chat_template='other'".to_owned());
+    });
+    let [first, second] = [0, 1].map(|index| {
+        let client = Client::new(cluster.get_gateway_url(index));
+        wait_for_health(&client);
+        let body = json!({"messages": [{"role": "user", "content": "Hello"}]});
+        client.post("/tokenize", &body).read_json(200)["tokens"].take()
+    });
+    assert_eq!(first, second, "the gateways build different prompts");
+}
+
+#[test]
 fn up_binds_its_labels_to_its_present_settings() {
     let flags = "--prefill 2 --decode 2 --models a:50,b:50";
     let mut cluster = TestCluster::start(&list_flags(flags));

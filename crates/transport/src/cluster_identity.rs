@@ -201,6 +201,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "another cluster is accepted")]
+    fn known_issue_a_starting_node_with_one_address_refuses_another_cluster() {
+        let guard = create_guard(false, None, "a0");
+        assert!(
+            !is_accepted(&guard, "a0", Some(2), "b0"),
+            "another cluster is accepted"
+        );
+    }
+
+    #[test]
     fn an_empty_disk_a_new_log_and_a_changed_list_are_the_same_cluster() {
         let guard = create_guard(true, Some(1), "a0 a1 a2");
         assert!(is_accepted(&guard, "a1", None, "A0 A1 A2"));

@@ -21,7 +21,7 @@ use std::time::Duration;
 use kvfleet_config::Config;
 use kvfleet_protocol::{
     DeletionLog, DeletionMessage, DeletionReply, DeletionRequest, LogVersion, Message,
-    NetworkCommand, NetworkEvent, NodeId, Role, Timestamp,
+    NetworkCommand, NetworkEvent, NodeId, Role, Timestamp, TrafficRules,
 };
 use kvfleet_store::{LogWrite, SavedLog};
 
@@ -103,6 +103,15 @@ impl DeletionService {
     /// Returns whether a write waits for [`Self::finish_write`].
     pub fn is_writing(&self) -> bool {
         self.replica.is_writing()
+    }
+
+    /// Adds a copy of `rules` to the next write of a scheduler with a disk.
+    pub(crate) fn add_traffic_rules(&mut self, rules: &TrafficRules) {
+        self.replica.storage.add_traffic_rules(rules);
+    }
+
+    pub(crate) fn has_unsaved_rules(&self) -> bool {
+        self.replica.storage.has_unsaved_rules(self.is_writing())
     }
 
     /// Starts the round whose answers show [`Self::take_final_write`] which peers still run, and

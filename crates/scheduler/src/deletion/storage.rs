@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kvfleet_protocol::{
     CacheScope, ClusterState, DeletionLog, DirectoryStart, LogBounds, LogSegment, LogVersion,
-    RosterEntry, StartReplacement, Timestamp, WorkerId,
+    RosterEntry, StartReplacement, Timestamp, TrafficRules, WorkerId,
 };
 use kvfleet_store::{LogMetadata, LogWrite, SavedLog};
 use rustc_hash::FxBuildHasher;
@@ -28,9 +28,16 @@ pub struct SchedulerMetadata {
     /// The latest one, which later processes may have outdated.
     #[serde(default)]
     clean_stop: Option<CleanStop>,
+    /// A copy, so that a backup of the log has all of a scheduler's state. Empty in most writes.
+    #[serde(default, skip_serializing_if = "TrafficRules::is_empty")]
+    traffic_rules: TrafficRules,
 }
 
 impl SchedulerMetadata {
+    pub fn get_traffic_rules(&self) -> &TrafficRules {
+        &self.traffic_rules
+    }
+
     pub fn has_cluster(&self) -> bool {
         !self.state.origins.is_empty()
     }
@@ -50,6 +57,7 @@ impl LogMetadata for SchedulerMetadata {
     fn apply_change(&mut self, change: &Self) -> bool {
         self.state.merge(&change.state);
         self.accepted_version.merge(&change.accepted_version);
+        self.traffic_rules.merge_rules(&change.traffic_rules);
         if change.checkpoints.is_some() {
             self.checkpoints.clone_from(&change.checkpoints);
         }
@@ -84,6 +92,10 @@ pub(super) struct LogStorage {
     has_new_checkpoint: bool,
     /// The one on the disk at the start.
     clean_stop: Option<CleanStop>,
+    /// The rules for the next write.
+    new_traffic_rules: TrafficRules,
+    /// The last write that was taken has rules.
+    has_taken_rules: bool,
     is_dirty: bool,
 }
 
@@ -112,6 +124,8 @@ impl LogStorage {
             next_checkpoint_at: now + checkpoint_interval,
             written_revision: 1,
             has_new_checkpoint: false,
+            new_traffic_rules: TrafficRules::default(),
+            has_taken_rules: false,
             is_dirty: false,
         }
     }
@@ -143,6 +157,15 @@ impl LogStorage {
 
     pub fn get_clean_stop(&self) -> Option<&CleanStop> {
         self.clean_stop.as_ref()
+    }
+
+    pub fn add_traffic_rules(&mut self, rules: &TrafficRules) {
+        self.is_dirty |= self.new_traffic_rules.merge_rules(rules);
+    }
+
+    /// `is_writing` says that the last write that was taken is not durable yet.
+    pub fn has_unsaved_rules(&self, is_writing: bool) -> bool {
+        !self.new_traffic_rules.is_empty() || (self.has_taken_rules && is_writing)
     }
 
     pub fn append_record(&mut self, scope: CacheScope) {
@@ -281,7 +304,9 @@ impl LogStorage {
 
     pub fn take_write(&mut self, clean_stop: Option<CleanStop>) -> LogWrite<SchedulerMetadata> {
         let has_new_checkpoint = std::mem::take(&mut self.has_new_checkpoint);
+        self.has_taken_rules = !self.new_traffic_rules.is_empty();
         let metadata = SchedulerMetadata {
+            traffic_rules: std::mem::take(&mut self.new_traffic_rules),
             state: self.get_state_change(self.written_revision),
             accepted_version: self.accepted_version.clone(),
             checkpoints: has_new_checkpoint.then(|| self.checkpoints.clone()),

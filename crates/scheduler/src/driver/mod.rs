@@ -54,7 +54,11 @@ pub async fn run_scheduler(
 ) -> anyhow::Result<()> {
     let opened = data_directory.as_deref().map(LogDirectory::open);
     let (log_directory, saved_log) = opened.transpose()?.unzip();
-    let rules = traffic_rules::read_rules(data_directory.as_deref());
+    let mut rules = traffic_rules::read_rules(data_directory.as_deref());
+    let logged_rules = (saved_log.as_ref()).map(|log| log.metadata.get_traffic_rules().clone());
+    // A restored backup has only the log, and a directory of release 0.5.0 only the file.
+    let saved_rules = logged_rules.clone().filter(|logged| *logged == rules);
+    rules.merge_rules(&logged_rules.unwrap_or_default());
     let admin =
         AdminServer::bind(options.admin_listen, &config.security, &options.reloader).await?;
     let cluster_id = (saved_log.as_ref()).and_then(|log| log.metadata.get_state().get_cluster_id());
@@ -120,7 +124,7 @@ pub async fn run_scheduler(
             let _ = end_sender.send(());
         })?;
 
-    let rule_router = traffic_rules::create_router(inspector.clone(), data_directory, rules);
+    let rule_router = traffic_rules::create_router(inspector.clone(), data_directory, saved_rules);
     let is_healthy = move || overview.borrow().is_ready;
     tokio::select! {
         () = admin.serve(is_healthy, registry, routes::create_router(inspector).merge(rule_router)) => {

@@ -1,4 +1,4 @@
-//! The routes that set traffic rules, and the file that keeps them across restarts.
+//! The routes that set traffic rules, and the file that keeps them across restarts. The deletion log has a copy.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -16,10 +16,12 @@ use tokio::time::{Instant, sleep};
 
 use super::inspector::{ErrorResponse, Inspector};
 use crate::Scheduler;
+use crate::deletion::LogDirectory;
 
 const FILE_NAME: &str = "traffic-rules.json";
 /// The longest delay until a change of the rules is being saved.
 const SAVE_INTERVAL: Duration = Duration::from_millis(50);
+const LOG_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// For each of a change's two rounds. Both together are shorter than the timeout of `kvfleet traffic`.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
@@ -27,7 +29,7 @@ const ROUND_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A younger request is not compared with the revision, which a faster clock may have set.
 const MIN_OVERTAKEN_AGE: Duration = Duration::from_millis(50);
 
-/// A damaged file does not stop the scheduler, because the other schedulers and the gateways have the rules too.
+/// A damaged file does not stop the scheduler, because its log, the other schedulers and the gateways have the rules too.
 pub(super) fn read_rules(data_directory: Option<&Path>) -> TrafficRules {
     let Some(path) = data_directory
         .map(|directory| directory.join(FILE_NAME))
@@ -38,7 +40,7 @@ pub(super) fn read_rules(data_directory: Option<&Path>) -> TrafficRules {
     std::fs::read(&path)
         .and_then(|bytes| Ok(serde_json::from_slice(&bytes)?))
         .unwrap_or_else(|error| {
-            tracing::error!(%error, "cannot read {}, so only the other nodes' traffic rules apply", path.display());
+            tracing::error!(%error, "cannot read {}, so only the traffic rules of the log and of the other nodes apply", path.display());
             TrafficRules::default()
         })
 }
@@ -56,6 +58,10 @@ pub fn release_saved_labels(directories: &[PathBuf], labels: &[String]) -> io::R
     let mut rules = TrafficRules::default();
     for directory in directories {
         rules.merge_rules(&read_rules(Some(directory)));
+        if directory.exists() && !directory.join(FILE_NAME).exists() {
+            let (_, log) = LogDirectory::open(directory).map_err(io::Error::other)?;
+            rules.merge_rules(log.metadata.get_traffic_rules());
+        }
     }
     let saved_rules = rules.clone();
     for label in labels {
@@ -68,11 +74,25 @@ pub fn release_saved_labels(directories: &[PathBuf], labels: &[String]) -> io::R
         .try_for_each(|directory| write_rules(directory, &rules))
 }
 
-/// Runs until the decision loop ends. The file has `saved_rules`.
+async fn copy_rules_to_log(
+    inspector: &Inspector,
+    rules: TrafficRules,
+) -> Result<(), ErrorResponse> {
+    let add_rules =
+        move |scheduler: &mut Scheduler, _| scheduler.get_deletions_mut().add_traffic_rules(&rules);
+    inspector.access_scheduler(add_rules).await?;
+    let is_unsaved = |scheduler: &mut Scheduler, _| scheduler.get_deletions().has_unsaved_rules();
+    while inspector.access_scheduler(is_unsaved).await? {
+        sleep(LOG_POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+/// Runs until the decision loop ends. `saved_rules` are those that both the file and the log have.
 async fn save_changes(
     inspector: Inspector,
     data_directory: Option<PathBuf>,
-    mut saved_rules: TrafficRules,
+    mut saved_rules: Option<TrafficRules>,
 ) -> Result<(), ErrorResponse> {
     loop {
         sleep(SAVE_INTERVAL).await;
@@ -81,12 +101,15 @@ async fn save_changes(
             continue;
         };
         if let Some(directory) = data_directory.clone()
-            && rules != saved_rules
+            && saved_rules.as_ref() != Some(&rules)
         {
             let write = move || write_rules(&directory, &rules).map(|()| rules);
             let result = tokio::task::spawn_blocking(write).await;
             match result.unwrap_or_else(|error| Err(error.into())) {
-                Ok(rules) => saved_rules = rules,
+                Ok(rules) => {
+                    saved_rules = Some(rules.clone());
+                    copy_rules_to_log(&inspector, rules).await?;
+                }
                 Err(error) => {
                     tracing::error!(%error, "cannot save {FILE_NAME}");
                     sleep(SAVE_RETRY_INTERVAL).await;
@@ -198,7 +221,7 @@ async fn release_label(
 pub(super) fn create_router(
     inspector: Inspector,
     data_directory: Option<PathBuf>,
-    saved_rules: TrafficRules,
+    saved_rules: Option<TrafficRules>,
 ) -> Router {
     tokio::spawn(save_changes(inspector.clone(), data_directory, saved_rules));
     Router::new()
