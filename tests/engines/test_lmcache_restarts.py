@@ -40,6 +40,7 @@ from lmcache.v1.multiprocess.modules.engine_driven_transfer import (
 from lmcache.v1.multiprocess.modules.management import ManagementModule
 from lmcache.v1.multiprocess.transfer_context import worker_transfer
 from lmcache.v1.multiprocess.transfer_context.inline import EngineDrivenContextInline
+from lmcache.v1.multiprocess.transport.zmq_impl.client import ZmqMultiprocessClient
 from lmcache.v1.multiprocess.transport.zmq_impl.mq import MessageQueueClient
 from small_engines import (
     CORE_SETS,
@@ -198,6 +199,55 @@ def test_the_exit_of_a_server_ends_its_calls_and_later_transfers(
     for call in (lost_call, later_transfer):
         with pytest.raises(TimeoutError, match="has disconnected"):
             call.result(0)
+
+
+def create_connector(config, monkeypatch: pytest.MonkeyPatch, role, **attributes):  # noqa: F811
+    def initialize_without_server(self, *_) -> None:
+        vars(self).update(attributes, _report_request_errors=False)
+
+    monkeypatch.setattr(LMCacheMPConnector, "__init__", initialize_without_server)
+    return KvfleetLMCacheConnector(config, role, None)
+
+
+def test_a_scheduler_trusts_no_server_whose_connection_has_closed(
+    silent_server: tuple[zmq.Socket, MessageQueueClient],
+    config,  # noqa: F811
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """LMCache then starts no lookup until the server has confirmed its chunk size."""
+    server, client = silent_server
+    (health_event := threading.Event()).set()
+    confirmation = threading.Event()
+    adapter = Mock(
+        model_name="model",
+        req_clients={"url": ZmqMultiprocessClient(client)},
+        _health_events={"url": health_event},
+        _recover_server_chunk_size=lambda *_: confirmation.wait(60),
+    )
+    create_connector(
+        config, monkeypatch, KVConnectorRole.SCHEDULER, scheduler_adapter=adapter
+    )
+    ping = adapter.req_clients["url"].ping(None)
+    assert server.poll(30_000) and health_event.is_set()
+    server.close(linger=0)
+    assert ping.wait(30) and not health_event.is_set()
+    confirmation.set()
+    assert health_event.wait(30)
+
+
+def test_a_failed_load_invalidates_no_block_of_another_request(
+    config,  # noqa: F811
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    adapter = object.__new__(LMCacheMPWorkerAdapter)
+    # The first of these blocks is in vLLM's own cache.
+    vars(adapter).update(error_block_ids={1, 2}, _failed_request_ids={"failed"})
+    rank = create_connector(
+        config, monkeypatch, KVConnectorRole.WORKER, worker_adapter=adapter
+    )
+    rank.get_finished = lambda _: (set(), {"failed"})
+    assert rank.get_transfer_results(set()).failed_recving == {"failed"}
+    assert not rank.get_block_ids_with_load_errors()
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import subprocess
 import urllib.error
 import urllib.request
 from collections.abc import Iterator
@@ -272,3 +273,22 @@ def test_the_seed_minus_one_seeds_no_choice(cluster: Cluster) -> None:
     body = build_chat({"temperature": 2, "seed": -1, "n": 3, "ignore_eos": True})
     first, second = (request_tokens(cluster.get_url(), body) for _ in range(2))
     assert all(left != right for left, right in zip(first, second, strict=True))
+
+
+def test_a_worker_refuses_an_engine_with_another_sampler(
+    cluster: Cluster, settings_name: str
+) -> None:
+    argv = cluster.get_nodes("decode")[0]["argv"]
+    other_mode = "raw_logits" if settings_name == "default" else "raw_logprobs"
+    result = subprocess.run(
+        [*argv, f'--set=api.engine_settings={{logprobs_mode = "{other_mode}"}}'],
+        capture_output=True,
+        text=True,
+        timeout=120,
+        check=False,
+    )
+    config_part, _, engine_part = result.stderr.partition("but the engine has")
+    assert "api.engine_settings" in config_part and "I stop." in engine_part, (
+        result.stderr
+    )
+    assert ("processed_logprobs" in engine_part) == (settings_name == "speculative")

@@ -298,7 +298,7 @@ def test_lmcache_keys_cover_the_weights(
     pool_config: VllmConfig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def initialize_without_server(self, *_) -> None:
-        self.scheduler_adapter = SimpleNamespace(model_name="model")
+        self.scheduler_adapter = SimpleNamespace(model_name="model", req_clients={})
 
     monkeypatch.setattr(LMCacheMPConnector, "__init__", initialize_without_server)
     names = []

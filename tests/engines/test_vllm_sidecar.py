@@ -235,18 +235,14 @@ def test_a_client_can_continue_a_formatted_stream_after_any_chunk(
     # The first matches only in part, from the first token on.
     body["stop"] = ["".join(texts[:2]) + "🙂", "".join(texts[5:9])]
     with open_request(f"{url}/v1/completions", body | {"stream": True}) as stream:
-        lines = [line for line in stream if line.startswith((b":", b"data: {"))]
-    text, token_ids, held_count = "", [], 0
+        lines = [line for line in stream if line.startswith(b"data: {")]
+    text, token_ids, logprob_count = "", [], 0
     for line in lines:
-        if line.startswith(b":"):
-            held_count += 1
-            continue
         (choice,) = json.loads(line[6:])["choices"]
         text, token_ids = text + choice["text"], token_ids + choice["token_ids"]
-        if held_count:
-            # It is sent in one piece with the next chunk, so no error can follow it.
-            held_count -= 1
-        elif not choice["finish_reason"]:
+        logprob_count += len(choice["logprobs"]["tokens"]) if choice["logprobs"] else 0
+        assert logprob_count == len(token_ids)
+        if not choice["finish_reason"]:
             rest = request_answer(url, body | {"prompt": prompt + token_ids})
             assert text + rest["text"] == "".join(texts[:5])
     assert (text, len(token_ids)) == ("".join(texts[:5]), 9)

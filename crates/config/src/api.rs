@@ -55,6 +55,10 @@ pub struct ApiConfig {
     pub max_logprobs: Option<u32>,
     /// The engines' parsers of `tool_calls` and `reasoning`. With either, engines format every chat answer.
     pub parsers: BTreeMap<String, String>,
+    /// The engines' other settings that change an answer and are not at their defaults, such as
+    /// `logprobs_mode`. Only the engines apply them.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub engine_settings: BTreeMap<String, String>,
 }
 
 impl Default for ApiConfig {
@@ -77,6 +81,7 @@ impl Default for ApiConfig {
             primary_eos_token_id: None,
             max_logprobs: None,
             parsers: BTreeMap::new(),
+            engine_settings: BTreeMap::new(),
         }
     }
 }

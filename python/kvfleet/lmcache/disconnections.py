@@ -4,11 +4,13 @@ LMCache notices the closed connection, but lets each call wait for `lmcache.mp.m
 treat a timeout as a miss, so these calls get theirs at once.
 """
 
+import threading
 import weakref
 from typing import Any
 
 import zmq
 from lmcache.v1.multiprocess.futures import MessagingFuture
+from lmcache.v1.multiprocess.transport.zmq_impl.client import ZmqMultiprocessClient
 
 from kvfleet._patches import Patch
 
@@ -22,6 +24,8 @@ _PING_OPTIONS: dict[int, int] = {
 }
 # The clients that have had no reply since their connection closed. A heartbeat brings one.
 _DISCONNECTED_CLIENTS: weakref.WeakSet[Any] = weakref.WeakSet()
+# For each client of a scheduler, its adapter and its server's URL.
+_SCHEDULER_CLIENTS: dict[Any, tuple[Any, str]] = {}
 
 
 def observe_disconnections() -> None:
@@ -30,6 +34,23 @@ def observe_disconnections() -> None:
     Patch.LMCACHE_DISCONNECTIONS.install(_handle_disconnection)
     Patch.LMCACHE_REPLIES.install(_handle_reply)
     Patch.LMCACHE_CALLS.install(_submit_call)
+
+
+def track_server_health(adapter: Any) -> None:
+    """Make a scheduler's `adapter` count a server as unhealthy once its connection has closed.
+
+    Its lookups then miss at once, until the server has confirmed the chunk size. LMCache asks for
+    that only after a failed ping, so it misses a restart between two heartbeats.
+    """
+    for url, client in adapter.req_clients.items():
+        if isinstance(client, ZmqMultiprocessClient):
+            _SCHEDULER_CLIENTS[client._message_queue_client] = adapter, url
+
+
+def _restore_health(adapter: Any, url: str) -> None:
+    """The call waits for the server's return. If it fails, a later heartbeat repeats it."""
+    if adapter._recover_server_chunk_size(url, adapter.req_clients[url]):
+        adapter._health_events[url].set()
 
 
 def _create_client(original: Any, client: Any, server_url: str, context: Any) -> None:
@@ -47,11 +68,18 @@ def _handle_disconnection(original: Any, client: Any) -> None:
     """This runs on the only thread that uses `pending_futures`."""
     original(client)
     _DISCONNECTED_CLIENTS.add(client)
+    adapter, url = _SCHEDULER_CLIENTS.get(client, (None, ""))
+    if adapter:
+        adapter._health_events[url].clear()
     # A transfer may have been submitted but not sent yet.
     client.process_outbound_task()
     calls, client.pending_futures = client.pending_futures, {}
     for future, _ in calls.values():
         _fail_call(future)
+    if adapter:
+        threading.Thread(
+            target=_restore_health, args=(adapter, url), daemon=True
+        ).start()
 
 
 def _handle_reply(original: Any, client: Any) -> None:

@@ -5,6 +5,7 @@ either described to the cluster, applied by the routes in `frontend.py`, or refu
 """
 
 import dataclasses
+import hashlib
 import json
 from collections.abc import Iterator
 from pathlib import Path
@@ -84,8 +85,43 @@ def describe_settings(state: State) -> dict[str, Any]:
             "primary_eos_token_id": chat.renderer.get_eos_token_id(),
             "max_logprobs": None if max_logprobs < 0 else max_logprobs,
             "parsers": _list_parsers(chat.parser_cls),
+            **_describe_engine_settings(state),
         },
     }
+
+
+def _describe_engine_settings(state: State) -> dict[str, dict[str, str]]:
+    """Defaults are left out, so that the description of most engines suits earlier releases too."""
+    arguments, config = state.args, state.vllm_config
+    model, grammars = config.model_config, config.structured_outputs_config
+    reasoning, speculation = config.reasoning_config, config.speculative_config
+    watermark, is_on_cpu = (
+        config.watermark_config,
+        config.device_config.device_type == "cpu",
+    )
+    values = {
+        "use_fp64_gumbel": model.use_fp64_gumbel,
+        "logprobs_mode": model.logprobs_mode != "raw_logprobs" and model.logprobs_mode,
+        "logits_processors": model.logits_processors,
+        # The runners draw other numbers from one seed. Only CPUs have V1 by default.
+        "other_model_runner": config.use_v2_model_runner == is_on_cpu,
+        "rejection_sample_method": speculation
+        and speculation.rejection_sample_method != "standard"
+        and speculation.rejection_sample_method,
+        # It has a secret key.
+        "watermark": watermark
+        and hashlib.sha256(repr(vars(watermark)).encode()).hexdigest(),
+        "reasoning_start_str": reasoning and reasoning.reasoning_start_str,
+        "reasoning_end_str": reasoning and reasoning.reasoning_end_str,
+        "grammar_backend": grammars.backend != "auto" and grammars.backend,
+        "disable_any_whitespace": grammars.disable_any_whitespace,
+        "disable_additional_properties": grammars.disable_additional_properties,
+        "enable_in_reasoning": grammars.enable_in_reasoning,
+        "tool_strict_level": arguments.tool_strict_level,
+        "return_tokens_as_token_ids": arguments.return_tokens_as_token_ids,
+    }
+    settings = {name: str(value) for name, value in values.items() if value}
+    return {"engine_settings": settings} if settings else {}
 
 
 async def describe_disabled_thinking(state: State) -> dict[str, str]:

@@ -8,9 +8,7 @@ use kvfleet_protocol::StreamPosition;
 use serde_json::{Map, Value};
 
 use super::events::{AnswerEvent, Content, LIFETIME_KEY, Usage, get_finish_reason_name};
-use super::{
-    AnswerFormat, AnswerHead, EMPTY_COMMENT, EventId, EventIdWriter, end_event, write_error_event,
-};
+use super::{AnswerFormat, AnswerHead, EventId, EventIdWriter, end_event, write_error_event};
 use crate::api::Api;
 use crate::error::ApiError;
 use crate::json::{write_field, write_integer, write_token_ids, write_value};
@@ -23,8 +21,6 @@ pub(super) struct ChoicesFormat {
     envelope: Vec<u8>,
     /// Is written once.
     prompt_token_ids: Option<Vec<u8>>,
-    /// The chunks of held events, each with the index of its choice and its position there.
-    held_chunks: Vec<(usize, StreamPosition, Vec<u8>)>,
     event_ids: Option<EventIdWriter>,
 }
 
@@ -58,13 +54,12 @@ impl ChoicesFormat {
             options: request.options,
             envelope: envelope.into_bytes(),
             prompt_token_ids: request.prompt_token_ids,
-            held_chunks: Vec::new(),
             event_ids: None,
         }
     }
 
     fn write_chunk(&mut self, event: AnswerEvent<'_>, usage: &Usage, output: &mut Vec<u8>) {
-        let (choice_index, is_held) = (event.choice_index, event.is_held);
+        let choice_index = event.choice_index;
         let position = match &mut self.event_ids {
             Some(ids) => ids.advance_choice(choice_index, event.tokens, event.end.is_some()),
             None => Some(StreamPosition::default()),
@@ -72,31 +67,13 @@ impl ChoicesFormat {
         let Some(position) = position else {
             return;
         };
-        let mut write_id = |position, output: &mut Vec<u8>| {
-            if let Some(ids) = &mut self.event_ids {
-                ids.write_id(choice_index, position, output);
-            }
-        };
-        if !is_held {
-            for (_, position, chunk) in self
-                .held_chunks
-                .extract_if(.., |held| held.0 == choice_index)
-            {
-                write_id(position, output);
-                output.extend(chunk);
-            }
-            write_id(position, output);
+        if let Some(ids) = &mut self.event_ids {
+            ids.write_id(choice_index, position, output);
         }
-        let start = output.len();
         output.extend_from_slice(&self.envelope);
         self.write_choice(event, output);
         self.end_choices(self.options.has_continuous_usage.then_some(usage), output);
         end_event(output);
-        if is_held {
-            self.held_chunks
-                .push((choice_index, position, output.split_off(start)));
-            output.extend_from_slice(EMPTY_COMMENT);
-        }
     }
 
     fn write_stream_end(&mut self, usage: &Usage, output: &mut Vec<u8>) {

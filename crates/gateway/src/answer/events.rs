@@ -38,8 +38,6 @@ pub(super) struct AnswerEvent<'a> {
     pub content: Content<'a>,
     /// The ids of `content`, if the client asked for them and may see them.
     pub token_ids: Option<&'a [u32]>,
-    /// Its token may be part of a stop string, so another request could not continue the answer after it.
-    pub is_held: bool,
     pub end: Option<ChoiceEnd>,
 }
 
@@ -133,6 +131,9 @@ pub(super) struct EventDecoder {
     deltas: Option<Arc<DeltaQueue>>,
     /// The deltas that have been read.
     delta_count: usize,
+    /// The joined deltas whose text may be the start of a stop string. A client may continue the
+    /// answer after any chunk, so they go into one event with their ids and their text.
+    held_fields: Option<Map<String, Value>>,
     /// The text of the last event.
     event_text: String,
     /// The ids of the last event, and then those that wait for their text.
@@ -158,6 +159,7 @@ impl EventDecoder {
             text: AnswerText::new(tokenizer, options.text.clone()),
             deltas,
             delta_count: 0,
+            held_fields: None,
             event_text: String::new(),
             token_ids: Vec::new(),
             event_id_count: 0,
@@ -184,7 +186,6 @@ impl EventDecoder {
                 token_ids: self
                     .returns_token_ids
                     .then(|| &self.token_ids[..self.event_id_count]),
-                is_held: false,
                 end: completion.map(|completion| ChoiceEnd {
                     completion,
                     stop_reason: self.find_stop_reason(tokens, completion),
@@ -196,21 +197,33 @@ impl EventDecoder {
         self.delta_count += tokens.len();
         let mut fields = deltas.read_fields(start..self.delta_count);
         let reasoning_tokens = fields.remove("reasoning_tokens");
+        let is_held = fields.remove("is_held").is_some() && completion.is_none();
+        if let Some(mut held_fields) = self.held_fields.take() {
+            append_fields(&mut held_fields, fields);
+            fields = held_fields;
+        }
+        // The engine sets the field to null if the ids would reveal excluded reasoning.
+        let has_token_ids = self.returns_token_ids && !fields.contains_key("token_ids");
+        self.token_ids.drain(..self.event_id_count);
+        self.token_ids.extend_from_slice(tokens);
+        self.event_id_count = if is_held { 0 } else { self.token_ids.len() };
         AnswerEvent {
             choice_index: self.choice_index,
             is_first,
             tokens,
-            // The engine sets the field to null if the ids would reveal excluded reasoning.
-            token_ids: (self.returns_token_ids && !fields.contains_key("token_ids"))
-                .then_some(tokens),
-            is_held: fields.remove("is_held").is_some(),
+            token_ids: has_token_ids.then(|| &self.token_ids[..self.event_id_count]),
             end: completion.map(|completion| ChoiceEnd {
                 completion,
                 stop_reason: fields.get("stop_reason").cloned(),
                 reasoning_tokens: reasoning_tokens
                     .and_then(|count| serde_json::from_value(count).ok()),
             }),
-            content: Content::Fields(fields),
+            content: if is_held {
+                self.held_fields = Some(fields);
+                Content::Text("")
+            } else {
+                Content::Fields(fields)
+            },
         }
     }
 
@@ -245,5 +258,18 @@ impl EventDecoder {
             None => return None,
         };
         (Some(token) != self.primary_eos_token_id).then(|| token.into())
+    }
+}
+
+/// Joins the texts and the lists of two consecutive deltas.
+fn append_fields(fields: &mut Map<String, Value>, later_fields: Map<String, Value>) {
+    for (key, later_value) in later_fields {
+        match (fields.entry(key).or_insert(Value::Null), later_value) {
+            (Value::String(text), Value::String(later)) => text.push_str(&later),
+            (Value::Array(list), Value::Array(later)) => list.extend(later),
+            (Value::Object(object), Value::Object(later)) => append_fields(object, later),
+            (_, Value::Null) => {}
+            (value, later) => *value = later,
+        }
     }
 }

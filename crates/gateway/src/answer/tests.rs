@@ -144,3 +144,19 @@ fn a_held_chunk_waits_only_for_its_own_choice() {
         .map(|chunk| chunk["choices"][0]["text"].as_str().unwrap());
     assert_eq!(String::from_iter(texts), "bac");
 }
+
+#[test]
+fn held_deltas_join_the_delta_that_releases_them() {
+    let create_delta = |field: &str, text: &str| json!({"delta": {field: text}, "logprobs": {"content": [text]}, "is_held": true});
+    let mut deltas = [("reasoning", "a"), ("content", "b"), ("content", "c")]
+        .map(|(field, text)| (0, create_delta(field, text)));
+    deltas[2].1["finish_reason"] = "stop".into();
+    let chunks = parse_events(&write_deltas(Api::Chat, true, &deltas));
+    let choices = Vec::from_iter(chunks.iter().map(|chunk| &chunk["choices"][0]));
+    assert_eq!(choices[1]["delta"], json!({"content": ""}));
+    assert_eq!(
+        choices[2]["delta"],
+        json!({"reasoning": "a", "content": "bc"})
+    );
+    assert_eq!(choices[2]["logprobs"], json!({"content": ["a", "b", "c"]}));
+}

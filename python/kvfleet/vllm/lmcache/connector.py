@@ -24,7 +24,7 @@ from vllm.v1.request import Request
 
 from kvfleet import hash_salt
 from kvfleet._patches import Patch
-from kvfleet.lmcache.disconnections import observe_disconnections
+from kvfleet.lmcache.disconnections import observe_disconnections, track_server_health
 from kvfleet.lmcache.keys import MODEL_NAME_PREFIX, KeySalt, hash_adapter_path
 from kvfleet.lmcache.scopes import SCOPE_TIMEOUT_SECONDS, request_scope
 from kvfleet.lmcache.shared_memory import guard_rank
@@ -95,6 +95,7 @@ class KvfleetLMCacheConnector(CorrectedLMCacheConnector):
         if role == KVConnectorRole.SCHEDULER:
             adapter = self.scheduler_adapter
             adapter.model_name = self._model_prefix + adapter.model_name
+            track_server_health(adapter)
             RELOAD_LISTENERS.add(self)
             CUSTOM_CALL_LISTENERS.add(self)
         else:

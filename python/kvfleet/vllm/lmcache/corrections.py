@@ -1,4 +1,4 @@
-"""Corrects `LMCacheMPConnector`: stores of uncomputed chunks, a crash after an aborted load, and failed loads of sliding windows."""
+"""Corrects `LMCacheMPConnector`: stores of uncomputed chunks, a crash after an aborted load, and failed loads."""
 
 import math
 from typing import Any
@@ -23,9 +23,9 @@ class CorrectedLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
                 for name in group.layer_names[:1]
                 if isinstance(spec := specs[name], SlidingWindowSpec)
             }
-        if self._window_specs:
-            # With one group, vLLM would resume at the first failed block, whose window it lacks.
-            self._report_request_errors = True
+        # LMCache's failed blocks include those of its first chunk that vLLM's own cache had, and vLLM
+        # rewinds every request that shares one. It would also resume at a block whose window it lacks.
+        self._report_request_errors = True
         self._loading_ids: set[str] = set()
         # The requests that were aborted during their loads since the last step.
         self._aborted_load_ids: set[str] = set()
