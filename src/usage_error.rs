@@ -5,6 +5,8 @@ use kvfleet_config::find_secret_names;
 
 /// Parts of the keys and flags that take a secret, in lowercase and with `-` for `_`.
 const SECRET_NAMES: [&str; 3] = ["security", "api-key", "admin-token"];
+/// Text of this length may be a secret although nothing marks it as one.
+const MIN_SECRET_BYTES: usize = 8;
 
 /// Refuses an argument in which a secret follows other text, as in `--name "a --admin-token SECRET"`.
 /// Errors and logs quote paths, names and other settings.
@@ -127,11 +129,28 @@ fn redact_invalid_value(error: clap::Error) -> clap::Error {
     let is_in_secret_list = list_arguments().any(|argument| {
         has_secret_name(&argument) && argument.split(',').any(|element| element == value)
     });
-    if value.is_empty() || !(has_secret_name(flag) || has_secret_name(value) || is_in_secret_list) {
+    let names_secret = has_secret_name(flag) || has_secret_name(value) || is_in_secret_list;
+    let detail = if names_secret && !value.is_empty() {
+        ", which may hold a secret".to_owned()
+    } else if value.len() >= MIN_SECRET_BYTES {
+        describe_expected_value(&error, value).map_or_else(String::new, |text| format!(": {text}"))
+    } else {
         return error;
-    }
-    let message = format!("invalid value for '{flag}', which may hold a secret; try '--help'\n");
+    };
+    let message = format!("invalid value for '{flag}'{detail}; try '--help'\n");
     clap::Error::raw(error.kind(), message)
+}
+
+/// Returns the flag's possible values, or the parser's message unless it repeats a part of `value`.
+fn describe_expected_value(error: &clap::Error, value: &str) -> Option<String> {
+    if let Some(ContextValue::Strings(names)) = error.get(ContextKind::ValidValue) {
+        return Some(format!("expected one of {}", names.join(", ")));
+    }
+    let cause = std::error::Error::source(error)?.to_string();
+    let repeats_value = value.as_bytes().windows(MIN_SECRET_BYTES).any(|part| {
+        (cause.as_bytes().windows(MIN_SECRET_BYTES)).any(|text| text.eq_ignore_ascii_case(part))
+    });
+    (!repeats_value).then_some(cause)
 }
 
 fn list_arguments() -> impl Iterator<Item = String> {

@@ -80,10 +80,24 @@ fn a_secret_may_contain_a_comma_before_the_name_of_a_setting() {
     assert!(error.contains("absent-path"), "{error}");
 }
 
-/// Known issue: nothing marks such a value as a secret.
 #[test]
-#[should_panic(expected = "7654321")]
 fn a_secret_that_is_the_value_of_another_setting_is_not_quoted() {
-    let error = get_error("simulate|--set|policy.name=key-7654321");
-    assert!(!error.contains("7654321"), "{error}");
+    for secret in ["key-7654321", "9B7654321xyz", "1Bq7654321"] {
+        for (prefix, expected) in [
+            ("--set|policy.name=", "expected one of"),
+            ("--set|worker.jitter=", "worker.jitter"),
+            ("--set|worker.stream_interval=", "expected a duration"),
+            ("--set|hardware.dram_capacity=", "hardware.dram_capacity"),
+            ("--set|hardware.link_rate=", "hardware.link_rate"),
+            ("--set|scheduler.addresses=", "scheduler.addresses"),
+            ("--policy|", "expected one of"),
+            ("--bytes-per-token=", "invalid digit"),
+            ("--dram-capacity|", "--dram-capacity"),
+            ("--stream-interval|", "--stream-interval"),
+        ] {
+            let error = get_error(&format!("simulate|{prefix}{secret}"));
+            assert!(!error.contains("7654321"), "{error}");
+            assert!(error.contains(expected), "{prefix}{secret}: {error}");
+        }
+    }
 }

@@ -162,7 +162,7 @@ fn find_enclosed_secret_section(value: &Spanned<DeValue>) -> Option<usize> {
     }
 }
 
-/// Returns the cause and the key of `error`, without a secret.
+/// Returns the cause and the key of `error`, without its value. Any key may be given a secret by mistake.
 fn describe_error(mut error: toml::de::Error) -> String {
     // With its input, the error quotes the line. Without, its last line is "in `section.key`".
     error.set_input(None);
@@ -170,8 +170,13 @@ fn describe_error(mut error: toml::de::Error) -> String {
     let location = text.strip_prefix(cause).unwrap_or_default().trim();
     let is_secret = location.starts_with(&format!("in `{SECRET_SECTION}"));
     // Serde quotes the input before ", expected", and only the schema after it.
+    let quotes_value = ["invalid type: ", "invalid value: ", "unknown variant "]
+        .iter()
+        .any(|prefix| cause.starts_with(prefix));
     let cause = match cause.rsplit_once(", expected ") {
-        _ if !is_secret || cause.starts_with("missing field") => cause.replace('\n', " "),
+        _ if !(is_secret || quotes_value) || cause.starts_with("missing field") => {
+            cause.replace('\n', " ")
+        }
         Some((_, expected)) => format!("expected {expected}"),
         None => "invalid value".into(),
     };

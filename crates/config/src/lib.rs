@@ -60,6 +60,7 @@ pub struct Config {
 }
 
 /// Returns an error that names `key`, its `value` and the `requirement` unless `is_valid`.
+/// It omits a `value` with a string, which may be a misplaced secret.
 pub(crate) fn require(
     is_valid: bool,
     key: &str,
@@ -67,10 +68,13 @@ pub(crate) fn require(
     requirement: &str,
 ) -> Result<(), String> {
     if is_valid {
-        Ok(())
-    } else {
-        Err(format!("{key} is {value:?}, but must be {requirement}"))
+        return Ok(());
     }
+    let value = format!("{value:?}");
+    Err(match value.contains('"') {
+        true => format!("{key} must be {requirement}"),
+        false => format!("{key} is {value}, but must be {requirement}"),
+    })
 }
 
 impl Config {

@@ -15,6 +15,7 @@ pub fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> 
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
     let text = String::deserialize(deserializer)?;
+    // The parser's error quotes a part of `text`, which may be a misplaced secret.
     parse_duration(&text)
-        .map_err(|error| de::Error::custom(format_args!("invalid duration {text:?}: {error}")))
+        .map_err(|_| de::Error::custom(r#"expected a duration such as "100ms" or "2h 30m""#))
 }

@@ -110,11 +110,14 @@ fn deserialize_rate<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ByteSi
         Rate::Bytes(byte_count) => Ok(ByteSize(byte_count)),
         Rate::Text(text) if text.contains(char::is_alphabetic) && !text.contains('B') => {
             Err(de::Error::custom(format_args!(
-                "the unit of {text:?} could mean bits; write bytes per second with a capital B, \
+                "the unit could mean bits; write bytes per second with a capital B, \
                  such as \"12.5GB\" for 100 Gbit/s"
             )))
         }
-        Rate::Text(text) => text.parse().map_err(de::Error::custom),
+        Rate::Text(text) => text.parse().map_err(|_| {
+            // The parser's error quotes `text`, which may be a misplaced secret.
+            de::Error::custom(r#"expected bytes per second, such as "50GB""#)
+        }),
     }
 }
 
