@@ -27,4 +27,4 @@ a new outage. The deferral then lasted as long as the answers, whatever `roles.m
 - An answer with negative slack defers the refill, within the same bounds. Slack uses the predicted length, so such an answer can still end in time.
   Ignoring it would displace the answers with the nearest deadlines.
 
-**Remaining** (from reading). In such a partition a refill needs requests in two consecutive seconds, so rarer ones get 503 until it heals.
+Requests that are rarer than one a second had [another bug](core-rare-requests-never-refill-pool.md).

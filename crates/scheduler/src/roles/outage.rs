@@ -21,8 +21,10 @@ pub struct Outage {
     max_deferral: Duration,
     /// The pool that had no serving worker at the last observation.
     pub pool: Option<usize>,
-    /// The same was true of the observation before.
+    /// The same was true of the observation before, or of the last two with a request.
     is_confirmed: bool,
+    /// `pool` at the last observation with a request. No other shows whether gateways reach a pool.
+    pool_at_last_request: Option<usize>,
     /// How long the prefill pool has been empty. Only requests show whether gateways reach a pool,
     /// so an observation without one neither adds to this nor resets it.
     duration: Duration,
@@ -35,6 +37,7 @@ impl Outage {
             max_deferral: config.roles.migrate_after,
             pool: None,
             is_confirmed: false,
+            pool_at_last_request: None,
             duration: Duration::ZERO,
         }
     }
@@ -47,6 +50,9 @@ impl Outage {
             self.duration += elapsed;
         }
         self.is_confirmed = std::mem::replace(&mut self.pool, pool) == pool;
+        if !is_idle {
+            self.is_confirmed |= std::mem::replace(&mut self.pool_at_last_request, pool) == pool;
+        }
     }
 
     pub fn get_remaining_deferral(&self) -> Duration {

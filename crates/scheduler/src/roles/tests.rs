@@ -621,7 +621,54 @@ fn find_intermittent_refill_second(is_idle: bool) -> Option<u32> {
 #[test]
 fn a_second_without_requests_does_not_restart_the_deferral_of_a_refill() {
     // The first refill after 10 s without a prefill worker.
-    assert_eq!(find_intermittent_refill_second(true), Some(17));
+    assert_eq!(find_intermittent_refill_second(true), Some(16));
+}
+
+#[test]
+fn two_requests_confirm_an_unreachable_pool_whatever_the_time_between_them() {
+    let groups = [(2, Role::Decode, true), (1, Role::Prefill, true)];
+    for (interval_seconds, is_cut_healed) in [(3, false), (40, false), (3, true)] {
+        let mut fleet = TestFleet::new(RoleControllerName::Forecast, &groups);
+        let members = create_members(&fleet.workers, create_occupancy(0));
+        let refill_second = (1..100).find(|&second| {
+            let observation = Observation {
+                is_idle: second % interval_seconds != 0,
+                ..Observation::default()
+            };
+            // A cut that heals affects only every other request.
+            let is_reached = observation.is_idle || (is_cut_healed && second % 2 == 0);
+            let now = Timestamp::ZERO + CONTROL_INTERVAL * second;
+            let members = &members[..2 + usize::from(is_reached)];
+            !((fleet.manager).propose_roles(now, observation, true, members)).is_empty()
+        });
+        let expected_second = (!is_cut_healed).then_some(2 * interval_seconds);
+        assert_eq!(refill_second, expected_second);
+    }
+}
+
+#[test]
+fn a_degraded_worker_is_the_last_resort_of_a_refill() {
+    for (degraded_count, expected_index) in [(1, 1), (2, 2), (4, 0)] {
+        let mut fleet = TestFleet::new(RoleControllerName::Forecast, &[(4, Role::Decode, true)]);
+        let mut members = create_members(&fleet.workers, create_occupancy(0));
+        for (index, member) in members.iter_mut().enumerate() {
+            (member.is_healthy, member.load) = (index >= degraded_count, index as f64 / 10.0);
+        }
+        assert_eq!(
+            propose_refill(&mut fleet.manager, &members),
+            [(members[expected_index].id, Role::Prefill)]
+        );
+    }
+}
+
+#[test]
+fn a_shortage_takes_no_degraded_worker_and_leaves_a_healthy_one() {
+    let groups = [(3, Role::Decode, true), (1, Role::Prefill, true)];
+    let mut fleet = TestFleet::new(RoleControllerName::Forecast, &groups);
+    let mut members = create_members(&fleet.workers, create_occupancy(0));
+    members[0].is_healthy = false;
+    let view = (fleet.manager.proposals).start_round(Timestamp::ZERO, &members);
+    assert_eq!(view.list_donors(1, false), [1]);
 }
 
 #[test]

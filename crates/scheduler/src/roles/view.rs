@@ -105,8 +105,27 @@ impl<'a> FleetView<'a> {
 
     /// Returns the workers that `pool` can give up, the best first. It keeps one that serves, and
     /// one in each zone unless the other pool is empty, which `is_urgent` says.
+    ///
+    /// A degraded worker has the least load, but would add no capacity to the other pool. So it is
+    /// only the last resort for an empty one.
     pub fn list_donors(&self, pool: usize, is_urgent: bool) -> Vec<usize> {
+        let donors = self.list_donors_among(pool, is_urgent, |member| {
+            member.is_healthy || member.status.switch.is_some()
+        });
+        match donors.is_empty() && is_urgent {
+            true => self.list_donors_among(pool, is_urgent, |_| true),
+            false => donors,
+        }
+    }
+
+    fn list_donors_among(
+        &self,
+        pool: usize,
+        is_urgent: bool,
+        is_candidate: impl Fn(&PoolMember) -> bool,
+    ) -> Vec<usize> {
         let mut donors = Vec::from_iter(self.iter_pool(pool));
+        donors.retain(|&index| is_candidate(&self.members[index]));
         // No request starts before an empty pool is refilled, and an earlier switch ends before that.
         let serving_count = (donors.iter().map(|&index| &self.members[index]))
             .filter(|member| {
