@@ -18,6 +18,7 @@ topology:
   domainLabel: ""
 
 scheduler:
+  # Lowering it can hide the stored blocks and refuse deletions until you run `kvfleet confirm-roster`.
   replicas: 3
   storage: 1Gi
   storageClassName: ""

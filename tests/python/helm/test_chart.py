@@ -2,10 +2,12 @@
 
 import json
 import re
+import signal
 import socket
 import ssl
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -51,8 +53,8 @@ def render_chart(values):
     return {(value["kind"], value["metadata"]["name"]): value for value in objects}
 
 
-def wait_until(condition):
-    deadline = time.monotonic() + 60
+def wait_until(condition, timeout_seconds=60):
+    deadline = time.monotonic() + timeout_seconds
     while True:
         with suppress(httpx.HTTPError):
             if condition():
@@ -158,6 +160,77 @@ def test_only_a_scaled_away_worker_leaves_the_roster(fleet):
         wait_until(lambda: pod.name in fleet.read_scheduler("/deletions")["roster"])
 
 
+def test_a_scaled_away_worker_waits_for_the_schedulers_to_load_a_new_token(
+    tmp_path, capfd
+):
+    with ExitStack() as stack:
+        executor = stack.enter_context(ThreadPoolExecutor())
+        fleet = Fleet(render_chart({}), tmp_path, stack)
+        fleet.start_fleet()
+        secret = fleet.secrets["kvfleet-config"]
+        for key, text in secret.items():
+            secret[key] = text.replace(ADMIN_TOKEN, "second-admin-token")
+        for pod in fleet.pods.values():
+            fleet.mount_volumes(pod, pod.spec["containers"][0])
+        fleet.objects["StatefulSet", "kvfleet-decode"]["spec"]["replicas"] = 2
+        capfd.readouterr()
+        hook = executor.submit(fleet.stop_pod, fleet.pods["kvfleet-decode-2"])
+        wait_until(lambda: re.search(r"(?m)^error: .*401", capfd.readouterr().err))
+        for index in range(3):
+            fleet.pods[f"kvfleet-scheduler-{index}"].process.send_signal(signal.SIGHUP)
+        assert hook.result() == 0
+        wait_until(lambda: fleet.send_request("DELETE", "/v1/cache").status_code == 200)
+
+
+def test_a_worker_that_is_scaled_away_before_it_joins_leaves_the_roster(
+    tmp_path, capfd
+):
+    with ExitStack() as stack:
+        executor = stack.enter_context(ThreadPoolExecutor())
+        fleet = Fleet(render_chart({}), tmp_path, stack)
+        fleet.start_fleet()
+        pod = fleet.pods["kvfleet-decode-2"]
+        # A restarted worker is absent in the same way while its engine loads.
+        pod.process.terminate()
+        pod.process.wait()
+        fleet.objects["StatefulSet", "kvfleet-decode"]["spec"]["replicas"] = 2
+        capfd.readouterr()
+        hook = executor.submit(fleet.stop_pod, pod)
+        wait_until(lambda: re.search(r"(?m)^error: worker ", capfd.readouterr().err))
+        fleet.start_pod(pod, {})
+        assert hook.result() == 0
+        wait_until(lambda: fleet.send_request("DELETE", "/v1/cache").status_code == 200)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=TimeoutError,
+    reason="a restarted scheduler waits for the logs of the removed ones",
+)
+def test_deletions_survive_the_removal_of_two_schedulers_in_one_upgrade(tmp_path):
+    with ExitStack() as stack:
+        fleet = Fleet(render_chart({"scheduler": {"replicas": 5}}), tmp_path, stack)
+        fleet.start_fleet()
+        wait_until(lambda: fleet.send_request("DELETE", "/v1/cache").status_code == 200)
+        pods = [fleet.pods[f"kvfleet-scheduler-{index}"] for index in range(5)]
+        upgraded = render_chart({})["StatefulSet", "kvfleet-scheduler"]
+        # The rolling update starts while the surplus pods still run.
+        for pod in pods[2:]:
+            pod.process.terminate()
+            pod.process.wait()
+        for pod in reversed(pods[:3]):
+            pod.process.terminate()
+            pod.spec = upgraded["spec"]["template"]["spec"]
+            fleet.start_pod(pod, {})
+            fleet.wait_until_ready(pod)
+        try:
+            wait_until(
+                lambda: fleet.send_request("DELETE", "/v1/cache").status_code == 200, 10
+            )
+        except AssertionError as error:
+            raise TimeoutError("no deletion got 200") from error
+
+
 def test_the_alerts_and_the_autoscaler_read_existing_series(fleet, tmp_path):
     objects = render_chart(ELASTIC_VALUES)
     rules = objects["PrometheusRule", "kvfleet"]["spec"]
@@ -220,6 +293,17 @@ def test_vllm_gets_the_gpu_and_outlives_its_worker():
     assert engine["args"][-2:] == ["--seed", "1"]
     assert json.loads(engine["args"][-3])["kv_connector"] == "KvfleetWorkerConnector"
     assert {"--engine=vllm", "--role=auto"} <= set(pod["containers"][0]["args"])
+
+
+def test_extra_arguments_keep_their_numbers():
+    arguments = ["--size", 1_048_576, 256_000_000_000, 0.5, True, 'a "b"']
+    expected = ["--size", "1048576", "256000000000", "0.5", "true", 'a "b"']
+    vllm = {"model": "a/model", "image": "engine", "extraArgs": arguments}
+    values = {"workers": {"decode": {"extraArgs": arguments, "vllm": vllm}}}
+    stateful_set = render_chart(values)["StatefulSet", "kvfleet-decode"]
+    pod = stateful_set["spec"]["template"]["spec"]
+    for container in (pod["containers"][0], pod["initContainers"][-1]):
+        assert container["args"][-len(expected) :] == expected
 
 
 @pytest.mark.parametrize(

@@ -6,6 +6,11 @@
 {{- end -}}
 {{- end }}
 
+{{/* Helm reads every number as a float64, which `quote` writes with an exponent from 1000000 on. */}}
+{{- define "kvfleet.argument" -}}
+{{ kindIs "string" . | ternary . (toJson .) | quote }}
+{{- end }}
+
 {{/* The templates below take root, component (the value of the label `role`) and values. */}}
 {{- define "kvfleet.labels" -}}
 {app: {{ .root.Release.Name | quote }}, role: {{ .component | quote }}}
@@ -79,7 +84,7 @@ args:
   {{- end }}
   {{- end }}
   {{- range .values.extraArgs }}
-  - {{ quote . }}
+  - {{ include "kvfleet.argument" . }}
   {{- end }}
 securityContext: {runAsNonRoot: true, allowPrivilegeEscalation: false}
 envFrom: [{{ range .values.envSecrets }}{secretRef: {name: {{ . }}}}, {{ end }}]

@@ -54,6 +54,11 @@ spec:
           for: 1h
           labels: {severity: warning}
           annotations: {summary: A worker has not confirmed a deletion. `kvfleet status` names it.}
+        - alert: KvfleetDeletionsUnavailable
+          expr: max(kvfleet_scheduler_deletions_available{ {{- $fleet }}}) == 0
+          for: 15m
+          labels: {severity: critical}
+          annotations: {summary: No scheduler accepts deletions. `kvfleet status` has the cause.}
         - alert: KvfleetRosterUnconfirmed
           expr: max(kvfleet_scheduler_roster_unconfirmed{ {{- $fleet }}}) > 0
           for: 15m

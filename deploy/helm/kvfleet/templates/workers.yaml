@@ -47,7 +47,7 @@ spec:
             - --kv-transfer-config
             - {{ dict "kv_connector" "KvfleetWorkerConnector" "kv_connector_module_path" "kvfleet.vllm" "kv_role" "kv_both" "kv_load_failure_policy" "recompute" | toJson | quote }}
             {{- range .extraArgs }}
-            - {{ quote . }}
+            - {{ include "kvfleet.argument" . }}
             {{- end }}
           envFrom: [{{ range .envSecrets }}{secretRef: {name: {{ . }}}}, {{ end }}]
           resources: {{ toJson .resources }}
@@ -67,6 +67,8 @@ spec:
                   - /opt/kvfleet/decommission-if-scaled-away
                   - /apis/apps/v1/namespaces/{{ $.Release.Namespace }}/statefulsets/{{ $name }}
                   - {{ include "kvfleet.schedulers" (dict "root" $ "prefix" "http://" "port" 9100) }}
+                  {{- /* The worker's drain needs the rest of the grace period. */}}
+                  - {{ sub (int $values.terminationGracePeriodSeconds) 60 | quote }}
           readinessProbe: {httpGet: {path: /health, port: admin}, periodSeconds: 1}
   volumeClaimTemplates:
     {{- range $suffixes }}
