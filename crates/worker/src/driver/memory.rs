@@ -234,6 +234,34 @@ mod tests {
         );
     }
 
+    /// Known issue: a tier may take its whole capacity between two checks.
+    #[test]
+    #[should_panic(expected = "exceeds the available memory")]
+    fn a_tier_cannot_outgrow_the_available_memory_between_two_checks() {
+        let (total_bytes, used_bytes) = (2 << 30, 100 << 20);
+        let mut limit = GrowthLimit {
+            capacity_bytes: total_bytes * 4 / 5,
+            step_bytes: total_bytes / UNCHECKED_MEMORY_DIVISOR,
+            checked_bytes: 0,
+            withheld_bytes: 0,
+        };
+        let cgroup = MemoryBudget {
+            total_bytes,
+            available_bytes: total_bytes / 5,
+        };
+        limit.record_usage(used_bytes, || {
+            Some(MemoryBudgets {
+                machine: cgroup,
+                cgroup,
+            })
+        });
+        let allowed_bytes = limit.capacity_bytes - limit.withheld_bytes - used_bytes;
+        assert!(
+            allowed_bytes <= cgroup.available_bytes,
+            "a growth of {allowed_bytes} bytes exceeds the available memory"
+        );
+    }
+
     #[test]
     fn prefaulting_stops_when_memory_is_short() {
         let pool = BufferPool::new(4 * MAX_STEP_BYTES as usize);
