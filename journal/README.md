@@ -78,6 +78,7 @@ constants of their mechanism at one commit. Single bugs are in [bugs/](bugs).
 - [stream-leases](stream-leases.md): A decode worker keeps each answer, so that another gateway can attach to it.
 - [background-recovery](background-recovery.md): Heartbeats and entries in the response store let any gateway restart a lost background response.
 - [stored-responses](stored-responses.md): Conversations live in an object store, and an id carries what admission needs.
+- [one-prompt](one-prompt.md): The adapters share one set of rules for turns, and messages are merged only after a template has rejected them.
 - [api-adapters](api-adapters.md): Four APIs become one request and one event stream, and several choices are admitted as estimates.
 - [tokenizer](tokenizer.md): A cache by prefix matters more than the tokenizer's speed.
 - [chat-templates](chat-templates.md): 12 of 20 published templates differed from vLLM, so a test compares hundreds with a reference.

@@ -132,7 +132,7 @@ MESSAGE_CASES = {
     },
     "thinking": {"output_config": {"effort": "low"}, "thinking": {"type": "adaptive"}},
     "text": {
-        "system": [{"type": "text", "text": text} for text in ("Be ", "brief.")],
+        "system": [{"type": "text", "text": "Be brief."}],
         "messages": [
             QUESTION,
             {

@@ -76,10 +76,12 @@ def reads_content_parts(template: str) -> bool:
     return top_level_count > 0 or not contents.isdisjoint(iterated_names)
 
 
-def join_parts(parts: list[Json] | str) -> str:
+def join_parts(parts: list[Json] | str, keeps_empty_texts: bool) -> str:
     if isinstance(parts, str):
         return parts
-    return "\n".join(part["text"] for part in parts if part["text"])
+    return "\n".join(
+        part["text"] for part in parts if keeps_empty_texts or part["text"]
+    )
 
 
 def convert_tool_call(call: Json) -> Json:
@@ -93,8 +95,9 @@ def convert_message(source: Json, keeps_parts: bool) -> Json:
     if isinstance(parts, str):
         parts = [{"type": "text", "text": parts}]
     parts = parts or []
-    keeps_parts = keeps_parts and role != "tool"
-    message = {"role": role, "content": parts if keeps_parts else join_parts(parts)}
+    if not keeps_parts or role == "tool":
+        parts = join_parts(parts, keeps_empty_texts=keeps_parts)
+    message = {"role": role, "content": parts}
     if calls := source.get("tool_calls"):
         message["tool_calls"] = [convert_tool_call(call) for call in calls]
     if reasoning := source.get("reasoning_content"):
@@ -113,7 +116,9 @@ def build_arguments(request: Json, template: str, keeps_parts: bool) -> Json:
             message["role"] = message["role"].replace("developer", "system")
         if any(message["role"] == "system" for message in messages[1:]):
             texts = [
-                join_parts(m["content"]) for m in messages if m["role"] == "system"
+                join_parts(m["content"], True)
+                for m in messages
+                if m["role"] == "system"
             ]
             messages = [message for message in messages if message["role"] != "system"]
             messages.insert(0, {"role": "system", "content": "\n\n".join(texts)})

@@ -138,7 +138,7 @@ REQUESTS = {
             WEATHER_RESULT,
             build_message(
                 "tool",
-                build_parts("12", "00"),
+                build_parts("12", "", "00"),
                 tool_call_id="call00002",
                 name="get_time",
             ),
@@ -517,21 +517,79 @@ def test_arbitrary_json_values_print_as_in_python(
             assert reference.decode(actual) == reference.decode(expected)
 
 
-@pytest.mark.parametrize("form", ["NFC", "NFD", "NFKC", "NFKD"])
-@pytest.mark.parametrize("is_sequence", [False, True])
+def test_a_template_gets_the_other_fields_of_a_part(
+    gateway: Gateway, tmp_path: Path
+) -> None:
+    reference = build_reference(
+        "{% for message in messages %}{% for part in message.content %}"
+        "{{ part.language }}: {{ part.text }}{% endfor %}{% endfor %}"
+    )
+    reference.save_pretrained(tmp_path)
+    part = {"type": "text", "text": "Hallo", "language": "de"}
+    request = {"messages": [build_message("user", [part])]}
+    with gateway.run(tmp_path):
+        assert gateway.get_prompt_ids(request) == compute_ids(reference, request)
+
+
+@pytest.mark.parametrize("model_name", ["BPE", "Unigram", "WordPiece"])
+@pytest.mark.parametrize(
+    "pre_tokenizer",
+    [
+        pre_tokenizers.ByteLevel(add_prefix_space=True),
+        pre_tokenizers.Metaspace(prepend_scheme="first"),
+        pre_tokenizers.Metaspace(prepend_scheme="never"),
+        pre_tokenizers.Sequence(
+            [pre_tokenizers.WhitespaceSplit(), pre_tokenizers.Metaspace()]
+        ),
+    ],
+)
+def test_every_kind_of_tokenizer_gives_the_ids_of_python(
+    gateway: Gateway,
+    tmp_path: Path,
+    model_name: str,
+    pre_tokenizer: pre_tokenizers.PreTokenizer,
+) -> None:
+    if model_name != "BPE" and isinstance(pre_tokenizer, pre_tokenizers.ByteLevel):
+        pre_tokenizer = pre_tokenizers.BertPreTokenizer()
+    pieces = [" ", "  ", "\n", "\u3000", "▁", "the", "Licensed", "é", "<think>"]
+    options = {"vocab_size": 300, "special_tokens": ["<unk>"]}
+    if model_name == "Unigram":
+        tokenizer = Tokenizer(models.Unigram())
+        options["unk_token"] = "<unk>"
+    else:
+        tokenizer = Tokenizer(getattr(models, model_name)(unk_token="<unk>"))
+    if isinstance(pre_tokenizer, pre_tokenizers.ByteLevel):
+        options["initial_alphabet"] = pre_tokenizers.ByteLevel.alphabet()
+    tokenizer.pre_tokenizer = pre_tokenizer
+    trainer = getattr(trainers, f"{model_name.replace('BPE', 'Bpe')}Trainer")
+    tokenizer.train_from_iterator([DOCUMENT, *pieces], trainer(**options))
+    reference = build_reference("{{ messages[0].content }}", tokenizer.to_str())
+    reference.save_pretrained(tmp_path)
+    generator = random.Random(1)
+    with gateway.run(tmp_path):
+        for _ in range(50):
+            text = "".join(generator.choices([*pieces, "</s>"], k=12)) + "."
+            body = {"prompt": text, "add_special_tokens": False}
+            url = str(gateway.client.base_url.join("/tokenize"))
+            actual = gateway.client.post(url, body=body, cast_to=object)["tokens"]
+            assert actual == reference.encode(text, add_special_tokens=False), text
+
+
+@pytest.mark.parametrize("form", ["NFC", "NFD", "NFKC", "NFKD", "BertNormalizer"])
+@pytest.mark.parametrize("sequence_index", [None, 0, 1])
 def test_normal_forms_use_the_unicode_version_of_python(
-    gateway: Gateway, tmp_path: Path, form: str, is_sequence: bool
+    gateway: Gateway, tmp_path: Path, form: str, sequence_index: int | None
 ) -> None:
     tokenizer = Tokenizer.from_str(BYTE_LEVEL_TOKENIZER)
     tokenizer.normalizer = getattr(normalizers, form)()
-    if is_sequence:
-        tokenizer.normalizer = normalizers.Sequence(
-            [tokenizer.normalizer, normalizers.Lowercase()]
-        )
+    if sequence_index is not None:
+        sequence = [normalizers.Lowercase()]
+        sequence.insert(sequence_index, tokenizer.normalizer)
+        tokenizer.normalizer = normalizers.Sequence(sequence)
     reference = build_reference("<|user|>{{ messages[0].content }}", tokenizer.to_str())
     reference.save_pretrained(tmp_path)
-    # U+0338 would combine with the token's `>`. U+0898 and U+32FF are later than Unicode 9.
-    text = "\u0338 É e\u0301 e\u0898\u0323 \u32ff \ufb01"
+    # U+0338 would combine with the token's `>`. U+0898, U+32FF and U+11938 are later than Unicode 9.
+    text = "\u0338 É e\u0301 e\u0898\u0323 \u32ff \ufb01 \U00011938"
     with gateway.run(tmp_path):
         # Some forms turn the other texts into the token, and they must stay text.
         for content in (

@@ -6,6 +6,9 @@ use serde_json::{Value, json};
 
 use crate::error::{ApiError, CONTEXT_LENGTH_CODE, ErrorKind};
 
+/// On this code, Anthropic's clients repeat a request without its `thread`.
+pub(crate) const THREAD_UNSUPPORTED_CODE: &str = "thread_unsupported_request";
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Api {
     #[default]
@@ -76,6 +79,9 @@ impl Api {
         if self == Self::Messages {
             body["type"] = "error".into();
             body["error"]["type"] = get_anthropic_error_type(error.status).into();
+            if error.code == THREAD_UNSUPPORTED_CODE {
+                body["error"]["details"] = json!({"error_code": error.code});
+            }
             if error.code == CONTEXT_LENGTH_CODE {
                 // Anthropic's clients recognize this error by its wording.
                 body["error"]["message"] = format!("prompt is too long: {message}").into();

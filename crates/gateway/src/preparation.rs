@@ -531,13 +531,14 @@ mod tests {
     #[test]
     fn large_chat_leaves_the_http_thread_despite_unused_token_ids() {
         let message = json!({"role": "user", "content": "a ".repeat(SHORT_TEXT_BYTES)});
-        let body = json!({"messages": [message], "prompt": [1]}).to_string();
+        // The scanner takes the first value of a repeated key, and the adapter the last.
+        let body = format!(r#"{{"input": [{message}], "prompt": [1], "prompt": null}}"#);
         let config = Config::default();
         let mut scanner = BodyScanner::new(&config.model, 0);
         scanner.scan_frame(body.as_bytes()).unwrap();
         let request = parse_request(
             scanner.finish(),
-            Api::Chat,
+            Api::Responses,
             Operation::Generate,
             &config,
             1 << 20,

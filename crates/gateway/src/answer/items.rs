@@ -3,7 +3,7 @@
 
 use serde_json::Value;
 
-use super::events::Content;
+use super::events::{AnswerEvent, Content};
 
 #[derive(Debug, PartialEq)]
 pub(super) enum ItemKind {
@@ -35,10 +35,24 @@ pub(super) enum ItemChange<'a> {
 #[derive(Default)]
 pub(super) struct ItemList {
     pub items: Vec<Item>,
+    /// The last item is a tool call without arguments. Its id and name may be incomplete, and a stream
+    /// has them only in the start event, so that event waits.
+    is_start_pending: bool,
 }
 
 impl ItemList {
-    pub fn append_content(
+    pub fn append_event(
+        &mut self,
+        event: &AnswerEvent<'_>,
+        observe: &mut impl FnMut(&Item, ItemChange<'_>),
+    ) {
+        self.append_content(&event.content, observe);
+        if event.end.is_some() {
+            self.report_pending_start(observe);
+        }
+    }
+
+    fn append_content(
         &mut self,
         content: &Content<'_>,
         observe: &mut impl FnMut(&Item, ItemChange<'_>),
@@ -99,17 +113,23 @@ impl ItemList {
         observe: &mut impl FnMut(&Item, ItemChange<'_>),
     ) {
         let index = self.find_call(call_index).unwrap_or_else(|| {
-            let [id, name] =
-                [&call["id"], &call["function"]["name"]].map(|value| get_text(value).to_owned());
-            self.start_item(
-                ItemKind::ToolCall {
-                    call_index,
-                    id,
-                    name,
-                },
-                observe,
-            )
+            let kind = ItemKind::ToolCall {
+                call_index,
+                id: String::new(),
+                name: String::new(),
+            };
+            self.start_item(kind, observe)
         });
+        if let ItemKind::ToolCall { id, name, .. } = &mut self.items[index].kind {
+            if id.is_empty() {
+                id.push_str(get_text(&call["id"]));
+            }
+            // A delta has the next part of the name, or repeats all of it.
+            let name_delta = get_text(&call["function"]["name"]);
+            if name != name_delta {
+                name.push_str(name_delta);
+            }
+        }
         self.extend_item(index, get_text(&call["function"]["arguments"]), observe);
     }
 
@@ -119,13 +139,22 @@ impl ItemList {
         kind: ItemKind,
         observe: &mut impl FnMut(&Item, ItemChange<'_>),
     ) -> usize {
+        self.report_pending_start(observe);
         if let Some(last) = self.items.last() {
             observe(last, ItemChange::Ended);
         }
         let (index, text) = (self.items.len(), String::new());
         self.items.push(Item { index, kind, text });
-        observe(&self.items[index], ItemChange::Started);
+        self.is_start_pending = true;
         index
+    }
+
+    fn report_pending_start(&mut self, observe: &mut impl FnMut(&Item, ItemChange<'_>)) {
+        if std::mem::take(&mut self.is_start_pending)
+            && let Some(last) = self.items.last()
+        {
+            observe(last, ItemChange::Started);
+        }
     }
 
     fn extend_item(
@@ -135,6 +164,9 @@ impl ItemList {
         observe: &mut impl FnMut(&Item, ItemChange<'_>),
     ) {
         if !text.is_empty() {
+            if index + 1 == self.items.len() {
+                self.report_pending_start(observe);
+            }
             self.items[index].text.push_str(text);
             observe(&self.items[index], ItemChange::Appended(text));
         }
@@ -143,4 +175,35 @@ impl ItemList {
 
 fn get_text(value: &Value) -> &str {
     value.as_str().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_tool_call_starts_with_its_whole_name() {
+        let calls = [
+            json!({"index": 0, "id": "a"}),
+            json!({"index": 0, "function": {"name": "get_"}}),
+            json!({"index": 0, "function": {"name": "time"}}),
+            json!({"index": 0, "function": {"name": "get_time", "arguments": "{}"}}),
+            json!({"index": 1, "id": "b", "function": {"name": "stop"}}),
+        ];
+        let (mut items, mut started_calls) = (ItemList::default(), Vec::new());
+        let mut observe = |item: &Item, change: ItemChange<'_>| {
+            if let (ItemKind::ToolCall { id, name, .. }, ItemChange::Started) = (&item.kind, change)
+            {
+                started_calls.push(format!("{id} {name}"));
+            }
+        };
+        for call in calls {
+            let fields = [("delta".to_owned(), json!({"tool_calls": [call]}))];
+            items.append_content(&Content::Fields(fields.into_iter().collect()), &mut observe);
+        }
+        items.report_pending_start(&mut observe);
+        assert_eq!(started_calls, ["a get_time", "b stop"]);
+    }
 }

@@ -67,7 +67,7 @@ impl MessagesFormat {
 impl AnswerFormat for MessagesFormat {
     fn write_event(&mut self, event: AnswerEvent<'_>, usage: &Usage, output: &mut Vec<u8>) {
         if !self.is_streaming {
-            self.blocks.append_content(&event.content, &mut |_, _| ());
+            self.blocks.append_event(&event, &mut |_, _| ());
             let message = self.build_message(event.end.as_ref(), build_usage(usage));
             return output.extend_from_slice(serialize_with_literals(&message).as_bytes());
         }
@@ -80,10 +80,9 @@ impl AnswerFormat for MessagesFormat {
                 output,
             );
         }
-        self.blocks
-            .append_content(&event.content, &mut |block, change| {
-                write_block_event(block, change, output)
-            });
+        self.blocks.append_event(&event, &mut |block, change| {
+            write_block_event(block, change, output)
+        });
         if let Some(end) = &event.end {
             if let Some(block) = self.blocks.items.last() {
                 write_block_event(block, ItemChange::Ended, output);

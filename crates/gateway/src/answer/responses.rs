@@ -141,14 +141,14 @@ impl AnswerFormat for ResponsesFormat {
             Some(FinishReason::Length) => INCOMPLETE,
         };
         if !self.options.is_streaming {
-            self.items.append_content(&event.content, &mut |_, _| ());
+            self.items.append_event(&event, &mut |_, _| ());
             self.final_response = self.build_response(status, Some(usage));
             return;
         }
         self.write_start(output);
         let events = &mut self.events;
         self.items
-            .append_content(&event.content, &mut |item, change| match change {
+            .append_event(&event, &mut |item, change| match change {
                 ItemChange::Started => events.write_item_start(item, output),
                 ItemChange::Appended(text) => events.write_item_delta(item, text, output),
                 ItemChange::Ended => events.write_item_end(item, COMPLETED, output),

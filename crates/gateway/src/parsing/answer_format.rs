@@ -27,7 +27,7 @@ pub(super) fn build_answer_format(
         let continues_message = fields.continue_final_message == Some(true);
         format = json!({
             "earlier_call_count": earlier_call_count,
-            "tools": fields.tools.as_ref().filter(|tools| !tools.is_empty()),
+            "tools": fields.tools,
             "chat_template_kwargs": fields.chat_template_kwargs,
             "reasoning_effort": fields.reasoning_effort,
             "add_generation_prompt": fields.add_generation_prompt.unwrap_or(!continues_message),

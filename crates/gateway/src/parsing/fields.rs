@@ -7,6 +7,7 @@ use kvfleet_protocol::ServiceTier;
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
+use crate::api::Api;
 use crate::error::ApiError;
 use crate::tokenizer::Message;
 
@@ -86,17 +87,27 @@ const SGLANG_FIELDS: FieldTable = &[
 /// The same for the Responses and Messages APIs, whose adapters remove the fields that they convert.
 const OTHER_API_FIELDS: FieldTable = &[
     ("background", &["false"]),
+    ("compaction", &[]),
+    ("container", &[]),
     ("context_management", &["[]"]),
     ("conversation", &[]),
+    ("fallbacks", &["[]"]),
+    ("inference_geo", &["\"global\""]),
     ("input", &[]),
     ("instructions", &["\"\""]),
     ("max_output_tokens", &[]),
+    ("mcp_servers", &["[]"]),
     ("output_config", &["{}"]),
+    ("output_format", &[]),
+    ("personality", &[]),
     ("previous_input_messages", &["[]"]),
     ("previous_response_id", &[]),
     ("reasoning", &["{}"]),
+    ("resumption", &[]),
     ("stop_sequences", &["[]"]),
     ("system", &["\"\""]),
+    ("text", &["{}", "{\"format\":{\"type\":\"text\"}}"]),
+    ("thread", &[]),
     ("truncation", &["\"disabled\""]),
 ];
 
@@ -179,10 +190,40 @@ impl Fields {
     }
 
     /// Unknown fields pass.
-    pub fn check_support(&self) -> Result<(), ApiError> {
+    pub fn check_support(&self, api: Api) -> Result<(), ApiError> {
+        if let Some(name) = self.find_unread_prompt_field(api) {
+            return Err(ApiError::reject_unsupported(format!(
+                "`{name}` must be omitted: {} does not support it",
+                api.get_path()
+            )));
+        }
         [UNSUPPORTED_FIELDS, SGLANG_FIELDS, OTHER_API_FIELDS]
             .into_iter()
             .try_for_each(|table| self.reject_fields(table, UNSUPPORTED_CAUSE))
+    }
+
+    /// A completion has no template, and the other APIs have no `prompt`.
+    fn find_unread_prompt_field(&self, api: Api) -> Option<&'static str> {
+        if api != Api::Completions {
+            let prompt = self.prompt.as_ref();
+            return prompt.filter(|&prompt| prompt != "").map(|_| "prompt");
+        }
+        let (messages, variables) = (self.messages.iter(), self.chat_template_kwargs.iter());
+        let template_fields = [
+            ("messages", messages.flatten().next().is_some()),
+            ("tools", self.tools.is_some()),
+            (
+                "documents",
+                self.documents.iter().flatten().next().is_some(),
+            ),
+            ("chat_template_kwargs", variables.flatten().next().is_some()),
+            ("reasoning_effort", self.reasoning_effort.is_some()),
+            (
+                "add_generation_prompt",
+                self.add_generation_prompt == Some(true),
+            ),
+        ];
+        (template_fields.into_iter()).find_map(|(name, is_set)| is_set.then_some(name))
     }
 
     pub fn reject_fields(&self, table: FieldTable, cause: &str) -> Result<(), ApiError> {

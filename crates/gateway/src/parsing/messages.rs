@@ -5,7 +5,7 @@ use serde_json::{Map, Value, json};
 use super::cache_options::{BREAKPOINT_KEY, validate_breakpoint};
 use super::reject_empty;
 use crate::error::ApiError;
-use crate::tokenizer::{Conversation, Message, PartIndex};
+use crate::tokenizer::{Conversation, MergePolicy, Message, PartIndex};
 
 /// A line with this prefix changes with every request of some clients, and would defeat the cache.
 const BILLING_HEADER_PREFIX: &str = "x-anthropic-billing-header";
@@ -20,6 +20,7 @@ pub(super) struct ChatFields {
     pub has_explicit_caching: bool,
     pub adds_generation_prompt: Option<bool>,
     pub continues_final_message: bool,
+    pub merge_policy: MergePolicy,
 }
 
 pub(super) fn build_conversation(fields: ChatFields) -> Result<Conversation, ApiError> {
@@ -70,6 +71,7 @@ pub(super) fn build_conversation(fields: ChatFields) -> Result<Conversation, Api
         messages,
         variables,
         continues_final_message: fields.continues_final_message,
+        merge_policy: fields.merge_policy,
     })
 }
 
@@ -160,13 +162,15 @@ fn convert_message(mut source: Message) -> Result<Message, FieldError> {
             return Err(reject_field(key, "omitted: it is not supported"));
         }
     }
+    // vLLM ignores the field, and reads the part.
+    if take_field(&mut source, "refusal").is_some_and(|refusal| refusal != "") {
+        let requirement = "omitted: send it in `content`, as a part of type \"refusal\"";
+        return Err(reject_field("refusal", requirement));
+    }
     let mut parts = convert_content(take_field(&mut source, "content"))
         .ok_or_else(|| reject_field("content", "a string or an array of parts of type \"text\""))?;
     if role == "system" {
-        parts.retain_mut(|part| match &mut part["text"] {
-            Value::String(text) => strip_billing_header(text),
-            _ => true,
-        });
+        strip_billing_header(&mut parts);
     }
     let mut message = Message::new();
     message.insert("role".into(), role.as_str().into());
@@ -206,11 +210,8 @@ fn convert_content(content: Option<Value>) -> Option<Vec<Value>> {
         Some(_) => return None,
     };
     let convert_part = |mut part: Value| {
-        let breakpoint = part
-            .as_object_mut()
-            .and_then(|part| take_field(part, BREAKPOINT_KEY));
         let text = match part["type"].as_str() {
-            None if part.is_string() => part,
+            None if part.is_string() => part.take(),
             Some("text" | "input_text" | "output_text") => part["text"].take(),
             Some("refusal") => part["refusal"].take(),
             Some("thinking") => part["thinking"].take(),
@@ -221,19 +222,25 @@ fn convert_content(content: Option<Value>) -> Option<Vec<Value>> {
             ("type", "text".into()),
             ("text", text.is_string().then_some(text)?),
         ];
-        let breakpoint = breakpoint.map(|value| (BREAKPOINT_KEY, value));
-        Some(entries.into_iter().chain(breakpoint).collect())
+        // Like vLLM, this gives a template the part's other fields.
+        let other_fields = part.as_object_mut().map(std::mem::take).unwrap_or_default();
+        let other_fields = (other_fields.into_iter())
+            .filter(|(key, value)| key != "type" && key != "text" && !value.is_null());
+        let entries = entries.map(|(key, value)| (key.to_owned(), value));
+        Some(entries.into_iter().chain(other_fields).collect())
     };
     parts.into_iter().map(convert_part).collect()
 }
 
-/// Returns false if `text` was only such a header.
-pub(super) fn strip_billing_header(text: &mut String) -> bool {
-    if !text.starts_with(BILLING_HEADER_PREFIX) {
-        return true;
-    }
-    text.drain(..text.find('\n').map_or(text.len(), |index| index + 1));
-    !text.is_empty()
+/// Removes a part that has only that line.
+pub(super) fn strip_billing_header(parts: &mut Vec<Value>) {
+    parts.retain_mut(|part| match &mut part["text"] {
+        Value::String(text) if text.starts_with(BILLING_HEADER_PREFIX) => {
+            text.drain(..text.find('\n').map_or(text.len(), |index| index + 1));
+            !text.is_empty()
+        }
+        _ => true,
+    });
 }
 
 /// Some templates print a call as JSON, so its keys get a fixed order.

@@ -38,7 +38,7 @@ use crate::api::{Api, Operation};
 use crate::error::ApiError;
 use crate::json::{serialize_with_literals, wrap_number_literals};
 use crate::storage::{History, ResponseId};
-use crate::tokenizer::{Conversation, Message, TYPICAL_BYTES_PER_TOKEN};
+use crate::tokenizer::{Conversation, MergePolicy, Message, TYPICAL_BYTES_PER_TOKEN};
 
 const MAX_CACHE_SALT_CHARACTERS: usize = 1024;
 
@@ -77,10 +77,12 @@ pub(crate) fn parse_request(
         }
     };
     let fields = &mut request.fields;
-    fields.check_support()?;
     if operation == Operation::Tokenize && fields.messages.is_some() {
         api = Api::Chat;
     }
+    // vLLM has no prompt for an empty list, and a template may take it for a request with tools.
+    fields.tools.take_if(|tools| tools.is_empty());
+    fields.check_support(api)?;
     let token_ids = body.token_ids.as_ref().filter(|_| api == Api::Completions);
     let mut options = RequestOptions::new(
         fields,
@@ -211,7 +213,7 @@ impl ParsedRequest {
             }) => {
                 body.strings.restore_strings(&mut system)?;
                 body.strings.restore_strings(&mut messages)?;
-                adapters::messages::convert_messages(system, messages, &mut fields)?;
+                adapters::blocks::convert_messages(system, messages, &mut fields)?;
             }
             None => {}
         }
@@ -280,6 +282,11 @@ fn convert_chat_fields(
         has_explicit_caching: options.cache_policy.max_cached_tokens.is_some(),
         adds_generation_prompt: fields.add_generation_prompt,
         continues_final_message: fields.continue_final_message == Some(true),
+        // A chat gets vLLM's prompt, or its 400. The other APIs allow any order of roles.
+        merge_policy: match options.api {
+            Api::Chat => MergePolicy::Never,
+            _ => MergePolicy::OnRejection,
+        },
     };
     build_conversation(chat_fields)
 }

@@ -210,9 +210,9 @@ fn long_strings_return_to_their_positions() {
         {"role": "user", "content": a},
         {"role": "user", "content": [{"type": "text", "text": b}, {"type": "text", "text": c}]},
     ]);
-    let body = json!({"prompt": [d], "messages": messages, "tools": tools, "documents": documents, "chat_template_kwargs": {"text": b}});
+    let body = json!({"messages": messages, "tools": tools, "documents": documents, "chat_template_kwargs": {"text": b}});
     assert_eq!(
-        parse_prompt(&[body.to_string().as_bytes()]),
+        parse_prompt(&[json!({"prompt": [d]}).to_string().as_bytes()]),
         Ok(PromptInput::Text(d))
     );
     let conversation = parse_conversation(&body);
@@ -401,14 +401,23 @@ fn unpaired_surrogate_is_named() {
 #[test]
 fn nulls_and_unknown_fields_leave_the_defaults() {
     let fields = json!({
-        "prompt": ["a"], "model": null, "max_tokens": null, "stream": null, "stream_options": null,
+        "model": null, "max_tokens": null, "stream": null, "stream_options": null,
         "stop": null, "n": 1, "logprobs": false, "cache_salt": null, "priority": null,
         "temperature": 0.7, "unknown": {"a": [1]}, "tool_choice": "auto",
-        "messages": [{"role": "user", "content": [{"type": "text", "text": "a"}, {"type": "text", "text": "b"}]}],
     });
-    let body = fields.to_string().into_bytes();
-    assert_eq!(parse_prompt(&[&body]), Ok(PromptInput::Text("a".into())));
-    for (api, max_tokens) in [(Api::Completions, 16), (Api::Chat, 2048)] {
+    let build_body = |key: &str, value: Value| {
+        let mut body = fields.clone();
+        body[key] = value;
+        body.to_string().into_bytes()
+    };
+    let completion = build_body("prompt", json!(["a"]));
+    let parts = json!([{"type": "text", "text": "a"}, {"type": "text", "text": "b"}]);
+    let chat = build_body("messages", json!([{"role": "user", "content": parts}]));
+    assert_eq!(
+        parse_prompt(&[&completion]),
+        Ok(PromptInput::Text("a".into()))
+    );
+    for (api, body, max_tokens) in [(Api::Completions, completion, 16), (Api::Chat, chat, 2048)] {
         let expected = kvfleet_protocol::OutputLimits {
             max_tokens,
             min_tokens: 0,
@@ -424,7 +433,7 @@ fn nulls_and_unknown_fields_leave_the_defaults() {
 #[test]
 fn a_long_string_in_an_unknown_field_must_be_valid_json() {
     let start = format!(
-        r#"{{"prompt":"a","text":"{}"#,
+        r#"{{"prompt":"a","content":"{}"#,
         "a".repeat(MIN_LONG_STRING_BYTES)
     );
     let parse_with = |bytes: &[u8]| parse_prompt(&[start.as_bytes(), bytes, br#""}"#]);

@@ -1,10 +1,10 @@
 //! Tokenizes text in segments whose ids, joined, equal those of the whole text.
 
 use tokenizers::pipeline::PreTokenize;
-use tokenizers::{DecodeOptions, EncodeOptions, Token};
+use tokenizers::{DecodeOptions, Token};
 
 use super::control_tokens::{ControlTokens, TextSegment};
-use super::normal_form::NormalForm;
+use super::pipeline::Pipeline;
 use crate::error::ApiError;
 
 pub(super) const SEGMENT_BYTES: usize = 8 << 10;
@@ -30,22 +30,15 @@ pub(crate) enum TextKind {
 pub(super) struct Encoder {
     control_tokens: ControlTokens,
     tokenizer: tokenizers::Tokenizer,
-    /// The normal form of `tokenizer`, and a copy of `tokenizer` without it.
-    normal_form: Option<(NormalForm, tokenizers::Tokenizer)>,
     /// Those of `SEPARATORS` that are safe for this tokenizer.
     separators: Vec<char>,
 }
 
 impl Encoder {
-    pub fn new(
-        tokenizer: tokenizers::Tokenizer,
-        normal_form: Option<(NormalForm, tokenizers::Tokenizer)>,
-        control_tokens: ControlTokens,
-    ) -> Self {
+    pub fn new(tokenizer: tokenizers::Tokenizer, control_tokens: ControlTokens) -> Self {
         let mut encoder = Self {
             control_tokens,
             tokenizer,
-            normal_form,
             separators: Vec::new(),
         };
         let is_safe = |&separator: &char| {
@@ -87,7 +80,7 @@ impl Encoder {
         let ascii_text: String = (0..128).flat_map(|byte| [char::from(byte); 3]).collect();
         let text = self.build_probe_text(' ').replace(' ', "   ") + &ascii_text;
         let keep_ascii = |text: &str| text.replace(|character: char| !character.is_ascii(), "");
-        (self.encode_text(&text, false).ok())
+        (self.create_request_encoder().encode_text(&text, false).ok())
             .and_then(|ids| {
                 self.tokenizer
                     .decode(&ids, &DecodeOptions::keep_specials())
@@ -98,10 +91,11 @@ impl Encoder {
 
     fn probe_segmenting(&self, separator: char) -> Result<bool, ApiError> {
         let text = self.build_probe_text(separator);
+        let mut encoder = self.create_request_encoder();
         let segments: Result<Vec<_>, _> = split_segments(&text, 1, &[separator])
-            .map(|segment| self.encode_text(segment, false))
+            .map(|segment| encoder.encode_text(segment, false))
             .collect();
-        Ok(segments?.concat() == self.encode_text(&text, false)?)
+        Ok(segments?.concat() == encoder.encode_text(&text, false)?)
     }
 
     /// Returns the ids that the tokenizer puts before a text, and those after it.
@@ -115,7 +109,22 @@ impl Encoder {
         (split_segments(text, SEGMENT_BYTES, &self.separators).next()).unwrap_or_default()
     }
 
-    pub fn encode_segment(&self, segment: &str, kind: TextKind) -> Result<Vec<u32>, ApiError> {
+    pub fn create_request_encoder(&self) -> RequestEncoder<'_> {
+        RequestEncoder {
+            encoder: self,
+            pipeline: Pipeline::new(&self.tokenizer),
+        }
+    }
+}
+
+/// Encodes the text of one request. Its word cache ends with it.
+pub(super) struct RequestEncoder<'a> {
+    encoder: &'a Encoder,
+    pipeline: Pipeline<'a>,
+}
+
+impl RequestEncoder<'_> {
+    pub fn encode_segment(&mut self, segment: &str, kind: TextKind) -> Result<Vec<u32>, ApiError> {
         if segment.len() > MAX_SEGMENT_BYTES {
             return Err(ApiError::reject_length(format!(
                 "the prompt has {} bytes of text without a word boundary, but the limit is \
@@ -127,6 +136,7 @@ impl Encoder {
             return self.encode_text(segment, false);
         }
         let pieces = self
+            .encoder
             .control_tokens
             .split_pieces(segment)
             .into_iter()
@@ -141,9 +151,9 @@ impl Encoder {
         Ok(ids.collect::<Result<Vec<_>, _>>()?.concat())
     }
 
-    fn encode_marked_token(&self, token: &str) -> Result<Vec<u32>, ApiError> {
+    fn encode_marked_token(&mut self, token: &str) -> Result<Vec<u32>, ApiError> {
         let ids = self.encode_continuation(token, true)?;
-        match self.tokenizer.token_to_id(token) {
+        match self.encoder.tokenizer.token_to_id(token) {
             Some(id) if ids.contains(&id) => Err(ApiError::reject_value(format!(
                 "`messages` contains {token:?}, which this tokenizer cannot encode as text"
             ))),
@@ -152,7 +162,7 @@ impl Encoder {
     }
 
     /// Encodes after a line break, which takes the space that some tokenizers put before a text.
-    fn encode_continuation(&self, text: &str, is_plain: bool) -> Result<Vec<u32>, ApiError> {
+    fn encode_continuation(&mut self, text: &str, is_plain: bool) -> Result<Vec<u32>, ApiError> {
         let ids = self.encode_text(&format!("\n{text}"), is_plain)?;
         match ids.strip_prefix(self.encode_text("\n", false)?.as_slice()) {
             Some(ids) => Ok(ids.to_vec()),
@@ -161,19 +171,8 @@ impl Encoder {
     }
 
     /// With `is_plain`, control tokens are encoded like any other text.
-    fn encode_text(&self, text: &str, is_plain: bool) -> Result<Vec<u32>, ApiError> {
-        let options = EncodeOptions::no_specials()
-            .with_encode_special_tokens(is_plain)
-            .without_truncation()
-            .without_padding();
-        let normalized = (self.normal_form.as_ref())
-            .and_then(|(form, tokenizer)| Some((form.normalize_text(text)?, tokenizer)));
-        let (text, tokenizer) = match &normalized {
-            Some((text, tokenizer)) => (text.as_str(), *tokenizer),
-            None => (text, &self.tokenizer),
-        };
-        let mut tokens = Vec::with_capacity(text.len() / 3);
-        (tokenizer.encode_into(text, &options, &mut tokens)).map_err(|error| {
+    fn encode_text(&mut self, text: &str, is_plain: bool) -> Result<Vec<u32>, ApiError> {
+        let tokens = self.pipeline.encode_text(text, is_plain).map_err(|error| {
             ApiError::reject_value(format!("the tokenizer rejects the prompt: {error}"))
         })?;
         // A copy without spare capacity, since the ids are cached.

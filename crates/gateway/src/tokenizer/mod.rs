@@ -11,6 +11,7 @@ mod encoder;
 mod files;
 mod length_bound;
 mod normal_form;
+mod pipeline;
 #[cfg(test)]
 pub(crate) mod tests;
 mod text_estimate;
@@ -26,14 +27,13 @@ use serde_json::Value;
 pub(crate) use self::chat::ChatContext;
 use self::chat::{ChatTemplate, RenderedChat};
 use self::control_tokens::ControlTokens;
-pub(crate) use self::conversation::{Conversation, Message, PartIndex};
+pub(crate) use self::conversation::{Conversation, MergePolicy, Message, PartIndex};
 pub(crate) use self::decoder::{Decoder, DecoderState, PROMPT_CONTEXT_TOKENS};
 pub(crate) use self::deletion_history::DeletionHistory;
 use self::encoder::Encoder;
 pub(crate) use self::encoder::TextKind;
 pub(crate) use self::files::TokenizerFiles;
 use self::length_bound::LengthBound;
-use self::normal_form::NormalForm;
 pub(crate) use self::text_estimate::TYPICAL_BYTES_PER_TOKEN;
 pub(crate) use self::text_options::TextOptions;
 use self::text_prompt::TextPromptBuilder;
@@ -86,17 +86,15 @@ impl Tokenizer {
             }
         }
         let control_tokens = ControlTokens::new(&special_tokens, &template_tokens)?;
-        let mut definition: Value = serde_json::from_str(&files.tokenizer)?;
-        declare_special_tokens(&mut definition, &template_tokens);
         let encoding_tokenizer = match template_tokens.is_empty() {
             true => tokenizer.clone(),
-            false => parse_tokenizer(&definition.to_string())?,
+            false => {
+                let mut definition: Value = serde_json::from_str(&files.tokenizer)?;
+                declare_special_tokens(&mut definition, &template_tokens);
+                parse_tokenizer(&definition.to_string())?
+            }
         };
-        let normal_form = match NormalForm::extract_from(&mut definition)? {
-            Some(form) => Some((form, parse_tokenizer(&definition.to_string())?)),
-            None => None,
-        };
-        let encoder = Encoder::new(encoding_tokenizer, normal_form, control_tokens.clone());
+        let encoder = Encoder::new(encoding_tokenizer, control_tokens.clone());
         let decoder = Decoder::new(tokenizer)?;
         Ok(Self {
             chat_template: ChatTemplate::new(files, &config.api, &control_tokens)?,
@@ -123,7 +121,7 @@ impl Tokenizer {
 
     /// Returns `None` if `context` needs another call.
     pub fn render_chat(&self, context: &mut ChatContext) -> Result<Option<RenderedChat>, ApiError> {
-        self.chat_template.render(context)
+        self.chat_template.render(context, &self.control_tokens)
     }
 
     /// Returns a lower bound on the tokens of `text`. The count stops above `limit`.

@@ -299,16 +299,15 @@ impl TextPromptBuilder {
         max_bytes: usize,
     ) -> Result<Option<Prompt>, ApiError> {
         let start = prompt.encoded_bytes;
+        let mut encoder = self.encoder.create_request_encoder();
         while prompt.get_remaining_bytes() > 0 {
             let step_bytes = prompt.encoded_bytes - start;
             if step_bytes > 0 && step_bytes + prompt.next_segment_bytes > max_bytes {
                 return Ok(None);
             }
             let key = self.compute_next_key(prompt);
-            let compute_segment = || {
-                let ids = self
-                    .encoder
-                    .encode_segment(prompt.get_next_segment(), prompt.key.kind)?;
+            let mut compute_segment = || {
+                let ids = encoder.encode_segment(prompt.get_next_segment(), prompt.key.kind)?;
                 let previous = prompt.get_last_prompt();
                 Ok(Arc::new(Segment::new(previous, ids, self.block_tokens)))
             };
@@ -328,9 +327,7 @@ impl TextPromptBuilder {
             let cacheable_text = prompt.get_cacheable_text();
             if (1..prompt.next_segment_bytes).contains(&cacheable_text.len()) {
                 // A token that spans the breakpoint differs from that of the shorter text.
-                let ids = self
-                    .encoder
-                    .encode_segment(cacheable_text, prompt.key.kind)?;
+                let ids = encoder.encode_segment(cacheable_text, prompt.key.kind)?;
                 let common_ids = ids
                     .iter()
                     .zip(&segment.ids)

@@ -1,28 +1,21 @@
-//! Requests of Anthropic's Messages API.
+//! Requests of Anthropic's Messages API. [`super::blocks`] converts their conversation.
 
+use http::StatusCode;
 use kvfleet_config::ApiConfig;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 use super::{
-    AdaptedRequest, Role, SourceConversation, ToolSchemas, Turn, deserialize_list,
-    deserialize_value, parse_object, wrap_function,
+    AdaptedRequest, SourceConversation, ToolSchemas, deserialize_value, parse_object,
+    reject_nested_fields, wrap_function,
 };
+use crate::api::THREAD_UNSUPPORTED_CODE;
 use crate::error::ApiError;
 use crate::parsing::cache_options::{BREAKPOINT_KEY, find_marked_lifetime};
-use crate::parsing::fields::{FieldTable, Fields, StopStrings, UNSUPPORTED_CAUSE, reject_fields};
-use crate::parsing::messages::strip_billing_header;
+use crate::parsing::fields::{FieldTable, Fields, StopStrings};
 use crate::parsing::reject_empty;
 
-const UNSUPPORTED_FIELDS: FieldTable = &[
-    ("compaction", &[]),
-    ("container", &[]),
-    ("fallbacks", &["[]"]),
-    ("inference_geo", &["\"global\""]),
-    ("mcp_servers", &["[]"]),
-    ("resumption", &[]),
-    ("thread", &[]),
-];
+const UNSUPPORTED_OUTPUT_FIELDS: FieldTable = &[("task_budget", &[])];
 
 #[derive(Deserialize)]
 struct Request {
@@ -55,6 +48,7 @@ struct Thinking {
 enum ThinkingMode {
     Enabled { budget_tokens: u32 },
     Adaptive,
+    BetweenTools,
     Disabled,
 }
 
@@ -63,6 +57,9 @@ enum ThinkingMode {
 struct OutputConfig {
     effort: Option<String>,
     format: Option<OutputFormat>,
+    /// See [`UNSUPPORTED_OUTPUT_FIELDS`].
+    #[serde(rename = "task_budget")]
+    _task_budget: Option<Value>,
 }
 
 #[derive(Deserialize)]
@@ -81,8 +78,6 @@ struct Tool {
     input_schema: Map<String, Value>,
     strict: Option<bool>,
     defer_loading: Option<bool>,
-    #[serde(default, skip_serializing)]
-    input_examples: Vec<Value>,
 }
 
 #[derive(Deserialize)]
@@ -102,55 +97,6 @@ enum ToolMode {
     Tool { name: String },
 }
 
-#[derive(Deserialize)]
-#[serde(expecting = "an object")]
-struct SourceMessage {
-    role: Role,
-    content: Value,
-}
-
-#[derive(Deserialize)]
-#[serde(tag = "type", rename_all = "snake_case", expecting = "an object")]
-enum Block {
-    Text {
-        text: String,
-    },
-    Document {
-        source: DocumentSource,
-        title: Option<String>,
-        context: Option<String>,
-        #[serde(default)]
-        citations: Value,
-    },
-    Thinking {
-        thinking: String,
-    },
-    /// Only Anthropic can read it.
-    RedactedThinking,
-    ToolUse {
-        id: String,
-        name: String,
-        input: Map<String, Value>,
-    },
-    ToolResult {
-        tool_use_id: String,
-        #[serde(default)]
-        content: Value,
-    },
-}
-
-#[derive(Deserialize)]
-#[serde(tag = "type", rename_all = "snake_case", expecting = "an object")]
-enum DocumentSource {
-    Text { data: String },
-}
-
-#[derive(Deserialize)]
-#[serde(tag = "type", rename_all = "snake_case", expecting = "an object")]
-enum TextBlock {
-    Text { text: String },
-}
-
 pub(in crate::parsing) fn adapt_request(
     structure: &[u8],
     config: &ApiConfig,
@@ -162,7 +108,16 @@ pub(in crate::parsing) fn adapt_request(
     {
         body.shift_remove("context_management");
     }
-    reject_fields(&body, UNSUPPORTED_FIELDS, UNSUPPORTED_CAUSE)?;
+    if body.get("thread").is_some_and(|thread| !thread.is_null()) {
+        return Err(ApiError::reject(
+            StatusCode::BAD_REQUEST,
+            THREAD_UNSUPPORTED_CODE,
+            "`thread` must be omitted: send the whole conversation as `messages`",
+        ));
+    }
+    if let Some(output_config) = body.get("output_config") {
+        reject_nested_fields("output_config", output_config, UNSUPPORTED_OUTPUT_FIELDS)?;
+    }
     if ["system", "messages"]
         .iter()
         .filter_map(|&key| body.get(key))
@@ -186,7 +141,7 @@ pub(in crate::parsing) fn adapt_request(
         .stop_sequences
         .map(StopStrings::Many)
         .or(fields.stop);
-    let OutputConfig { effort, format } = request.output_config.unwrap_or_default();
+    let OutputConfig { effort, format, .. } = request.output_config.unwrap_or_default();
     fields.reasoning_effort = effort.or(fields.reasoning_effort);
     let format = format
         .or(request.output_format)
@@ -202,7 +157,7 @@ pub(in crate::parsing) fn adapt_request(
         request.tools.unwrap_or_default(),
         request.tool_choice,
         &mut fields,
-    )?;
+    );
     tool_schemas.move_into_fields(&mut fields);
     let conversation = SourceConversation::Messages {
         system: request.system,
@@ -250,27 +205,14 @@ fn set_thinking(
         ThinkingMode::Enabled { budget_tokens } if config.parsers.contains_key("reasoning") => {
             fields.set_other_field("thinking_token_budget", Some(budget_tokens));
         }
-        ThinkingMode::Enabled { .. } | ThinkingMode::Adaptive => {}
+        ThinkingMode::Enabled { .. } | ThinkingMode::Adaptive | ThinkingMode::BetweenTools => {}
     }
     Ok(())
 }
 
-fn set_tools(
-    tools: Vec<Tool>,
-    choice: Option<ToolChoice>,
-    fields: &mut Fields,
-) -> Result<(), ApiError> {
-    for (index, tool) in tools.iter().enumerate() {
-        if !tool.input_examples.is_empty() {
-            return Err(ApiError::reject_unsupported(format!(
-                "`tools[{index}].input_examples` is not supported"
-            )));
-        }
-        fields
-            .tools
-            .get_or_insert_default()
-            .push(wrap_function(json!(tool)));
-    }
+fn set_tools(tools: Vec<Tool>, choice: Option<ToolChoice>, fields: &mut Fields) {
+    let convert_tool = |tool| wrap_function(json!(tool));
+    fields.tools = Some(tools.into_iter().map(convert_tool).collect());
     if let Some(choice) = choice {
         let mode = match choice.mode {
             ToolMode::Auto => "auto".into(),
@@ -282,101 +224,4 @@ fn set_tools(
         let allows_parallel_calls = choice.disable_parallel_tool_use.map(std::ops::Not::not);
         fields.set_other_field("parallel_tool_calls", allows_parallel_calls);
     }
-    Ok(())
-}
-
-pub(in crate::parsing) fn convert_messages(
-    system: Value,
-    mut messages: Value,
-    fields: &mut Fields,
-) -> Result<(), ApiError> {
-    let mut turns = Vec::from_iter(convert_system_prompt("system", system)?);
-    for (index, message) in messages.as_array_mut().into_iter().flatten().enumerate() {
-        let SourceMessage { role, content } =
-            deserialize_value(format_args!("messages[{index}]"), message.take())?;
-        let path = format!("messages[{index}].content");
-        match role {
-            Role::System => turns.extend(convert_system_prompt(&path, content)?),
-            _ => append_message(&mut turns, role, &path, content)?,
-        }
-    }
-    if turns.last().is_some_and(Turn::is_continuable) {
-        fields.continue_final_message.get_or_insert(true);
-    }
-    fields.messages = Some(turns.into_iter().map(Turn::into_message).collect());
-    Ok(())
-}
-
-fn convert_system_prompt(path: &str, content: Value) -> Result<Option<Turn>, ApiError> {
-    let mut texts = read_texts(path, content)?;
-    texts.retain_mut(|text| strip_billing_header(text) && !text.is_empty());
-    let text = texts.into_iter().reduce(|joined, text| joined + &text);
-    Ok(text.map(|text| Turn::new(Role::System, vec![text.into()])))
-}
-
-/// Each tool result becomes a message of its own, before the rest of the blocks.
-fn append_message(
-    turns: &mut Vec<Turn>,
-    role: Role,
-    path: &str,
-    content: Value,
-) -> Result<(), ApiError> {
-    let mut turn = Turn::new(role, Vec::new());
-    let blocks = deserialize_list(path, content, |text| Block::Text { text })?;
-    for (index, block) in blocks.into_iter().enumerate() {
-        let reject_block = |cause| {
-            Err(ApiError::reject_unsupported(format!(
-                "`{path}[{index}]` {cause}"
-            )))
-        };
-        match (block, role) {
-            (Block::Text { text }, _) => turn.parts.push(text.into()),
-            (Block::Document { citations, .. }, _) if citations["enabled"] == true => {
-                return reject_block("enables `citations`, which are not supported");
-            }
-            (
-                Block::Document {
-                    source,
-                    title,
-                    context,
-                    ..
-                },
-                _,
-            ) => {
-                let DocumentSource::Text { data } = source;
-                let texts = [title, context, Some(data)].into_iter().flatten();
-                turn.parts.extend(texts.map(Value::from));
-            }
-            (Block::Thinking { thinking }, Role::Assistant) => {
-                turn.reasoning.get_or_insert_default().push_str(&thinking)
-            }
-            (Block::RedactedThinking, Role::Assistant) => {}
-            (Block::ToolUse { id, name, input }, Role::Assistant) => {
-                turn.add_tool_call(id, name, input.into())
-            }
-            (
-                Block::ToolResult {
-                    tool_use_id,
-                    content,
-                },
-                Role::User,
-            ) => {
-                let text = read_texts(&format!("{path}[{index}].content"), content)?.join("\n");
-                turns.push(Turn::from_tool_result(tool_use_id, vec![text.into()]));
-            }
-            _ => return reject_block("has a `type` that its message's `role` does not allow"),
-        }
-    }
-    if turn.is_assistant() || !turn.parts.is_empty() {
-        turns.push(turn);
-    }
-    Ok(())
-}
-
-fn read_texts(path: &str, content: Value) -> Result<Vec<String>, ApiError> {
-    let blocks = deserialize_list(path, content, |text| TextBlock::Text { text })?;
-    Ok(blocks
-        .into_iter()
-        .map(|TextBlock::Text { text }| text)
-        .collect())
 }

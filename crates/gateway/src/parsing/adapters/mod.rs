@@ -1,25 +1,26 @@
-//! Converts requests of the Responses and Messages APIs into the [`Fields`] of a chat, with the same
-//! prompt as on vLLM's routes. A field that an adapter does not know is read as in a chat.
+//! Converts requests of the Responses and Messages APIs into the [`Fields`] of a chat, the one that
+//! their API's documentation implies. A field that an adapter does not know is read as in a chat.
 //!
 //! Options are converted at once. The conversation follows when its long strings are decoded.
 
+pub(super) mod blocks;
 pub(super) mod messages;
 pub(super) mod responses;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::fmt::Display;
 use std::mem::take;
 
 use serde::de::DeserializeOwned;
-use serde_json::{Map, Value, json};
+use serde_json::{Map, Value};
 
 use super::describe_syntax_error;
-use super::fields::{FieldTable, Fields};
+use super::fields::{FieldTable, Fields, UNSUPPORTED_CAUSE, reject_fields};
 use super::stored_turn::TurnStorage;
 use crate::error::ApiError;
 use crate::json::parse_with_literals;
-use crate::tokenizer::Message;
 
 /// The fields of a chat whose results these APIs cannot represent.
 const CHAT_ONLY_FIELDS: FieldTable = &[
@@ -27,6 +28,21 @@ const CHAT_ONLY_FIELDS: FieldTable = &[
     ("n", &["1"]),
     ("return_token_ids", &["false"]),
     ("top_logprobs", &["0"]),
+];
+
+const UNSUPPORTED_TOOL_FIELDS: FieldTable = &[
+    ("async", &["false"]),
+    ("input_examples", &["[]"]),
+    ("output_schema", &[]),
+];
+/// The fields of a message, an item or a block that a chat cannot represent, and a chat's `tool_calls`.
+const UNSUPPORTED_ELEMENT_FIELDS: FieldTable = &[
+    ("async", &["false"]),
+    ("caller", &["{\"type\":\"direct\"}"]),
+    ("namespace", &["\"\""]),
+    ("output_config", &["{}"]),
+    ("tool_calls", &["[]"]),
+    ("toolset_name", &[]),
 ];
 
 /// A conversation in the form of its API.
@@ -65,11 +81,12 @@ impl From<Fields> for AdaptedRequest {
 fn parse_object(structure: &[u8]) -> Result<Map<String, Value>, ApiError> {
     let body = parse_with_literals(structure)
         .map_err(|error| ApiError::reject_json(describe_syntax_error(&error)))?;
-    super::fields::reject_fields(
+    reject_fields(
         &body,
         CHAT_ONLY_FIELDS,
         "other values need /v1/chat/completions",
     )?;
+    reject_tool_fields(&body)?;
     Ok(body)
 }
 
@@ -124,71 +141,38 @@ fn deserialize_list<T: DeserializeOwned>(
     }
 }
 
-/// A chat's message under construction.
-#[derive(Default)]
-struct Turn {
-    role: &'static str,
-    parts: Vec<Value>,
-    reasoning: Option<String>,
-    tool_calls: Vec<Value>,
-    tool_call_id: Option<String>,
-    /// Its last message has a `status` other than `completed`.
-    is_unfinished: bool,
+/// Checks the object at `path`, which an error names. Any other `value` passes.
+fn reject_nested_fields(
+    path: impl Display,
+    value: &Value,
+    table: FieldTable,
+) -> Result<(), ApiError> {
+    let check_object = |object| reject_fields(object, table, UNSUPPORTED_CAUSE);
+    (value.as_object().map_or(Ok(()), check_object)).map_err(|error| {
+        ApiError::reject_unsupported(error.message.replacen('`', &format!("`{path}."), 1))
+    })
 }
 
-#[derive(Clone, Copy, PartialEq, serde::Deserialize, strum::IntoStaticStr)]
-#[serde(rename_all = "lowercase")]
-#[strum(serialize_all = "lowercase")]
-enum Role {
-    System,
-    Developer,
-    User,
-    Assistant,
+/// The same for each element of the array at `path`.
+fn reject_element_fields(path: &str, array: &Value, table: FieldTable) -> Result<(), ApiError> {
+    (array.as_array().into_iter().flatten().enumerate()).try_for_each(|(index, element)| {
+        reject_nested_fields(format_args!("{path}[{index}]"), element, table)
+    })
 }
 
-impl Turn {
-    fn new(role: Role, parts: Vec<Value>) -> Self {
-        Self {
-            role: role.into(),
-            parts,
-            ..Self::default()
+fn reject_tool_fields(body: &Map<String, Value>) -> Result<(), ApiError> {
+    let tools = body.get("tools").unwrap_or(&Value::Null);
+    reject_element_fields("tools", tools, UNSUPPORTED_TOOL_FIELDS)?;
+    for (index, tool) in tools.as_array().into_iter().flatten().enumerate() {
+        // The other callers are a provider's own tools, which no request can have.
+        let callers = tool["allowed_callers"].as_array();
+        if callers.is_some_and(|callers| !callers.iter().any(|caller| caller == "direct")) {
+            return Err(ApiError::reject_unsupported(format!(
+                "`tools[{index}].allowed_callers` must include \"direct\" or be omitted"
+            )));
         }
     }
-
-    fn from_tool_result(call_id: String, parts: Vec<Value>) -> Self {
-        Self {
-            role: "tool",
-            parts,
-            tool_call_id: Some(call_id),
-            ..Self::default()
-        }
-    }
-
-    fn is_assistant(&self) -> bool {
-        self.role == <&str>::from(Role::Assistant)
-    }
-
-    /// Returns whether an answer could continue its text.
-    fn is_continuable(&self) -> bool {
-        self.is_assistant() && !self.parts.is_empty() && self.tool_calls.is_empty()
-    }
-
-    fn add_tool_call(&mut self, id: String, name: String, arguments: Value) {
-        let function = json!({"name": name, "arguments": arguments});
-        self.tool_calls
-            .push(json!({"id": id, "type": "function", "function": function}));
-    }
-
-    fn into_message(self) -> Message {
-        let entries: [(_, Value); _] = [
-            ("role", self.role.into()),
-            ("content", self.parts.into()),
-            ("reasoning", self.reasoning.into()),
-            ("tool_calls", self.tool_calls.into()),
-            ("tool_call_id", self.tool_call_id.into()),
-        ];
-        Message::from_iter(entries.map(|(key, value)| (key.to_owned(), value)))
-    }
+    Ok(())
 }
 
 /// Returns a chat's tool, or its `tool_choice`, for `function`.

@@ -4,18 +4,18 @@ use kvfleet_config::GatewayConfig;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
+use super::turns::{Role, TurnList, build_text_part};
 use super::{
-    AdaptedRequest, Role, SourceConversation, ToolSchemas, Turn, deserialize_list,
-    deserialize_value, parse_object, wrap_function,
+    AdaptedRequest, SourceConversation, ToolSchemas, UNSUPPORTED_ELEMENT_FIELDS, deserialize_list,
+    deserialize_value, parse_object, reject_element_fields, wrap_function,
 };
 use crate::error::ApiError;
 use crate::parsing::cache_options::{BREAKPOINT_KEY, validate_breakpoint};
-use crate::parsing::fields::{FieldTable, Fields, UNSUPPORTED_CAUSE, reject_fields};
+use crate::parsing::fields::{FieldTable, Fields, reject_fields};
 use crate::parsing::reject_empty;
 use crate::parsing::stored_turn::{TurnStorage, reject_previous_response};
 use crate::storage::ResponseId;
 
-const UNSUPPORTED_FIELDS: FieldTable = &[("personality", &[]), ("prompt", &[])];
 const UNSUPPORTED_REASONING_FIELDS: FieldTable = &[
     ("context", &["\"auto\""]),
     ("experimental", &["{}"]),
@@ -95,6 +95,7 @@ enum Item {
     },
     FunctionCallOutput {
         call_id: String,
+        name: Option<String>,
         output: Value,
     },
 }
@@ -125,9 +126,10 @@ pub(in crate::parsing) fn adapt_request(
     config: &GatewayConfig,
 ) -> Result<AdaptedRequest, ApiError> {
     let mut body = parse_object(structure)?;
-    reject_fields(&body, UNSUPPORTED_FIELDS, UNSUPPORTED_CAUSE)?;
     let echoed_fields = Some(select_echoed_fields(&body));
     let input = body.shift_remove("input").unwrap_or_default();
+    // Stored items are not checked again, so a conversation outlives a change of the table.
+    reject_element_fields("input", &input, UNSUPPORTED_ELEMENT_FIELDS)?;
     let tool_schemas = ToolSchemas::take_from_body(&mut body, "parameters");
     let request: Request = deserialize_value("", body)?;
     if (request.include.iter().flatten()).any(|name| name == LOGPROBS_INCLUDE) {
@@ -143,8 +145,8 @@ pub(in crate::parsing) fn adapt_request(
     }
     fields.is_background = request.background == Some(true);
     fields.max_tokens = request.max_output_tokens.or(fields.max_tokens);
-    fields.tools = (request.tools.filter(|tools| !tools.is_empty()))
-        .map(|tools| tools.into_iter().map(Tool::into_chat_tool).collect());
+    fields.tools =
+        (request.tools).map(|tools| tools.into_iter().map(Tool::into_chat_tool).collect());
     tool_schemas.move_into_fields(&mut fields);
     if let Some(choice @ Value::Object(_)) = fields.other_fields.get_mut("tool_choice") {
         *choice = deserialize_value::<Tool>("tool_choice", choice.take())?.into_chat_tool();
@@ -152,7 +154,7 @@ pub(in crate::parsing) fn adapt_request(
     if let Some(reasoning) = request.reasoning {
         let cause = "`reasoning` supports no other value";
         reject_fields(&reasoning.other_fields, UNSUPPORTED_REASONING_FIELDS, cause)?;
-        fields.reasoning_effort = reasoning.effort;
+        fields.reasoning_effort = reasoning.effort.or(fields.reasoning_effort);
     }
     if let Some(text) = request.text {
         fields.set_other_field("verbosity", text.verbosity);
@@ -161,6 +163,13 @@ pub(in crate::parsing) fn adapt_request(
     let mut input = match input {
         text @ Value::String(_) => json!([{"role": "user", "content": text}]),
         Value::Array(items) if !items.is_empty() => items.into(),
+        // `continue_final_message` needs an item to be stored in.
+        Value::Array(_) | Value::Null
+            if request.previous_response_id.is_some()
+                && fields.continue_final_message.is_none() =>
+        {
+            json!([])
+        }
         Value::Array(_) | Value::Null => return Err(reject_empty("input")),
         _ => {
             return Err(ApiError::reject_value(
@@ -265,10 +274,9 @@ pub(in crate::parsing) fn convert_input(
 ) -> Result<(), ApiError> {
     let earlier_items = deserialize_items("previous_response_id", earlier_items.into())?;
     let items = deserialize_items("input", input)?;
-    let ends_with_message = matches!(items.last(), Some(Item::Message { .. }));
-    let mut turns = Vec::new();
-    if !instructions.is_null() {
-        turns.push(Turn::new(Role::System, vec![instructions]));
+    let mut turns = TurnList::default();
+    if let Value::String(text) = instructions {
+        turns.push_message(Role::System, vec![build_text_part(text)]);
     }
     for (index, item) in earlier_items
         .into_iter()
@@ -277,49 +285,25 @@ pub(in crate::parsing) fn convert_input(
     {
         append_item(&mut turns, index, item)?;
     }
-    if ends_with_message
-        && turns
-            .last()
-            .is_some_and(|turn| turn.is_unfinished && turn.is_continuable())
-    {
-        fields.continue_final_message.get_or_insert(true);
-    }
-    fields.messages = Some(turns.into_iter().map(Turn::into_message).collect());
+    turns.move_into_fields(fields);
     Ok(())
 }
 
 /// The reasoning, text and calls of one answer are separate items, but one message of a chat.
-fn append_item(turns: &mut Vec<Turn>, index: usize, item: Item) -> Result<(), ApiError> {
-    let mut take_assistant_turn = |can_join: fn(&Turn) -> bool| {
-        (turns.pop_if(|turn| turn.is_assistant() && can_join(turn)))
-            .unwrap_or_else(|| Turn::new(Role::Assistant, Vec::new()))
-    };
-    let mut turn;
+fn append_item(turns: &mut TurnList, index: usize, item: Item) -> Result<(), ApiError> {
     match item {
         Item::Message {
             role,
             content,
             status,
         } => {
-            turn = match role {
+            let parts = convert_parts(&format!("input[{index}].content"), content)?;
+            match role {
                 Role::Assistant => {
-                    take_assistant_turn(|turn| turn.is_unfinished || !turn.is_continuable())
+                    turns.append_answer(parts, status.is_some_and(|status| status != "completed"))
                 }
-                _ => Turn::new(role, Vec::new()),
-            };
-            let mut parts = convert_parts(&format!("input[{index}].content"), content)?;
-            // A template may separate parts, so a continuation joins the text that it continues. That
-            // text loses its cache breakpoint, which would otherwise cover the continuation.
-            if turn.is_continuable()
-                && let Some(Value::String(continuation)) =
-                    parts.first_mut().map(|part| &mut part["text"])
-                && let Some(Value::String(start)) =
-                    turn.parts.pop().map(|mut part| part["text"].take())
-            {
-                *continuation = start + continuation;
+                _ => turns.push_message(role, parts),
             }
-            turn.parts.extend(parts);
-            turn.is_unfinished = status.is_some_and(|status| status != "completed");
         }
         Item::Reasoning {
             content,
@@ -332,23 +316,23 @@ fn append_item(turns: &mut Vec<Turn>, index: usize, item: Item) -> Result<(), Ap
                 )));
             }
             let parts = content.filter(|parts| !parts.is_empty()).or(summary);
-            turn = take_assistant_turn(|turn| turn.reasoning.is_none());
-            turn.reasoning = Some(parts.into_iter().flatten().map(|part| part.text).collect());
+            let texts = parts.into_iter().flatten().map(|part| part.text);
+            turns.append_reasoning(&String::from_iter(texts));
         }
         Item::FunctionCall {
             call_id,
             name,
             arguments,
+        } => turns.append_tool_call(call_id, name, arguments.into()),
+        Item::FunctionCallOutput {
+            call_id,
+            name,
+            output,
         } => {
-            turn = take_assistant_turn(|_| true);
-            turn.add_tool_call(call_id, name, arguments.into());
-        }
-        Item::FunctionCallOutput { call_id, output } => {
             let parts = convert_parts(&format!("input[{index}].output"), output)?;
-            turn = Turn::from_tool_result(call_id, parts);
+            turns.push_tool_result(call_id, name, parts);
         }
     }
-    turns.push(turn);
     Ok(())
 }
 
@@ -362,7 +346,7 @@ fn convert_parts(path: &str, content: Value) -> Result<Vec<Value>, ApiError> {
             text,
             prompt_cache_breakpoint,
         } = part;
-        let mut part = Value::from_iter([("type", "text".to_owned()), ("text", text)]);
+        let mut part = build_text_part(text);
         if let Some(breakpoint) = prompt_cache_breakpoint {
             validate_breakpoint(format_args!("{path}[{index}]"), &breakpoint)?;
             part[BREAKPOINT_KEY] = breakpoint;

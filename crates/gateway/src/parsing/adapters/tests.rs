@@ -4,11 +4,16 @@ use crate::api::Api;
 use crate::parsing::PromptInput;
 use crate::parsing::scanner::MAX_STRUCTURE_BYTES;
 use crate::parsing::tests::{get_error, parse_conversation, parse_input};
+use crate::tokenizer::{Conversation, MergePolicy};
 
 fn assert_same_prompt(api: Api, body: &Value, chat: &Value) {
     let actual = parse_input(&[body.to_string().as_bytes()], api);
+    let expected = Conversation {
+        merge_policy: MergePolicy::OnRejection,
+        ..parse_conversation(chat)
+    };
     assert!(
-        actual == Ok(PromptInput::Chat(parse_conversation(chat))),
+        actual == Ok(PromptInput::Chat(expected)),
         "{:.2000}",
         format!("{actual:?}")
     );
@@ -52,8 +57,7 @@ fn build_tool_loop() -> (Value, [(Api, Value); 2]) {
         "tools": [{"name": "f", "input_schema": schema}],
         "system": [
             {"type": "text", "text": "x-anthropic-billing-header: 1"},
-            {"type": "text", "text": document[..600]},
-            {"type": "text", "text": document[600..], "cache_control": {"type": "ephemeral"}},
+            {"type": "text", "text": document, "cache_control": {"type": "ephemeral"}},
         ],
         "messages": [
             {"role": "user", "content": "Why?"},
@@ -211,6 +215,9 @@ fn errors_of_a_response_name_its_fields() {
         ("reasoning", r#"{"mode":"pro"}"#, "`mode`"),
         ("top_logprobs", "2", "`top_logprobs`"),
         ("n", "2", "`n`"),
+        ("prompt", r#"{"id":"pmpt_1"}"#, "`prompt`"),
+        ("input", r#"[{"namespace":"a"}]"#, "`input[0].namespace`"),
+        ("tools", r#"[{"async":true}]"#, "`tools[0].async`"),
         ("messages", "[]", "messages"),
     ];
     assert_errors(

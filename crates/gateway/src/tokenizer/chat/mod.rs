@@ -8,6 +8,7 @@ mod python_json;
 mod python_operators;
 mod python_repr;
 mod python_strings;
+mod roles;
 mod token_boundaries;
 mod values;
 
@@ -16,7 +17,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use kvfleet_config::{ApiConfig, ContentFormat};
 use minijinja::{Environment, ErrorKind};
-use serde_json::{Map, Value, json};
+use serde_json::{Map, Value};
 
 pub(super) use self::environment::remove_comments;
 use self::python_operators::CompiledTemplate;
@@ -24,9 +25,9 @@ use self::python_strings::is_whitespace;
 use self::token_boundaries::TokenBoundaries;
 use super::control_tokens::{ControlTokens, MAX_MARKED_COUNT};
 use super::files::TokenizerFiles;
-use super::{Conversation, Message};
+use super::{Conversation, MergePolicy, Message};
 use crate::clock::LocalTime;
-use crate::error::ApiError;
+use crate::error::{ApiError, CONTEXT_LENGTH_CODE};
 use crate::json::parse_with_literals;
 
 /// Appended to a message that is to be continued, to find its end in the rendered text. A template
@@ -52,6 +53,7 @@ struct NamedTemplate {
     /// It expects each `content` as an array of parts, not as a string.
     reads_content_parts: bool,
     has_developer_role: bool,
+    can_reject_messages: bool,
 }
 
 /// A conversation as the variables of a template.
@@ -63,6 +65,9 @@ pub(crate) struct ChatContext {
     continued_text: Option<String>,
     /// The next attempt's index in `FUEL_LIMITS`.
     attempt_index: usize,
+    /// What to render instead if the template rejects `variables`.
+    fallback: Option<Box<Conversation>>,
+    time: LocalTime,
 }
 
 pub(crate) struct RenderedChat {
@@ -115,6 +120,7 @@ impl ChatTemplate {
                 },
                 has_developer_role: source.contains("\"developer\"")
                     || source.contains("'developer'"),
+                can_reject_messages: source.contains("raise_exception"),
             })
         };
         let default_source = files
@@ -154,6 +160,15 @@ impl ChatTemplate {
     ) -> Result<ChatContext, ApiError> {
         let has_tools = !conversation.variables["tools"].is_null();
         let template = self.select_template(has_tools);
+        let needs_fallback = conversation.merge_policy == MergePolicy::OnRejection
+            && template.can_reject_messages
+            && roles::has_mergeable_messages(&conversation);
+        let fallback = needs_fallback.then(|| {
+            Box::new(Conversation {
+                merge_policy: MergePolicy::Always,
+                ..conversation.clone()
+            })
+        });
         let tagged_variables = conversation.cache_breakpoint.map(|index| {
             let tagged = Conversation {
                 messages: breakpoint::tag_messages(conversation.messages.clone(), index),
@@ -172,6 +187,8 @@ impl ChatTemplate {
             has_tools,
             continued_text,
             attempt_index: 0,
+            fallback,
+            time,
         })
     }
 
@@ -187,19 +204,21 @@ impl ChatTemplate {
             mut messages,
             mut variables,
             continues_final_message,
+            merge_policy,
             ..
         } = conversation;
+        let has_parts = template.reads_content_parts;
         for message in &mut messages {
-            if !template.reads_content_parts || message["role"] == "tool" {
-                message["content"] = join_parts(message["content"].take()).into();
+            if !has_parts || message["role"] == "tool" {
+                // vLLM drops empty parts only for a template that reads strings.
+                message["content"] = roles::join_parts(message["content"].take(), has_parts).into();
             }
         }
-        if !template.has_developer_role
-            && messages
-                .iter()
-                .any(|message| message["role"] == "developer")
-        {
-            messages = convert_developer_messages(messages);
+        if !template.has_developer_role {
+            roles::convert_developer_messages(&mut messages);
+        }
+        if merge_policy == MergePolicy::Always {
+            roles::merge_messages(&mut messages, has_parts);
         }
         let mut marked_count = 0;
         messages
@@ -233,7 +252,16 @@ impl ChatTemplate {
     pub(super) fn render(
         &self,
         context: &mut ChatContext,
+        control_tokens: &ControlTokens,
     ) -> Result<Option<RenderedChat>, ApiError> {
+        self.render_attempt(context).or_else(|error| {
+            let fallback = (context.fallback.take()).filter(|_| error.code != CONTEXT_LENGTH_CODE);
+            *context = self.build_context(*fallback.ok_or(error)?, context.time, control_tokens)?;
+            Ok(None)
+        })
+    }
+
+    fn render_attempt(&self, context: &mut ChatContext) -> Result<Option<RenderedChat>, ApiError> {
         context.attempt_index += 1;
         let Some(mut text) = self.render_variables(context, &context.variables)? else {
             return Ok(None);
@@ -285,55 +313,6 @@ fn is_out_of_fuel(error: &minijinja::Error) -> bool {
     anyhow::Chain::new(error)
         .filter_map(|cause| cause.downcast_ref::<minijinja::Error>())
         .any(|cause| cause.kind() == ErrorKind::OutOfFuel)
-}
-
-/// Returns the texts that are not empty, one on each line. `content` may be a string already.
-fn join_parts(content: Value) -> String {
-    let mut parts = match content {
-        Value::String(text) => return text,
-        Value::Array(parts) => parts,
-        _ => Vec::new(),
-    };
-    let texts = parts
-        .iter_mut()
-        .filter_map(|part| match part["text"].take() {
-            Value::String(text) if !text.is_empty() => Some(text),
-            _ => None,
-        });
-    texts
-        .reduce(|joined, text| joined + "\n" + &text)
-        .unwrap_or_default()
-}
-
-/// Turns developer messages into system messages. Many templates allow only one, at the start, so
-/// any others are merged into that.
-fn convert_developer_messages(mut messages: Vec<Message>) -> Vec<Message> {
-    for message in &mut messages {
-        if message["role"] == "developer" {
-            message["role"] = "system".into();
-            message.shift_remove("tools");
-        }
-    }
-    let is_system = |message: &Message| message["role"] == "system";
-    if !messages[1..].iter().any(is_system) {
-        return messages;
-    }
-    let texts: Vec<_> = (messages.extract_if(.., |message| is_system(message)))
-        .map(|mut message| join_parts(message["content"].take()))
-        .filter(|text| !text.is_empty())
-        .collect();
-    let fields = [
-        ("role", json!("system")),
-        ("content", json!(texts.join("\n\n"))),
-    ];
-    messages.insert(
-        0,
-        fields
-            .into_iter()
-            .map(|(key, value)| (key.into(), value))
-            .collect(),
-    );
-    messages
 }
 
 /// Appends `CONTINUATION_TAG` to the last text of the last message, and returns that text.

@@ -64,10 +64,12 @@ fn format_float(number: f64) -> String {
     }
 }
 
-/// `str.isprintable` is false for the categories Other and Separator, except the space.
+/// `str.isprintable` is false for the categories Other and Separator, except the space. Other includes
+/// the characters that Unicode 15.0, the version of Python 3.12, does not assign.
 fn quote_string(text: &str) -> String {
-    static ESCAPED_CHARACTER: LazyLock<Regex> =
-        LazyLock::new(|| Regex::new(r"[\\'[\p{C}\p{Z}--\x20]]").expect("the pattern is valid"));
+    static ESCAPED_CHARACTER: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"[\\'[\p{C}\p{Z}\P{Age=15.0}--\x20]]").expect("the pattern is valid")
+    });
     let has_double_quotes = text.contains('\'') && !text.contains('"');
     let text = ESCAPED_CHARACTER.replace_all(text, |captures: &Captures| {
         let character = captures[0].chars().next().unwrap_or_default();

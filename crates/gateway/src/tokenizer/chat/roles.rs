@@ -1,0 +1,104 @@
+//! Changes the roles and the order of messages for a template that cannot render them as they are.
+
+use serde_json::{Value, json};
+
+use crate::tokenizer::{Conversation, Message};
+
+/// Returns the texts of `content`, one on each line. `content` may be a string already.
+pub(super) fn join_parts(content: Value, keeps_empty_texts: bool) -> String {
+    let mut parts = match content {
+        Value::String(text) => return text,
+        Value::Array(parts) => parts,
+        _ => Vec::new(),
+    };
+    let texts = parts
+        .iter_mut()
+        .filter_map(|part| match part["text"].take() {
+            Value::String(text) if keeps_empty_texts || !text.is_empty() => Some(text),
+            _ => None,
+        });
+    texts
+        .reduce(|joined, text| joined + "\n" + &text)
+        .unwrap_or_default()
+}
+
+/// Turns developer messages into system messages. Like vLLM, it then merges all system messages, even
+/// for a template that allows several.
+pub(super) fn convert_developer_messages(messages: &mut Vec<Message>) {
+    if !messages
+        .iter()
+        .any(|message| message["role"] == "developer")
+    {
+        return;
+    }
+    for message in messages.iter_mut() {
+        if message["role"] == "developer" {
+            message["role"] = "system".into();
+            message.shift_remove("tools");
+        }
+    }
+    merge_system_messages(messages, Value::from);
+}
+
+fn is_system(message: &Message) -> bool {
+    message["role"] == "system"
+}
+
+/// Leaves at most one system message, at the start.
+fn merge_system_messages(messages: &mut Vec<Message>, build_content: impl Fn(String) -> Value) {
+    if !messages[1..].iter().any(is_system) {
+        return;
+    }
+    let texts: Vec<_> = (messages.extract_if(.., |message| is_system(message)))
+        .map(|mut message| join_parts(message["content"].take(), true))
+        .filter(|text| !text.is_empty())
+        .collect();
+    let fields = [
+        ("role".into(), "system".into()),
+        ("content".into(), build_content(texts.join("\n\n"))),
+    ];
+    messages.insert(0, Message::from_iter(fields));
+}
+
+/// Merging must not move reasoning before a text, nor a text before a tool call.
+fn can_merge(earlier: &Message, later: &Message) -> bool {
+    earlier["role"] == later["role"]
+        && earlier["role"] != "tool"
+        && !earlier.contains_key("tool_calls")
+        && !later.contains_key("reasoning")
+}
+
+/// Returns whether [`merge_messages`] would change the messages, and keep a continued one last.
+pub(super) fn has_mergeable_messages(conversation: &Conversation) -> bool {
+    let is_instruction = |message: &Message| is_system(message) || message["role"] == "developer";
+    let messages = &conversation.messages;
+    !(conversation.continues_final_message && messages.last().is_some_and(is_instruction))
+        && (messages.windows(2))
+            .any(|pair| is_instruction(&pair[1]) || can_merge(&pair[0], &pair[1]))
+}
+
+/// Gives `messages` the strictest order that templates require: one system message at the start, and
+/// no role twice in a row. Every `content` must be an array of parts, or else every one a string.
+pub(super) fn merge_messages(messages: &mut Vec<Message>, has_parts: bool) {
+    merge_system_messages(messages, |text| match has_parts {
+        true => json!([{"type": "text", "text": text}]),
+        false => text.into(),
+    });
+    messages.dedup_by(|later, earlier| {
+        if !can_merge(earlier, later) {
+            return false;
+        }
+        match (&mut earlier["content"], later["content"].take()) {
+            (Value::Array(parts), Value::Array(later_parts)) => parts.extend(later_parts),
+            (Value::String(text), Value::String(later_text)) => {
+                if !text.is_empty() && !later_text.is_empty() {
+                    text.push('\n');
+                }
+                text.push_str(&later_text);
+            }
+            _ => unreachable!("messages with one role have one form of content"),
+        }
+        earlier.extend(later.shift_remove_entry("tool_calls"));
+        true
+    });
+}
