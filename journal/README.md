@@ -75,6 +75,7 @@ constants of their mechanism at one commit. Single bugs are in [bugs/](bugs).
 - [gateway-cpu-and-memory](gateway-cpu-and-memory.md): Nearly half of a gateway's time was the kernel's write of each chunk.
 - [request-parsing](request-parsing.md): Escapes and token ids dominate parsing, and another JSON library does not help.
 - [interface-costs](interface-costs.md): Loops over all tenants and a quadratic pool call stayed hidden until inputs were a thousand times larger.
+- [resumed-streams](resumed-streams.md): A resumption looks up every choice before it attaches, and a lease names its request.
 - [stream-leases](stream-leases.md): A decode worker keeps each answer, so that another gateway can attach to it.
 - [background-recovery](background-recovery.md): Heartbeats and entries in the response store let any gateway restart a lost background response.
 - [stored-responses](stored-responses.md): Conversations live in an object store, and an id carries what admission needs.

@@ -123,7 +123,11 @@ def test_a_response_that_loses_its_gateway_and_worker_completes_without_a_reques
         wait_until(get_object_path(tmp_path, response_id, "response").exists)
         replayed = list(clients[1].retrieve(response_id, stream=True))
         assert replayed[:10] == events
-        assert replayed[-1].response.usage.output_tokens == 150
+        usage = replayed[-1].response.usage
+        assert (usage.output_tokens, usage.input_tokens_details.cached_tokens) == (
+            150,
+            0,
+        )
         ask_question(clients[2], "Why?", replayed[-1].response)
         wait_until(lambda: not list(tmp_path.glob("responses/owners/*")))
         assert not get_object_path(tmp_path, response_id, "prompt").exists()

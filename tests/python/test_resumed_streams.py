@@ -22,7 +22,7 @@ from test_openai import start_cluster
 from test_usage_records import read_usage
 
 DONE = "[DONE]"
-FAULT_ROUND_COUNT = 10
+FAULT_ROUND_COUNT = 14
 NO_REGENERATION = {"x-regenerate": "false"}
 TIMED_TEMPLATE = "{{ strftime_now('%H:%M:%S.%f') }} {{ messages[0].content }}"
 

@@ -9,10 +9,10 @@ use crate::lease::DELTA_PART_BYTES;
 use crate::{
     AbortReason, AdmissionCredit, AnswerDeltas, AttemptId, DeletionMessage, DeploymentId,
     DeploymentState, DescriptionPart, FetchTrace, GatewayReport, HandoverMessage, LeaseMessage,
-    LookupMessage, MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest, PoolOrder,
-    PrefillProgress, RateAmounts, RateUpdate, RejectionReason, RemoteSource, RequestId,
-    Reservation, RoleAuthority, RoleProposal, RuleSync, SchedulerHeartbeat, StreamKey, TenantId,
-    TokenBatch, TrafficRules, TrafficSummary, WorkerReport, count_delta_bytes,
+    LookupMessage, MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest, PoolOrder, RateAmounts,
+    RateUpdate, RejectionReason, RemoteSource, RequestId, Reservation, RoleAuthority, RoleProposal,
+    RuleSync, SchedulerHeartbeat, StreamKey, TenantId, TokenBatch, TrafficRules, TrafficSummary,
+    WorkerReport, count_delta_bytes,
 };
 
 /// The blocks of a snapshot that the first report of a stream carries.
@@ -99,8 +99,6 @@ pub enum Message {
         attempt: AttemptId,
         computed_tokens: u32,
     },
-    /// From a prefill that waits or takes several chunks.
-    PrefillProgress(AttemptId, PrefillProgress),
     Tokens(TokenBatch),
     /// The worker has dropped the attempt. Tokens that it sent earlier remain valid.
     Aborted(AttemptId, AbortReason),

@@ -87,12 +87,16 @@ pub struct TokenRun {
 pub struct TokenBatch {
     pub runs: Vec<TokenRun>,
     pub tokens: Vec<u32>,
+    /// A prefill worker sends a batch with only these in place of a heartbeat.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub prefills: Vec<PrefillProgress>,
 }
 
 /// Bounds what a prefill has computed, in case its worker is lost before it finishes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PrefillProgress {
-    /// Includes the running chunk. Each further chunk is reported before it runs.
+    pub attempt: AttemptId,
+    /// Includes the running chunk.
     pub started_tokens: u32,
     /// The least time of one block.
     pub time_per_block: Duration,

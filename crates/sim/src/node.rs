@@ -126,7 +126,6 @@ fn is_frame(message: &Message) -> bool {
         Message::PlanReply(_)
             | Message::ReserveReply(..)
             | Message::PrefillFinished { .. }
-            | Message::PrefillProgress(..)
             | Message::Tokens(_)
             | Message::Aborted(..)
     )

@@ -356,7 +356,9 @@ impl Driver {
                     {
                         let progress = &mut *progress.lock();
                         progress.rate_statuses = rate_statuses.or(progress.rate_statuses.take());
-                        if !received_tokens.is_empty()
+                        if let RequestEvent::Admitted { .. } = event {
+                            progress.planned_cached_tokens = cached_tokens;
+                        } else if !received_tokens.is_empty()
                             || matches!(event, RequestEvent::Completed { .. })
                         {
                             progress.cached_tokens = cached_tokens.or(progress.cached_tokens);

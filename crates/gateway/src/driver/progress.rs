@@ -27,6 +27,8 @@ pub(crate) struct Progress {
     pub first_token_at: Option<Timestamp>,
     /// Present from the first token or the completion on.
     pub cached_tokens: Option<u32>,
+    /// Those of the plan at the admission.
+    pub planned_cached_tokens: Option<u32>,
     /// All that `tokens` has had.
     pub token_count: u32,
     pub tokens: Vec<u32>,

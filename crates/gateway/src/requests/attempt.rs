@@ -23,8 +23,8 @@ pub(super) struct Placement {
     pub plan: Option<Arc<Plan>>,
     /// The part of the planned tokens that prefill workers have reported as computed.
     pub reported_tokens: u32,
-    /// The last report of each prefill worker that has sent one.
-    pub progress: Vec<(NodeId, PrefillProgress)>,
+    /// The last report of each prefill worker that has sent one, with the time of its arrival.
+    pub progress: Vec<(NodeId, Timestamp, PrefillProgress)>,
     /// Its unfinished prefill has been added to the request's computed tokens.
     pub is_counted: bool,
 }

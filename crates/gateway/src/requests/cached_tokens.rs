@@ -1,9 +1,8 @@
 //! Counts the prompt tokens that a request's attempts have computed. The others are its `cached_tokens`.
 
 use std::ops::Range;
-use std::time::Duration;
 
-use kvfleet_protocol::{AttemptId, NodeId, PrefillProgress};
+use kvfleet_protocol::{NodeId, PrefillProgress, Timestamp};
 
 use super::RequestManager;
 use super::request::{Phase, Request};
@@ -94,8 +93,8 @@ impl<C> Request<C> {
 
     /// Accounts for a started attempt that ends before its prefill workers have all reported. The next attempt may
     /// find their blocks cached, and a released worker even continues for it, so whole segments count as computed.
-    /// The exception is `stopped`: a worker that computes no more, with the time since its last message.
-    pub fn count_unreported_prefill(&mut self, stopped: Option<(NodeId, Duration)>) {
+    /// The exception is `stopped`: a worker that computes no more, with the time by which it has stopped.
+    pub fn count_unreported_prefill(&mut self, stopped: Option<(NodeId, Timestamp)>) {
         let Some(placement) = &mut self.attempt.placement else {
             return;
         };
@@ -110,12 +109,13 @@ impl<C> Request<C> {
                 true => placement.plan_request.prompt_tokens,
                 false => segment.block_count.saturating_mul(block_tokens),
             };
-            let report = (placement.progress.iter()).find(|(worker, _)| *worker == segment.worker);
+            let report = (placement.progress.iter()).find(|report| report.0 == segment.worker);
             let max_tokens = match report.zip(stopped) {
-                Some((&(worker, progress), (stopped_worker, silence)))
+                Some((&(worker, reported_at, progress), (stopped_worker, stopped_at)))
                     if worker == stopped_worker =>
                 {
-                    let block_count = silence.div_duration_f64(progress.time_per_block) as u32;
+                    let block_count =
+                        (stopped_at - reported_at).div_duration_f64(progress.time_per_block) as u32;
                     (progress.started_tokens)
                         .saturating_add(block_count.saturating_mul(block_tokens))
                 }
@@ -133,15 +133,17 @@ impl<C> Request<C> {
 impl<C> RequestManager<C> {
     pub(super) fn record_prefill_progress(
         &mut self,
+        now: Timestamp,
         worker: NodeId,
-        attempt: AttemptId,
         progress: PrefillProgress,
     ) {
-        if let Some(slot) = self.requests.find_attempt(attempt, Phase::Prefilling)
+        if let Some(slot) = self
+            .requests
+            .find_attempt(progress.attempt, Phase::Prefilling)
             && let Some(placement) = &mut self.requests[slot].attempt.placement
         {
             placement.progress.retain(|report| report.0 != worker);
-            placement.progress.push((worker, progress));
+            placement.progress.push((worker, now, progress));
         }
     }
 }

@@ -241,7 +241,8 @@ pub enum Output<'a, C> {
         event: RequestEvent<'a>,
         /// The answer so far, with the tokens that the playout buffer holds back.
         received_tokens: &'a [u32],
-        /// Present with the first token and with a terminal event, also a failure.
+        /// Present with the first token and with a terminal event, also a failure. An admission has the count
+        /// of its plan.
         cached_tokens: Option<u32>,
         /// Present with an admission or a refusal, if the tenant has limits.
         rate_statuses: Option<Box<[RateStatus]>>,

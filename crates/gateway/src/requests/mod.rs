@@ -533,7 +533,12 @@ impl<C> RequestManager<C> {
 
     fn handle_worker_message(&mut self, now: Timestamp, worker: NodeId, message: Message) {
         match message {
-            Message::Tokens(batch) => self.handle_token_batch(now, &batch),
+            Message::Tokens(batch) => {
+                for &progress in &batch.prefills {
+                    self.record_prefill_progress(now, worker, progress);
+                }
+                self.handle_token_batch(now, &batch);
+            }
             Message::ReserveReply(attempt, result) => {
                 self.handle_reserve_reply(now, worker, attempt, result);
             }
@@ -541,9 +546,6 @@ impl<C> RequestManager<C> {
                 attempt,
                 computed_tokens,
             } => self.handle_prefill_finished(now, worker, attempt, computed_tokens),
-            Message::PrefillProgress(attempt, progress) => {
-                self.record_prefill_progress(worker, attempt, progress)
-            }
             Message::Deletion(message) => self.deletions.handle_worker_message(worker, &message),
             Message::Lease(message) => self.handle_lease_message(now, worker, *message),
             Message::Aborted(attempt, reason) => self.handle_aborted(now, worker, attempt, reason),

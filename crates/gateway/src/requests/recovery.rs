@@ -40,7 +40,6 @@ const PACING_PER_EXCLUSION: Duration = Duration::from_millis(3);
 impl<C> RequestManager<C> {
     /// Moves the worker's requests, the oldest first.
     pub(super) fn handle_worker_lost(&mut self, now: Timestamp, worker: NodeId) {
-        let silence = self.workers.get_silence(now, worker);
         let mut slots = self
             .workers
             .handle_disconnection(worker, &mut self.commands);
@@ -50,7 +49,7 @@ impl<C> RequestManager<C> {
         }
         slots.sort_unstable_by_key(|&slot| self.requests[slot].submission.arrived_at);
         for slot in slots {
-            self.handle_participant_lost(now, slot, worker, silence);
+            self.handle_participant_lost(now, slot, worker, true);
         }
     }
 
@@ -106,8 +105,7 @@ impl<C> RequestManager<C> {
             | AbortReason::WrongDeployment
             | AbortReason::Expired => {}
         }
-        let silence = reason.stops_prefill().then_some(Duration::ZERO);
-        self.handle_participant_lost(now, slot, worker, silence);
+        self.handle_participant_lost(now, slot, worker, reason.stops_prefill());
     }
 
     /// A request that has tokens was valid for an earlier engine. Its rejection is then a fault of
@@ -125,13 +123,13 @@ impl<C> RequestManager<C> {
         }
     }
 
-    /// `silence` is the time since the worker's last message, or `None` if its prefill may continue.
+    /// Without `has_stopped`, a prefill on `worker` may continue for other requests.
     fn handle_participant_lost(
         &mut self,
         now: Timestamp,
         slot: usize,
         worker: NodeId,
-        silence: Option<Duration>,
+        has_stopped: bool,
     ) {
         let request = &mut self.requests[slot];
         let Some(index) = request.attempt.find_participant(worker) else {
@@ -139,7 +137,7 @@ impl<C> RequestManager<C> {
         };
         let is_pending = request.attempt.participants.remove(index).is_pending;
         if is_pending && request.phase == Phase::Prefilling {
-            request.count_unreported_prefill(silence.map(|silence| (worker, silence)));
+            request.count_unreported_prefill(has_stopped.then_some((worker, now)));
         }
         let phase = request.phase;
         self.workers

@@ -160,6 +160,8 @@ impl<C> RequestTable<C> {
             _ => None,
         };
         let has_first_token = matches!(&event, QueuedEvent::Tokens(range) if range.start == 0);
+        let planned_cached_tokens =
+            matches!(event, QueuedEvent::Admitted(_)).then(|| request.predict_cached_tokens());
         let event = match event {
             QueuedEvent::Admitted(after) => RequestEvent::Admitted {
                 after,
@@ -185,7 +187,8 @@ impl<C> RequestTable<C> {
             id: request.attempt.id.request,
             received_tokens: &request.output,
             cached_tokens: (has_first_token || event.is_terminal())
-                .then(|| request.get_cached_tokens()),
+                .then(|| request.get_cached_tokens())
+                .or(planned_cached_tokens),
             rate_statuses,
             context: &mut request.context,
             event,

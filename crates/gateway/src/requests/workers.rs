@@ -113,11 +113,6 @@ impl WorkerLinks {
         (self.links.get(&worker)).is_some_and(|link| link.state == LinkState::Responsive)
     }
 
-    /// Returns the time since the worker's last message.
-    pub fn get_silence(&self, now: Timestamp, worker: NodeId) -> Option<Duration> {
-        Some(now - self.links.get(&worker)?.last_received_at)
-    }
-
     /// Returns whether most workers owe this gateway messages, and none has sent one after `since`.
     /// A late reply then says nothing about its worker.
     pub fn is_fleet_silent(&self, since: Timestamp) -> bool {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kvfleet_protocol::{
     AbortReason, AnswerState, AttemptId, AttemptUpdate, FinishReason, GATEWAY_HEARTBEAT_INTERVAL,
-    Message, NodeId, Timestamp, TokenBatch, TokenRun,
+    Message, NodeId, PrefillProgress, Timestamp, TokenBatch, TokenRun,
 };
 use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
@@ -276,6 +276,7 @@ impl Gateways {
         now: Timestamp,
         pause: Duration,
         sent_since: Timestamp,
+        list_progress: impl Fn(GatewayId) -> Vec<PrefillProgress>,
     ) -> Vec<GatewayId> {
         let mut silent = Vec::new();
         for (id, gateway) in &mut self.entries {
@@ -287,7 +288,14 @@ impl Gateways {
                 silent.push(id);
             } else if gateway.last_sent_at < sent_since {
                 gateway.last_sent_at = now;
-                (self.outputs).push_back(RequestOutput::Send(gateway.node, Message::Heartbeat));
+                let message = match list_progress(id) {
+                    prefills if prefills.is_empty() => Message::Heartbeat,
+                    prefills => Message::Tokens(TokenBatch {
+                        prefills,
+                        ..TokenBatch::default()
+                    }),
+                };
+                (self.outputs).push_back(RequestOutput::Send(gateway.node, message));
             }
         }
         silent

@@ -498,7 +498,9 @@ impl Requests {
         self.decode.expire_requests(context, &mut self.gateways);
         self.preempt_excess_sequences(context);
         let sent_since = next_tick_at - self.heartbeat_interval;
-        for gateway in self.gateways.check_liveness(context.now, pause, sent_since) {
+        let list_progress = |gateway| self.prefill.list_progress(gateway);
+        for gateway in (self.gateways).check_liveness(context.now, pause, sent_since, list_progress)
+        {
             self.end_unleased_attempts(context, gateway, AttemptEnd::Aborted(AbortReason::Expired));
         }
         self.scan_leases(context);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    AbortReason, AttemptId, AttemptUpdate, BlockRange, FlexLoad, Message, QueuedPrefill,
-    RejectionReason, Timestamp,
+    AbortReason, AttemptId, AttemptUpdate, BlockRange, FlexLoad, Message, PrefillProgress,
+    QueuedPrefill, RejectionReason, Timestamp,
 };
 use slotmap::{SecondaryMap, SlotMap};
 
@@ -360,16 +360,7 @@ impl PrefillRequests {
         }
         gateways.unregister_attempt(context.now, request.attempt.get_id(), 0, end);
         let may_continue = request.attempt.phase == Phase::Started
-            && !matches!(
-                end,
-                AttemptEnd::Aborted(
-                    AbortReason::OutOfMemory
-                        | AbortReason::Draining
-                        | AbortReason::Preempted
-                        | AbortReason::EngineFailed
-                        | AbortReason::ObsoleteEpoch
-                )
-            );
+            && !matches!(end, AttemptEnd::Aborted(reason) if reason.stops_prefill());
         if !may_continue {
             return self.remove_request(context, id);
         }
@@ -424,14 +415,36 @@ impl PrefillRequests {
 
     pub fn estimate_recompute_time(&self, now: Timestamp) -> RecomputeTime {
         let queued = self.iter_foreground().map(|entry| &self.requests[entry.1]);
-        let mut block = PrefillWork::default();
-        block.add_tokens(0, self.block_tokens);
         RecomputeTime {
             queue_time: queued
                 .map(|request| self.estimate_remaining_time(now, request))
                 .sum(),
-            time_per_block: self.cost.get_prefill_time(block),
+            time_per_block: self.estimate_first_block_time(),
         }
+    }
+
+    fn estimate_first_block_time(&self) -> Duration {
+        let mut block = PrefillWork::default();
+        block.add_tokens(0, self.block_tokens);
+        self.cost.get_prefill_time(block)
+    }
+
+    /// Returns the progress of the started requests of `gateway` that have blocks left to compute.
+    pub fn list_progress(&self, gateway: GatewayId) -> Vec<PrefillProgress> {
+        let requests = self.order.iter().map(|entry| &self.requests[entry.1]);
+        let describe_request = |request: &PrefillRequest| {
+            let running_blocks = (request.running.as_ref()).map_or(0, |(blocks, _)| blocks.len());
+            PrefillProgress {
+                attempt: request.attempt.get_id(),
+                started_tokens: request.computed_tokens + running_blocks as u32 * self.block_tokens,
+                time_per_block: self.estimate_first_block_time(),
+            }
+        };
+        requests
+            .filter(|request| request.gateway == Some(gateway) && request.is_submitted)
+            .filter(|request| !request.pending.is_empty())
+            .map(describe_request)
+            .collect()
     }
 
     /// Returns the expected time of the running chunk, if the engine has work that it can do.

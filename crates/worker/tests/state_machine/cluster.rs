@@ -623,7 +623,7 @@ impl Cluster {
                     self.send_message(GATEWAY, decode, Message::Activate(attempt, deployment));
                 }
             }
-            Message::Tokens(batch) => {
+            Message::Tokens(batch) if batch.prefills.is_empty() => {
                 let mut tokens = batch.tokens.into_iter();
                 for run in batch.runs {
                     let (request, record) = self.requests.get_mut(&run.attempt).unwrap();

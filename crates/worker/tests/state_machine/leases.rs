@@ -87,3 +87,22 @@ fn deltas_beyond_the_size_of_a_frame_reach_the_gateway_that_attaches() {
     assert_eq!(attached_tokens, Some(token_count));
     assert!(deltas == vec![delta; token_count]);
 }
+
+#[test]
+fn the_heartbeats_of_a_prefill_have_its_progress() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let computed_tokens = cluster
+        .complete_request(create_reader(0, &[], 1))
+        .computed_tokens;
+    let counts = Vec::from_iter(cluster.other_messages.iter().filter_map(
+        |message| match message {
+            Message::Tokens(batch) => Some(batch.prefills[0].started_tokens),
+            _ => None,
+        },
+    ));
+    assert!(
+        counts.len() >= 2 && counts.is_sorted_by(|a, b| a < b),
+        "{counts:?}"
+    );
+    assert!(counts.last() <= Some(&computed_tokens), "{counts:?}");
+}

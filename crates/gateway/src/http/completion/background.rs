@@ -451,6 +451,7 @@ fn serialize_prompt(choices: &Choices, (prompt, limits): (Arc<Prompt>, OutputLim
         prompt,
         limits,
         epoch_token,
+        cached_tokens: choices.requests[0].read_progress(|progress| progress.planned_cached_tokens),
     };
     saved.serialize_record()
 }

@@ -44,6 +44,8 @@ pub(super) struct SavedPrompt {
     pub limits: OutputLimits,
     /// Makes a deletion since the request's arrival cover the new attempt.
     pub epoch_token: Option<u64>,
+    /// The new attempt can hit the prefill of the first one, so it reports at most this count.
+    pub cached_tokens: Option<u32>,
 }
 
 impl SavedPrompt {

@@ -16,12 +16,13 @@ use super::stored::UnsavedResponse;
 use super::stored_operations::StoredResponse;
 use crate::answer::AnswerTemplate;
 use crate::api::Api;
+use crate::driver::SubmitMode;
 use crate::error::ApiError;
 use crate::http::record::{AnswerId, RequestRecord};
 use crate::http::resumption::refuse_other_deployment;
 use crate::models::ServedModel;
 use crate::preparation::PreparedRequest;
-use crate::requests::{Claim, Failure, Resumption};
+use crate::requests::{Claim, Failure, Replacement, Resumption};
 use crate::storage::{Ownership, STORE_TIMEOUT};
 
 impl StoredResponse<'_> {
@@ -82,8 +83,13 @@ impl StoredResponse<'_> {
         let duration = pending.get_remaining_time();
         let head = self.create_head(duration, Some(Resumption::Resubmitted(saved.epoch_token)));
         let (submitter, mut choices) = (self.create_submitter(&head, &record), Choices::default());
-        let versions = [(model, prepared)].into_iter().collect();
-        let (model, prepared) = submitter.submit_versions(versions, &mut choices).await?;
+        submitter.check_request_memory(&model, &prepared, &mut choices)?;
+        // It gets its lease and its fencing token after the claim.
+        let mode = SubmitMode::Replacement(Replacement {
+            fencing_token: 0,
+            max_cached_tokens: saved.cached_tokens,
+        });
+        (choices.requests).push(submitter.open_choice(0, &model, &prepared, None, mode));
         let claiming = store.save_claim(tenant.clone(), id, Claim::Restart { fencing_token });
         let fencing_token =
             (timeout(STORE_TIMEOUT, claiming).await).unwrap_or(Err(Failure::StoreFailed))?;
@@ -100,9 +106,7 @@ impl StoredResponse<'_> {
         request.set_lease(terms);
         request.read_progress(|progress| progress.claimed_token = fencing_token);
         (self.handler.submitter).finish_claim(request.id, Ok(fencing_token));
-        submitter
-            .start_choices(&mut choices, &model, &prepared)
-            .await?;
+        submitter.start_choice(&mut choices.requests[0], None, &model, &prepared);
         tracing::info!(request_id = %record.id, "restarting a background response from its prompt");
         self.create_task(&pending, (model, prepared, choices), ownership, &mut record)
             .spawn(None, record);

@@ -38,13 +38,15 @@ fn only_the_progress_of_a_stopped_prefill_counts_as_computed() {
         harness.accept_attempt(get_attempt(1), 0);
         if let Some(started_tokens) = started_tokens {
             let progress = PrefillProgress {
+                attempt: get_attempt(1),
                 started_tokens,
                 time_per_block: Duration::from_millis(10),
             };
-            harness.receive(
-                get_prefill(0),
-                Message::PrefillProgress(get_attempt(1), progress),
-            );
+            let batch = TokenBatch {
+                prefills: vec![progress],
+                ..TokenBatch::default()
+            };
+            harness.receive(get_prefill(0), Message::Tokens(batch));
         }
         harness
             .live_workers

@@ -248,6 +248,7 @@ fn cancel_releases_the_worker_and_discards_queued_events() {
         finish_reason: None,
     };
     let message = Message::Tokens(TokenBatch {
+        prefills: Vec::new(),
         runs: vec![run],
         tokens: vec![7],
     });

@@ -270,6 +270,7 @@ impl Harness {
         let batch = TokenBatch {
             runs: vec![run],
             tokens: tokens.to_vec(),
+            prefills: Vec::new(),
         };
         self.receive(get_decode(worker_index), Message::Tokens(batch));
     }
