@@ -95,3 +95,21 @@ link time of seven blocks (or 64 KiB parts of blocks), exceeds that. A holder ad
 - A fetch can reach its source before the gateway's reservation does, so the source waits 15 ms for that.
 - A holder pins blocks until the stream has been flushed or closed, and disconnects a reader that
   neither takes nor grants anything for 2 s. Blocks served from SSD do not enter the holder's DRAM tier.
+
+## Thousands of sharers
+
+`RootIndex` assumed that few unfinished acquisitions share a first block. A system prompt with `n: 16` gives a worker a thousand.
+The load was 2+3 workers and prompts of 2,048 common and 600 own tokens, in the development profile, with one run each on a busy machine.
+
+| Step | One prefix, 300/s: completed of 3,600 | A new prefix each second, 300/s: completed of 2,400, workers counted as lost |
+| --- | --- | --- |
+| 0.5.0 (the tester's runs) | 253 to 332; 2,052 without a prefix | Not run |
+| Index by the first missing block; notify only for a provider | 2,043 | 877 to 1,222; 1 to 3 |
+| Also index by chain, and narrow a lookup as its blocks are found | Not run | 1,140; 2 |
+| Admission finds providers only, and a rejected reservation scans nothing | FINAL | 1,355; 0 |
+
+A prefix that is still in the prefill queue keeps all its sharers in one group, which is why the first step was not enough.
+At 660 requests/s, four times the capacity, 1,344 completed with the prefix and 1,346 without. An index entry for each block was not built:
+it costs every request a hash insertion for each of its 117 blocks, or 3,750 with blocks of 16 tokens.
+
+The prefill worker's admission is still linear in its queue, and was the largest part of the last profile.

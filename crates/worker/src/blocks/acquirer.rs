@@ -3,11 +3,12 @@
 //! Each missing block is claimed by one acquisition, which takes it from the first source that has
 //! not failed. An arriving block goes to every acquisition that misses it, whichever claimed it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kvfleet_protocol::{BlockRange, Chain, FetchReply, Payload, Timestamp};
 use slotmap::SlotMap;
+use smallvec::SmallVec;
 
 use super::acquisition::{Acquisition, AcquisitionOptions, Fallback, SourceContext};
 use super::command::{AcquisitionId, FetchId, SsdReader};
@@ -16,6 +17,10 @@ use super::root_index::{RootIndex, find_shared_blocks};
 use super::settings::Settings;
 use super::storage::Storage;
 use crate::range_set::RangeSet;
+
+/// A lost provider has this many waiters find sources at once. The first usually replaces it for all, so the others
+/// wait for the next tick. That bounds the work when the waiters of one block are released one after another.
+const MAX_NOTIFIED_WAITERS: usize = 16;
 
 /// What a new acquisition lacks.
 pub(crate) struct Shortfall {
@@ -30,10 +35,10 @@ pub(super) struct Acquirer<P> {
     /// The acquisitions with missing blocks.
     incomplete: RootIndex<AcquisitionId>,
     updates: VecDeque<AcquisitionId>,
-    /// See [`Self::defer_imports`].
-    deferred: Vec<AcquisitionId>,
-    /// Chains whose expected blocks or whose sources have changed.
-    changed_chains: Vec<Chain>,
+    /// They find sources at the next tick. See [`Self::defer_imports`] and [`MAX_NOTIFIED_WAITERS`].
+    deferred: BTreeSet<AcquisitionId>,
+    /// Chains whose expected blocks or whose sources have changed, with those blocks.
+    changed_chains: Vec<(Chain, RangeSet)>,
     pub streams: InboundStreams<P>,
     failed_fetch_count: u64,
 }
@@ -44,7 +49,7 @@ impl<P: Payload> Acquirer<P> {
             entries: SlotMap::default(),
             incomplete: RootIndex::default(),
             updates: VecDeque::new(),
-            deferred: Vec::new(),
+            deferred: BTreeSet::new(),
             changed_chains: Vec::new(),
             streams: InboundStreams::new(settings, seed),
             failed_fetch_count: 0,
@@ -71,12 +76,13 @@ impl<P: Payload> Acquirer<P> {
         self.incomplete.iter().map(|id| &self.entries[id])
     }
 
-    /// Returns the incomplete acquisitions that may share blocks with `chain`, oldest first.
-    pub fn list_related(
-        &self,
-        chain: &Chain,
-    ) -> impl Iterator<Item = (AcquisitionId, &Acquisition)> {
-        (self.incomplete.find_related(chain).into_iter()).map(|id| (id, &self.entries[id]))
+    /// Returns the incomplete acquisitions that may miss any of the `blocks` of `chain`.
+    pub fn list_related<'a>(
+        &'a self,
+        chain: &'a Chain,
+        blocks: &RangeSet,
+    ) -> impl Iterator<Item = (AcquisitionId, &'a Acquisition)> + use<'a, P> {
+        (self.incomplete.find_related(chain, blocks)).map(|id| (id, &self.entries[id]))
     }
 
     pub fn list_streams(&self, entry: &Acquisition) -> impl Iterator<Item = &InboundStream> {
@@ -90,7 +96,7 @@ impl<P: Payload> Acquirer<P> {
     ) -> impl Iterator<Item = (AcquisitionId, RangeSet)> {
         let entry = &self.entries[id];
         let chain = &entry.get_options().chain;
-        (self.list_related(chain))
+        (self.list_related(chain, entry.get_missing()))
             .filter(move |(other_id, _)| *other_id != id)
             .map(|(other_id, other)| {
                 (
@@ -103,12 +109,36 @@ impl<P: Payload> Acquirer<P> {
             .filter(|(_, blocks)| !blocks.is_empty())
     }
 
+    /// Removes from `blocks` those that `id` may leave to other acquisitions, and returns these with their blocks.
+    pub fn find_providers(
+        &self,
+        id: AcquisitionId,
+        blocks: &mut RangeSet,
+    ) -> SmallVec<[(AcquisitionId, RangeSet); 2]> {
+        let (entry, mut providers) = (&self.entries[id], SmallVec::new());
+        (self.incomplete).subtract_related(
+            &entry.get_options().chain,
+            blocks,
+            |other_id, blocks| {
+                let is_earlier = self.incomplete.get_sequence_number(other_id)
+                    < self.incomplete.get_sequence_number(id);
+                let provided = (self.entries[other_id].find_provided_blocks(entry, is_earlier))
+                    .intersect(blocks);
+                if other_id != id && !provided.is_empty() {
+                    blocks.remove_all(&provided);
+                    providers.push((other_id, provided));
+                }
+            },
+        );
+        providers
+    }
+
     /// Returns the part of `blocks` that no acquisition will bring into DRAM.
     pub fn find_unexpected_blocks(&self, chain: &Chain, blocks: &RangeSet) -> RangeSet {
         let mut unexpected = blocks.clone();
-        for (_, other) in self.list_related(chain) {
-            unexpected.remove_all(&other.find_shared_missing(chain));
-        }
+        (self.incomplete).subtract_related(chain, &mut unexpected, |id, unexpected| {
+            unexpected.remove_all(&self.entries[id].find_shared_missing(chain));
+        });
         unexpected
     }
 
@@ -126,9 +156,7 @@ impl<P: Payload> Acquirer<P> {
             self.find_unexpected_blocks(&entry.get_options().chain, entry.get_missing());
         let id = self.entries.insert(entry);
         let entry = &self.entries[id];
-        if !entry.get_missing().is_empty() {
-            self.incomplete.insert(&entry.get_options().chain, id);
-        }
+        (self.incomplete).update(id, &entry.get_options().chain, entry.get_missing());
         (id, Shortfall { unexpected, on_ssd })
     }
 
@@ -170,18 +198,36 @@ impl<P: Payload> Acquirer<P> {
         entry.close_fetches(&mut self.streams);
         if !entry.get_missing().is_empty() {
             self.incomplete.remove(id);
-            self.notify_waiters_of_loss(entry.get_options().chain.clone());
+            let (chain, blocks) = (entry.get_options().chain.clone(), entry.get_missing());
+            // A rejected reservation has neither waiters nor providers.
+            if entry.has_waiters || entry.is_started() {
+                self.notify_waiters_of_loss(&chain, blocks, entry.has_waiters);
+            }
+            self.changed_chains.push((chain, blocks.clone()));
         }
         entry.release(now, storage, id);
     }
 
-    /// Tells the waiters for `chain` that an acquisition no longer brings in some blocks.
-    fn notify_waiters_of_loss(&mut self, chain: Chain) {
-        for id in self.incomplete.find_related(&chain) {
-            self.entries[id].request_sources();
-            self.queue_update(id);
+    /// An acquisition no longer misses `blocks` of `chain`. Its waiters need other sources, and its
+    /// providers may lose the priority that they have inherited.
+    fn notify_waiters_of_loss(&mut self, chain: &Chain, blocks: &RangeSet, has_waiters: bool) {
+        let (mut updated, mut waiter_count) = (SmallVec::<[_; 8]>::new(), 0);
+        for id in self.incomplete.find_related(chain, blocks) {
+            let entry = &mut self.entries[id];
+            let is_priority_inherited =
+                entry.has_waiters && entry.get_status().is_priority_inherited;
+            if !(has_waiters || is_priority_inherited) || !entry.misses_any(chain, blocks) {
+                continue;
+            }
+            waiter_count += usize::from(has_waiters);
+            if is_priority_inherited || waiter_count <= MAX_NOTIFIED_WAITERS {
+                entry.request_sources();
+                updated.push(id);
+            } else {
+                self.deferred.insert(id);
+            }
         }
-        self.changed_chains.push(chain);
+        updated.into_iter().for_each(|id| self.queue_update(id));
     }
 
     pub fn queue_update(&mut self, id: AcquisitionId) {
@@ -190,14 +236,17 @@ impl<P: Payload> Acquirer<P> {
         }
     }
 
-    pub fn queue_related_updates(&mut self, chain: &Chain) {
-        for id in self.incomplete.find_related(chain) {
+    /// Updates the acquisitions that miss any of the `blocks` of `chain`.
+    pub fn queue_related_updates(&mut self, chain: &Chain, blocks: &RangeSet) {
+        let related =
+            (self.list_related(chain, blocks)).filter(|(_, entry)| entry.misses_any(chain, blocks));
+        for id in SmallVec::<[_; 8]>::from_iter(related.map(|(id, _)| id)) {
             self.queue_update(id);
         }
     }
 
     #[inline]
-    pub fn poll_changed_chain(&mut self) -> Option<Chain> {
+    pub fn poll_changed_chain(&mut self) -> Option<(Chain, RangeSet)> {
         self.changed_chains.pop()
     }
 
@@ -243,7 +292,8 @@ impl<P: Payload> Acquirer<P> {
             storage,
             streams,
         };
-        let fetch_count = entry.get_fetches().len();
+        let (fetch_count, mut claimed) = (entry.get_fetches().len(), unclaimed.clone());
+        claimed.insert_all(&relayed);
         if !relayed.is_empty() {
             // The steps may name workers that wait for this one, while the handoff source has the blocks.
             entry.claim_from_handoff_source(&mut context, &mut relayed);
@@ -253,7 +303,8 @@ impl<P: Payload> Acquirer<P> {
             unclaimed = entry.claim_blocks(&mut context, unclaimed);
         }
         if entry.get_fetches().len() > fetch_count {
-            self.changed_chains.push(entry.get_options().chain.clone());
+            self.changed_chains
+                .push((entry.get_options().chain.clone(), claimed));
         }
         if !entry.queue_ssd_reads(&mut context) {
             self.queue_update(id);
@@ -280,7 +331,7 @@ impl<P: Payload> Acquirer<P> {
             return blocks;
         }
         let (chain, is_remote) = (&entry.get_options().chain, self.streams.is_remote(source));
-        for (_, other) in self.list_related(chain) {
+        for (_, other) in self.list_related(chain, unclaimed) {
             let shared = find_shared_blocks(chain, &other.get_options().chain);
             for stream in self.list_streams(other) {
                 let is_relayed = stream.hop_count > 0 || self.streams.is_remote(stream.source);
@@ -296,12 +347,12 @@ impl<P: Payload> Acquirer<P> {
         blocks = blocks.intersect(unclaimed);
         unclaimed.remove_all(&blocks);
         if is_remote && !std::mem::take(&mut blocks).is_empty() {
-            self.deferred.push(id);
+            self.deferred.insert(id);
         }
         blocks
     }
 
-    /// Finds sources again for the acquisitions that `defer_imports` has left without.
+    /// Finds sources again for the acquisitions that may have been left without.
     pub fn retry_deferred_imports(&mut self) {
         for id in std::mem::take(&mut self.deferred) {
             if let Some(entry) = self.entries.get_mut(id) {
@@ -320,9 +371,10 @@ impl<P: Payload> Acquirer<P> {
     ) {
         let entry = &mut self.entries[id];
         entry.remove_missing(&mut storage.store, blocks);
-        let chain = entry.get_options().chain.clone();
+        let (chain, has_waiters) = (entry.get_options().chain.clone(), entry.has_waiters);
         self.finish_if_complete(id);
-        self.notify_waiters_of_loss(chain);
+        self.notify_waiters_of_loss(&chain, blocks, has_waiters);
+        self.changed_chains.push((chain, blocks.clone()));
     }
 
     /// Removes from `unclaimed` the blocks that other acquisitions bring in. Those inherit its priority.
@@ -332,21 +384,13 @@ impl<P: Payload> Acquirer<P> {
         id: AcquisitionId,
         unclaimed: &mut RangeSet,
     ) {
-        let options = self.entries[id].get_options();
-        let (priority, mut is_earlier) = (options.priority, true);
-        for other_id in self.incomplete.find_related(&options.chain) {
-            if other_id == id {
-                is_earlier = false;
-                continue;
-            }
-            let provided =
-                self.entries[other_id].find_provided_blocks(&self.entries[id], is_earlier);
-            if !unclaimed.intersect(&provided).is_empty() {
-                if self.entries[other_id].inherit_priority(&mut self.streams, priority) {
-                    storage.set_read_priority(SsdReader::Acquisition(other_id), priority);
-                    self.queue_update(other_id);
-                }
-                unclaimed.remove_all(&provided);
+        let priority = self.entries[id].get_options().priority;
+        for (provider_id, _) in self.find_providers(id, unclaimed) {
+            let provider = &mut self.entries[provider_id];
+            provider.has_waiters = true;
+            if provider.inherit_priority(&mut self.streams, priority) {
+                storage.set_read_priority(SsdReader::Acquisition(provider_id), priority);
+                self.queue_update(provider_id);
             }
         }
     }
@@ -359,7 +403,8 @@ impl<P: Payload> Acquirer<P> {
         chain: &Chain,
         blocks: BlockRange,
     ) {
-        for id in self.incomplete.find_related(chain) {
+        let related = self.incomplete.find_related(chain, &blocks.clone().into());
+        for id in SmallVec::<[_; 8]>::from_iter(related) {
             if self.entries[id].pin_arrived_blocks(now, &mut storage.store, chain, blocks.clone()) {
                 self.finish_if_complete(id);
                 self.queue_update(id);
@@ -369,8 +414,8 @@ impl<P: Payload> Acquirer<P> {
 
     fn finish_if_complete(&mut self, id: AcquisitionId) {
         let entry = &mut self.entries[id];
+        (self.incomplete).update(id, &entry.get_options().chain, entry.get_missing());
         if entry.get_missing().is_empty() {
-            self.incomplete.remove(id);
             entry.close_fetches(&mut self.streams);
         }
     }
@@ -398,7 +443,14 @@ impl<P: Payload> Acquirer<P> {
                 self.queue_update(owner);
             }
             ReplyEffect::HopCountChanged => {
-                self.changed_chains.push(entry.get_options().chain.clone())
+                let blocks = self
+                    .streams
+                    .get_stream(fetch)
+                    .map(|stream| stream.unanswered.clone());
+                (self.changed_chains).push((
+                    entry.get_options().chain.clone(),
+                    blocks.unwrap_or_default(),
+                ))
             }
             ReplyEffect::StreamFailed => self.fail_fetch(fetch),
         }
@@ -414,7 +466,7 @@ impl<P: Payload> Acquirer<P> {
         entry.record_failure(stream.source, &stream.unanswered);
         entry.remove_fetch(fetch);
         self.failed_fetch_count += 1;
-        self.changed_chains.push(entry.get_options().chain.clone());
+        (self.changed_chains).push((entry.get_options().chain.clone(), stream.unanswered));
         self.queue_update(stream.owner);
     }
 
@@ -451,7 +503,9 @@ impl<P: Payload> Acquirer<P> {
                 && settings.get_byte_count(block_count) as f64
                     > bytes_per_second * timeout.as_secs_f64()
         };
-        let slow_id = (self.incomplete.iter()).find(|&id| is_too_slow(&self.entries[id]));
+        let slow_id = (self.incomplete.iter())
+            .filter(|&id| is_too_slow(&self.entries[id]))
+            .min_by_key(|&id| self.incomplete.get_sequence_number(id));
         if let Some(id) = slow_id {
             self.entries[id].cancel_pending_reads(settings.id);
             self.queue_update(id);

@@ -84,6 +84,8 @@ pub(super) struct Acquisition {
     /// Its handoff source is still computing.
     awaits_prefill: bool,
     is_update_queued: bool,
+    /// Another acquisition has left blocks to this one, and must learn if they no longer come.
+    pub has_waiters: bool,
     failure: Option<AbortReason>,
     own_priority: Priority,
     missing: RangeSet,
@@ -109,6 +111,7 @@ impl Acquisition {
             is_started: false,
             awaits_prefill: matches!(options.fallback, Fallback::Handoff(_)),
             is_update_queued: false,
+            has_waiters: false,
             failure: None,
             own_priority: options.priority,
             missing: options.blocks.clone().into(),
@@ -180,6 +183,10 @@ impl Acquisition {
 
     pub fn get_options(&self) -> &AcquisitionOptions {
         &self.options
+    }
+
+    pub fn is_started(&self) -> bool {
+        self.is_started
     }
 
     pub fn get_missing(&self) -> &RangeSet {
@@ -260,6 +267,10 @@ impl Acquisition {
     /// Returns the missing blocks that `chain` has too.
     pub fn find_shared_missing(&self, chain: &Chain) -> RangeSet {
         (self.missing).intersect_range(find_shared_blocks(chain, &self.options.chain))
+    }
+
+    pub fn misses_any(&self, chain: &Chain, blocks: &RangeSet) -> bool {
+        !self.find_shared_missing(chain).intersect(blocks).is_empty()
     }
 
     /// Pins those of `blocks`, which have just entered DRAM, that it misses. Returns whether there were any.

@@ -19,6 +19,8 @@ mod settings;
 mod ssd_reads;
 mod storage;
 mod stream_ranges;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -130,6 +132,15 @@ impl<P: Payload> BlockManager<P> {
         self.acquirer.list_overlapping(id)
     }
 
+    /// Returns the acquisitions that `id` would wait for, with those blocks.
+    pub fn list_providers(
+        &self,
+        id: AcquisitionId,
+    ) -> impl Iterator<Item = (AcquisitionId, RangeSet)> {
+        let mut blocks = self.get_entry(id).get_missing().clone();
+        self.acquirer.find_providers(id, &mut blocks).into_iter()
+    }
+
     /// Returns blocks of the acquisition that are not missing.
     pub fn read_blocks(&self, id: AcquisitionId, blocks: BlockRange) -> Vec<P> {
         (self.storage.store).get_blocks(&self.get_entry(id).get_options().chain, blocks)
@@ -175,10 +186,8 @@ impl<P: Payload> BlockManager<P> {
     /// to the last that another worker awaits. Returns false if none is left.
     pub fn trim_acquisition(&mut self, id: AcquisitionId, finished: &RangeSet) -> bool {
         let entry = self.get_entry(id);
-        let awaited = (self
-            .outbound
-            .find_awaited_blocks(&entry.get_options().chain))
-        .intersect(entry.get_missing());
+        let awaited =
+            (self.outbound).find_awaited_blocks(&entry.get_options().chain, entry.get_missing());
         let mut unneeded =
             (entry.get_missing()).intersect_range(awaited.get_end().unwrap_or(0)..u32::MAX);
         unneeded.remove_all(finished);
@@ -302,8 +311,8 @@ impl<P: Payload> BlockManager<P> {
 
     pub fn handle_outbound_closed(&mut self, now: Timestamp, id: OutboundId) {
         // An acquisition may have continued only for this reader.
-        if let Some(chain) = self.outbound.close_stream(now, &mut self.storage, id) {
-            self.acquirer.queue_related_updates(&chain);
+        if let Some((chain, awaited)) = self.outbound.close_stream(now, &mut self.storage, id) {
+            self.acquirer.queue_related_updates(&chain, &awaited);
         }
     }
 
@@ -486,8 +495,8 @@ impl<P: Payload> BlockManager<P> {
                 if let Some(event) = self.handle_updated_acquisition(now, id) {
                     return Some(event);
                 }
-            } else if let Some(chain) = self.acquirer.poll_changed_chain() {
-                self.outbound.queue_related_updates(&chain);
+            } else if let Some((chain, blocks)) = self.acquirer.poll_changed_chain() {
+                self.outbound.queue_related_updates(&chain, &blocks);
             } else if !(self.outbound).run_update(now, settings, storage, &self.acquirer) {
                 let slice = self.acquirer.streams.poll_slice()?;
                 let (id, block_count) = (slice.owner, slice.blocks.len() as u64);

@@ -12,6 +12,7 @@ use kvfleet_protocol::{
 };
 use kvfleet_store::StoreFull;
 use slotmap::SlotMap;
+use smallvec::SmallVec;
 
 use super::acquirer::Acquirer;
 use super::command::{BlockCommand, OutboundId, SsdReader};
@@ -95,16 +96,16 @@ impl<P: Payload> OutboundStreams<P> {
         (link_bytes, ssd_blocks)
     }
 
-    /// Returns the blocks of `chain` that other workers wait for.
-    pub fn find_awaited_blocks(&self, chain: &Chain) -> RangeSet {
+    /// Returns those of the `blocks` of `chain` that other workers wait for.
+    pub fn find_awaited_blocks(&self, chain: &Chain, blocks: &RangeSet) -> RangeSet {
         let mut awaited = RangeSet::default();
-        for id in self.awaiting.find_related(chain) {
+        for id in self.awaiting.find_related(chain, blocks) {
             let stream = &self.streams[id];
             awaited.insert_all(
                 &(stream.awaited).intersect_range(find_shared_blocks(chain, &stream.chain)),
             );
         }
-        awaited
+        awaited.intersect(blocks)
     }
 
     /// For `grace`, a block that the worker does not expect is not answered with `Missing`.
@@ -176,17 +177,15 @@ impl<P: Payload> OutboundStreams<P> {
         id
     }
 
-    /// Returns the chain of the stream, if it was open.
+    /// Returns the chain of the stream and its awaited blocks, if it was open.
     pub fn close_stream(
         &mut self,
         now: Timestamp,
         storage: &mut Storage<P>,
         id: OutboundId,
-    ) -> Option<Chain> {
+    ) -> Option<(Chain, RangeSet)> {
         let stream = self.streams.remove(id)?;
-        if !stream.is_finished() {
-            self.awaiting.remove(id);
-        }
+        self.awaiting.remove(id);
         if let Some(flow) = stream.flow {
             self.link.close_flow(flow, stream.is_finished());
         }
@@ -196,7 +195,7 @@ impl<P: Payload> OutboundStreams<P> {
         storage.store.unpin(stream.get_use_time(now), stream.pin);
         storage.store.release(stream.reserved_bytes);
         storage.cancel_reads(SsdReader::Outbound(id), &stream.ssd_reads);
-        Some(stream.chain)
+        Some((stream.chain, stream.awaited))
     }
 
     pub fn handle_flush(
@@ -256,10 +255,8 @@ impl<P: Payload> OutboundStreams<P> {
                 Tier::Ssd => on_ssd.insert(location.blocks),
             }
         }
-        if stream.awaited.is_empty() && !awaited.is_empty() {
-            self.awaiting.insert(&stream.chain, id);
-        }
         stream.awaited.insert_all(&awaited);
+        self.awaiting.update(id, &stream.chain, &stream.awaited);
         on_ssd
     }
 
@@ -290,16 +287,15 @@ impl<P: Payload> OutboundStreams<P> {
         chain: &Chain,
         blocks: BlockRange,
     ) {
-        for id in self.awaiting.find_related(chain) {
+        let related = self.awaiting.find_related(chain, &blocks.clone().into());
+        for id in SmallVec::<[_; 8]>::from_iter(related) {
             let stream = &mut self.streams[id];
             let shared_end = find_shared_blocks(chain, &stream.chain).end;
             let arrived = (stream.awaited).take_range(blocks.start..blocks.end.min(shared_end));
             if arrived.is_empty() {
                 continue;
             }
-            if stream.awaited.is_empty() {
-                self.awaiting.remove(id);
-            }
+            self.awaiting.update(id, &stream.chain, &stream.awaited);
             for range in arrived.iter() {
                 storage.store.pin(
                     stream.get_use_time(now),
@@ -373,9 +369,10 @@ impl<P: Payload> OutboundStreams<P> {
         self.updates.extend(self.waiting_for_dram.drain(..).rev());
     }
 
-    /// What the worker expects of `chain`, or from where, has changed.
-    pub fn queue_related_updates(&mut self, chain: &Chain) {
-        self.updates.extend(self.awaiting.find_related(chain));
+    /// What the worker expects of the `blocks` of `chain`, or from where, has changed.
+    pub fn queue_related_updates(&mut self, chain: &Chain, blocks: &RangeSet) {
+        self.updates
+            .extend(self.awaiting.find_related(chain, blocks));
     }
 
     /// Updates one stream that needs it, and returns false if none does.
@@ -443,9 +440,9 @@ impl<P: Payload> OutboundStreams<P> {
         let (hop_count, cyclic) = measure_hop_count(settings, acquirer, stream);
         missing.insert_all(&cyclic);
         stream.awaited.remove_all(&missing);
-        if stream.awaited.is_empty() {
-            self.awaiting.remove(id);
-        } else if hop_count != stream.sent_hop_count
+        self.awaiting.update(id, &stream.chain, &stream.awaited);
+        if !stream.awaited.is_empty()
+            && hop_count != stream.sent_hop_count
             && !(stream.priority.is_background && hop_count <= MAX_USUAL_COPY_HOP_COUNT)
         {
             // Only growth is sent at once, which bounds the replies between two ticks by the
@@ -495,8 +492,16 @@ impl<P: Payload> OutboundStreams<P> {
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
         if now >= self.grace_timeout_at {
-            self.grace_timeout_at = Timestamp::MAX;
-            self.updates.extend(self.awaiting.iter());
+            let timeout_at = std::mem::replace(&mut self.grace_timeout_at, Timestamp::MAX);
+            // A stream without a flow may wait for DRAM.
+            let may_be_due = |stream: &OutboundStream<P>| {
+                stream.grace_until >= timeout_at || stream.flow.is_none()
+            };
+            (self.updates).extend(
+                self.awaiting
+                    .iter()
+                    .filter(|&id| may_be_due(&self.streams[id])),
+            );
         }
     }
 
@@ -561,7 +566,7 @@ fn claim_ssd_blocks<P: Payload>(
     stream: &mut OutboundStream<P>,
 ) -> Result<(), StoreFull> {
     let mut blocks = stream.awaited.intersect(&stream.on_ssd);
-    for (_, entry) in acquirer.list_related(&stream.chain) {
+    for (_, entry) in acquirer.list_related(&stream.chain, &blocks) {
         if !entry.get_options().priority.is_background {
             let mut read_by_request = entry.find_shared_missing(&stream.chain);
             for fetch in acquirer.list_streams(entry) {
@@ -614,7 +619,10 @@ fn measure_hop_count<P: Payload>(
     stream: &OutboundStream<P>,
 ) -> (u32, RangeSet) {
     let (mut hop_count, mut cyclic) = (0, RangeSet::default());
-    for (_, entry) in acquirer.list_related(&stream.chain) {
+    for (_, entry) in acquirer.list_related(&stream.chain, &stream.awaited) {
+        if entry.get_fetches().is_empty() {
+            continue;
+        }
         let shared = find_shared_blocks(&stream.chain, &entry.get_options().chain);
         let awaited = stream.awaited.intersect_range(shared);
         for fetch in acquirer.list_streams(entry) {

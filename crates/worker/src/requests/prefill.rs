@@ -94,7 +94,7 @@ impl PrefillRequests {
         let new_block_count = shortfall.unexpected.count_blocks();
         let request = PrefillRequest::new(attempt, gateway, acquisition, priority, shortfall);
         let is_late = request.attempt.is_rejectable() && {
-            let shared: Vec<_> = (blocks.list_overlapping(acquisition))
+            let shared: Vec<_> = (blocks.list_providers(acquisition))
                 .filter_map(|(other, blocks)| {
                     let id = self.find_owner(other)?;
                     Some((id, self.estimate_block_time(&self.requests[id], &blocks)))
