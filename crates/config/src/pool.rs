@@ -6,6 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Config, PolicyName, require};
 
+/// The default stripe, and the block size for which it was measured.
+const STRIPE_BLOCKS: u32 = 24;
+const STRIPE_BLOCK_TOKENS: u32 = 512;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum HomePlacement {
@@ -37,8 +41,9 @@ pub struct PoolConfig {
     /// on both.
     pub placement: HomePlacement,
     /// The blocks in a stripe, which has one home. Smaller stripes spread a document
-    /// over more SSDs, which shortens its read, and cost more fetch streams.
-    pub stripe_blocks: u32,
+    /// over more SSDs, which shortens its read, and cost more fetch streams. The default is 24, or about
+    /// 12,288 tokens for a deployment whose blocks have under 512.
+    pub stripe_blocks: Option<u32>,
     /// A worker removes a block that has not been used for this long, from DRAM and from its disk.
     #[serde(with = "kvfleet_model::duration")]
     pub max_idle_age: Duration,
@@ -64,7 +69,7 @@ impl Default for PoolConfig {
     fn default() -> Self {
         Self {
             placement: HomePlacement::Priced,
-            stripe_blocks: 24,
+            stripe_blocks: None,
             max_idle_age: Duration::from_hours(24),
             share_protection: Duration::from_mins(30),
             lifetime_share: 0.25,
@@ -94,11 +99,21 @@ impl Config {
 }
 
 impl PoolConfig {
+    /// Each stripe's fetch carries the whole chain, so small blocks must not multiply the stripes.
+    pub fn get_stripe_blocks(&self, block_tokens: u32) -> u32 {
+        (self.stripe_blocks).unwrap_or(STRIPE_BLOCKS * (STRIPE_BLOCK_TOKENS / block_tokens).max(1))
+    }
+
+    /// The stripe of a pool client's values, whose size in tokens is unknown. It divides that of every deployment.
+    pub fn get_min_stripe_blocks(&self) -> u32 {
+        self.stripe_blocks.unwrap_or(STRIPE_BLOCKS)
+    }
+
     pub(crate) fn validate(&self) -> Result<(), String> {
         require(
-            self.stripe_blocks > 0,
+            self.get_min_stripe_blocks() > 0,
             "pool.stripe_blocks",
-            self.stripe_blocks,
+            self.get_min_stripe_blocks(),
             "positive",
         )?;
         require(

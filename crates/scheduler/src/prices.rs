@@ -28,6 +28,7 @@ pub struct DevicePrices {
 pub struct PriceForecast {
     /// The size of the blocks that the prices are for.
     pub block_bytes: f64,
+    pub block_tokens: u32,
     pub prefill: DevicePrices,
     pub decode: DevicePrices,
     /// The cost of one block on the shared links, if a later request of this session needs it from the

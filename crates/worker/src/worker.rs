@@ -102,7 +102,10 @@ impl<E: Engine> Worker<E> {
             lifecycle: Lifecycle::new(now, config),
             deletion_sync,
             deletion_relay: DeletionRelay::default(),
-            decommission: Decommission::new(id, config.pool.stripe_blocks),
+            decommission: Decommission::new(
+                id,
+                config.pool.get_stripe_blocks(config.model.block_tokens),
+            ),
             ticks: Ticks::new(now, &config.worker, seed),
             role: RoleState::new(config, role, is_elastic),
             outputs: VecDeque::new(),

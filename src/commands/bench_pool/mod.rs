@@ -135,7 +135,7 @@ pub fn run(args: Args) -> Result<()> {
     config.hardware.rate_limiters = false;
     if args.one_worker {
         // A stripe's first key selects its worker, and all chains share that key.
-        config.pool.stripe_blocks = MAX_POOL_KEYS as u32;
+        config.pool.stripe_blocks = Some(MAX_POOL_KEYS as u32);
     }
 
     let runtime = tokio::runtime::Builder::new_current_thread()

@@ -68,7 +68,7 @@ pub fn distribute_documents(
     is_scattered: bool,
 ) -> (u64, Vec<Vec<Extent>>) {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
-    let stripe_blocks = PoolConfig::default().stripe_blocks;
+    let stripe_blocks = PoolConfig::default().get_min_stripe_blocks();
     let mut extents = vec![Vec::new(); worker_count];
     let (mut document, mut stored_count) = (0, 0);
     while stored_count < block_count {

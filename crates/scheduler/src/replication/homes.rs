@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kvfleet_config::PoolConfig;
 use kvfleet_protocol::{BlockKey, BlockRange, PlanRequest, Tier, Timestamp, strip_transient_keys};
 use smallvec::SmallVec;
 
@@ -27,7 +28,7 @@ struct OrderedStripe {
 }
 
 pub(super) struct HomeDirectory {
-    stripe_blocks: u32,
+    config: PoolConfig,
     /// By the hash of the stripe's first key.
     orders: ShardedTable<OrderedStripe, 10>,
 }
@@ -37,11 +38,15 @@ fn get_tag(key: &BlockKey) -> u8 {
 }
 
 impl HomeDirectory {
-    pub fn new(stripe_blocks: u32) -> Self {
+    pub fn new(config: &PoolConfig) -> Self {
         Self {
-            stripe_blocks,
+            config: config.clone(),
             orders: ShardedTable::default(),
         }
+    }
+
+    pub fn get_stripe_blocks(&self, block_tokens: u32) -> u32 {
+        self.config.get_stripe_blocks(block_tokens)
     }
 
     pub fn record_order(
@@ -76,7 +81,7 @@ impl HomeDirectory {
         now: Timestamp,
         request: &PlanRequest,
         lookup: &ChainLookup,
-        is_branch: bool,
+        (is_branch, stripe_blocks): (bool, u32),
         placement: &Placement,
         select_layout: impl Fn(u32) -> (Layout, [WorkerIndex; 2]),
     ) -> Stripes {
@@ -88,57 +93,63 @@ impl HomeDirectory {
             now
         };
         let chain = &request.chain;
-        self.visit_ranges(order_time, chain, lookup, placement, |range| match range {
-            ChainRange::Assigned(stripe) => {
-                let end = stripe.blocks.end;
-                stripes.push(stripe);
-                end
-            }
-            ChainRange::Unassigned(blocks) => {
-                let mut start = blocks.start;
-                let get_stripe_end = |start: u32| (start + 1).next_multiple_of(self.stripe_blocks);
-                let previous_home = stripes.last().map(|stripe| stripe.worker);
-                let mut push_stripe = |blocks: BlockRange, worker, state| {
-                    stripes.extend((!blocks.is_empty()).then_some(Stripe {
-                        blocks,
-                        worker,
-                        state,
-                    }));
-                };
-                if let Some(worker) = previous_home
-                    && !is_branch
-                    && start % self.stripe_blocks != 0
-                    && placement.accepts_copies(worker)
-                {
-                    start = get_stripe_end(start).min(blocks.end);
-                    push_stripe(blocks.start..start, worker, StripeState::New);
+        self.visit_striped_ranges(
+            order_time,
+            (chain, stripe_blocks),
+            lookup,
+            placement,
+            |range| match range {
+                ChainRange::Assigned(stripe) => {
+                    let end = stripe.blocks.end;
+                    stripes.push(stripe);
+                    end
                 }
-                if start == blocks.end {
-                    return start;
-                }
-                let (layout, [prefill, decode]) = select_layout(blocks.end - start);
-                let striped_end = start + layout.striped;
-                while start < striped_end {
-                    let key = chain[start as usize].to_head_fingerprint();
-                    let end = get_stripe_end(start).min(striped_end);
-                    if let Some(worker) =
-                        placement.select_worker(key, placement.get_domain(decode), |_| true)
+                ChainRange::Unassigned(blocks) => {
+                    let mut start = blocks.start;
+                    let get_stripe_end = |start: u32| (start + 1).next_multiple_of(stripe_blocks);
+                    let previous_home = stripes.last().map(|stripe| stripe.worker);
+                    let mut push_stripe = |blocks: BlockRange, worker, state| {
+                        stripes.extend((!blocks.is_empty()).then_some(Stripe {
+                            blocks,
+                            worker,
+                            state,
+                        }));
+                    };
+                    if let Some(worker) = previous_home
+                        && !is_branch
+                        && start % stripe_blocks != 0
+                        && placement.accepts_copies(worker)
                     {
-                        push_stripe(start..end, worker, StripeState::New);
+                        start = get_stripe_end(start).min(blocks.end);
+                        push_stripe(blocks.start..start, worker, StripeState::New);
                     }
-                    start = end;
+                    if start == blocks.end {
+                        return start;
+                    }
+                    let (layout, [prefill, decode]) = select_layout(blocks.end - start);
+                    let striped_end = start + layout.striped;
+                    while start < striped_end {
+                        let key = chain[start as usize].to_head_fingerprint();
+                        let end = get_stripe_end(start).min(striped_end);
+                        if let Some(worker) =
+                            placement.select_worker(key, placement.get_domain(decode), |_| true)
+                        {
+                            push_stripe(start..end, worker, StripeState::New);
+                        }
+                        start = end;
+                    }
+                    let prefill_start = start + layout.decode_only;
+                    push_stripe(start..prefill_start, decode, StripeState::New);
+                    push_stripe(prefill_start..blocks.end, prefill, StripeState::New);
+                    push_stripe(
+                        blocks.end - layout.duplicated..blocks.end,
+                        decode,
+                        StripeState::Duplicate,
+                    );
+                    blocks.end
                 }
-                let prefill_start = start + layout.decode_only;
-                push_stripe(start..prefill_start, decode, StripeState::New);
-                push_stripe(prefill_start..blocks.end, prefill, StripeState::New);
-                push_stripe(
-                    blocks.end - layout.duplicated..blocks.end,
-                    decode,
-                    StripeState::Duplicate,
-                );
-                blocks.end
-            }
-        });
+            },
+        );
         stripes
     }
 
@@ -150,12 +161,25 @@ impl HomeDirectory {
         chain: &[BlockKey],
         lookup: &ChainLookup,
         placement: &Placement,
+        visit: impl FnMut(ChainRange) -> u32,
+    ) {
+        let stripe_blocks = self.config.get_min_stripe_blocks();
+        self.visit_striped_ranges(now, (chain, stripe_blocks), lookup, placement, visit);
+    }
+
+    /// With a lower `stripe_blocks` than the chain's, it can miss the order for a stripe that is partly stored.
+    fn visit_striped_ranges(
+        &self,
+        now: Timestamp,
+        (chain, stripe_blocks): (&[BlockKey], u32),
+        lookup: &ChainLookup,
+        placement: &Placement,
         mut visit: impl FnMut(ChainRange) -> u32,
     ) {
         let chain = strip_transient_keys(chain);
         let indexed_end = (lookup.get_holdings().last()).map_or(0, |holding| holding.blocks.end);
-        let stripe_keys = chain.iter().step_by(self.stripe_blocks as usize);
-        for key in stripe_keys.skip((indexed_end / self.stripe_blocks) as usize) {
+        let stripe_keys = chain.iter().step_by(stripe_blocks as usize);
+        for key in stripe_keys.skip((indexed_end / stripe_blocks) as usize) {
             self.orders.prefetch(key.to_head_fingerprint());
         }
         let holdings = lookup.get_holdings().iter();
@@ -175,7 +199,7 @@ impl HomeDirectory {
             let stored_end = stored.as_ref().map_or(position, |stripe| stripe.blocks.end);
             // An order for a stripe that the index shows whole adds nothing.
             let stripe_end = (position + 1)
-                .next_multiple_of(self.stripe_blocks)
+                .next_multiple_of(stripe_blocks)
                 .min(chain.len() as u32);
             let ordered = (stored_end < stripe_end)
                 .then(|| self.find_order(now, chain, position))

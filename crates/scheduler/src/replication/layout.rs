@@ -64,8 +64,7 @@ struct Reads {
 }
 
 pub(super) struct LayoutSelector {
-    placement: HomePlacement,
-    stripe_blocks: u32,
+    config: PoolConfig,
     /// The blocks of each request that had no home, a home in DRAM, and one on SSD.
     new_blocks: RecentSamples,
     dram_blocks: RecentSamples,
@@ -77,8 +76,7 @@ pub(super) struct LayoutSelector {
 impl LayoutSelector {
     pub fn new(config: &PoolConfig) -> Self {
         Self {
-            placement: config.placement,
-            stripe_blocks: config.stripe_blocks,
+            config: config.clone(),
             new_blocks: RecentSamples::default(),
             dram_blocks: RecentSamples::default(),
             ssd_blocks: RecentSamples::default(),
@@ -147,7 +145,7 @@ impl LayoutSelector {
                         layout,
                         f64::from(chain_blocks) / f64::from(block_count),
                     );
-                if cost < best.0 && layout.is_allowed(self.placement) {
+                if cost < best.0 && layout.is_allowed(self.config.placement) {
                     best = (cost, layout);
                 }
             }
@@ -190,7 +188,7 @@ impl LayoutSelector {
             (striped + decode_only) * prefill.ingress.seconds,
             (striped + prefill_only) * decode.ingress.seconds.max(prefill.egress.seconds),
         );
-        let stripe_blocks = striped.min(self.stripe_blocks.into());
+        let stripe_blocks = striped.min(self.config.get_stripe_blocks(prices.block_tokens).into());
         let ssd_seconds = f64::max(
             (prefill_only + duplicated).max(stripe_blocks) * prefill.ssd.seconds,
             (decode_only + duplicated).max(stripe_blocks) * decode.ssd.seconds,

@@ -75,7 +75,6 @@ impl WorkerQuota {
 pub(super) struct LifetimeQuotas {
     share: f64,
     max_duration: Duration,
-    stripe_blocks: u32,
     workers: WorkerMap<WorkerQuota>,
     registration_count: u64,
     /// The ends of the lifetimes of granted prefixes, by `hash_grant` of their home and last key.
@@ -88,7 +87,6 @@ impl LifetimeQuotas {
         Self {
             share: config.pool.lifetime_share,
             max_duration: config.pool.max_idle_age,
-            stripe_blocks: config.pool.stripe_blocks,
             workers: WorkerMap::default(),
             registration_count: 0,
             granted_prefixes: ShardedTable::default(),
@@ -117,7 +115,7 @@ impl LifetimeQuotas {
         now: Timestamp,
         request: &PlanRequest,
         block_bytes: u64,
-        stripes: &[Stripe],
+        (stripes, stripe_blocks): (&[Stripe], u32),
         first_token_after: Duration,
     ) -> Option<CacheLifetime> {
         let requested = request.cache_hints.lifetime?;
@@ -134,7 +132,8 @@ impl LifetimeQuotas {
                 StripeState::Stored(_) | StripeState::Ordered
                     if self.workers[stripe.worker].allows_renewal(request.tenant, self.share) =>
                 {
-                    self.find_granted_end(now, chain, stripe).min(end)
+                    self.find_granted_end(now, chain, stripe, stripe_blocks)
+                        .min(end)
                 }
                 _ => start,
             };
@@ -176,15 +175,15 @@ impl LifetimeQuotas {
         &mut self,
         now: Timestamp,
         chain: &[BlockKey],
-        stripes: &[Stripe],
+        (stripes, stripe_blocks): (&[Stripe], u32),
         lifetime: CacheLifetime,
     ) {
         for stripe in stripes {
             let end = stripe.blocks.end.min(lifetime.block_count);
             for length in stripe.blocks.start + 1..=end {
                 if length == end
-                    || length.is_multiple_of(self.stripe_blocks)
-                    || length + self.stripe_blocks >= lifetime.block_count
+                    || length.is_multiple_of(stripe_blocks)
+                    || length + stripe_blocks >= lifetime.block_count
                 {
                     let key = self.hash_grant(stripe.worker, chain[length as usize - 1]);
                     let end = self.granted_prefixes.remove(key, |_| true).unwrap_or(now);
@@ -196,10 +195,16 @@ impl LifetimeQuotas {
     }
 
     /// Returns the end of the blocks of `stripe` for which its worker has a lifetime.
-    fn find_granted_end(&self, now: Timestamp, chain: &[BlockKey], stripe: &Stripe) -> u32 {
+    fn find_granted_end(
+        &self,
+        now: Timestamp,
+        chain: &[BlockKey],
+        stripe: &Stripe,
+        stripe_blocks: u32,
+    ) -> u32 {
         // The granted stripe may have been longer than `stripe`, which is in one tier.
         let last_length =
-            (stripe.blocks.end.next_multiple_of(self.stripe_blocks)).min(chain.len() as u32);
+            (stripe.blocks.end.next_multiple_of(stripe_blocks)).min(chain.len() as u32);
         let is_granted = |length: &u32| {
             let key = self.hash_grant(stripe.worker, chain[*length as usize - 1]);
             (self.granted_prefixes.find(key, |&end| now < end)).is_some()

@@ -60,6 +60,7 @@ struct PreparedPlan {
     /// False under LRU, and for a resumed request, which is no further turn.
     is_counted_turn: bool,
     stripes: Stripes,
+    stripe_blocks: u32,
     /// Each with the number of `sources` that it tries.
     copies: SmallVec<[(WorkerIndex, BlockRange, Retention, usize); 8]>,
     /// The decode worker, whose egress is idle, and then the last prefill worker, whose egress
@@ -158,7 +159,7 @@ impl Pool {
         Self {
             placement: Placement::new(),
             layouts: LayoutSelector::new(&config.pool),
-            homes: HomeDirectory::new(config.pool.stripe_blocks),
+            homes: HomeDirectory::new(&config.pool),
             demand: DemandTracker::default(),
             histories: HistoryTable::default(),
             has_learned_order: [config.get_eviction_order(), config.get_admission_order()]
@@ -253,11 +254,12 @@ impl Pool {
         }
         self.handle_cancelled(request.attempt);
         let history = self.find_history(now, request);
+        let stripe_blocks = self.homes.get_stripe_blocks(prices.block_tokens);
         let lifetime = (self.lifetimes).grant_lifetime(
             now,
             request,
             prices.block_bytes as u64,
-            &stripes,
+            (&stripes, stripe_blocks),
             plan.predicted_first_token_after,
         );
         plan.history = ChainHistory {
@@ -307,6 +309,7 @@ impl Pool {
             history: plan.history,
             is_counted_turn: history.is_some(),
             stripes,
+            stripe_blocks,
             copies,
             sources,
             first_token_after: plan.predicted_first_token_after,
@@ -345,8 +348,14 @@ impl Pool {
                 (self.layouts).select_layout(prices, block_count, chain_blocks, predict_losses);
             (layout, participants)
         };
-        let stripes =
-            (self.homes).assign_stripes(now, request, lookup, is_branch, placement, select_layout);
+        let stripes = (self.homes).assign_stripes(
+            now,
+            request,
+            lookup,
+            (is_branch, self.homes.get_stripe_blocks(prices.block_tokens)),
+            placement,
+            select_layout,
+        );
         let domain = placement.get_domain(participants[1]);
         if let Some(worker) = placement.select_worker(request.attempt.request.0, domain, |_| true) {
             let loss = placement
@@ -395,8 +404,12 @@ impl Pool {
             );
         }
         if let Some(lifetime) = prepared.history.lifetime {
-            self.lifetimes
-                .record_prefix(now, &prepared.chain, &prepared.stripes, lifetime);
+            self.lifetimes.record_prefix(
+                now,
+                &prepared.chain,
+                (&prepared.stripes, prepared.stripe_blocks),
+                lifetime,
+            );
         }
         if prepared.is_counted_turn {
             (self.histories).record_request(now, &prepared.chain, prepared.history);

@@ -369,7 +369,7 @@ impl Scheduler {
         }
         self.telemetry.totals.pool_query_count += 1;
         let seed = self.telemetry.totals.pool_query_count;
-        let stripe_blocks = self.config.pool.stripe_blocks;
+        let stripe_blocks = self.config.pool.get_min_stripe_blocks();
         let is_holder = |worker| match *query {
             PoolQuery::Locate { salt, .. } => !self
                 .deletions

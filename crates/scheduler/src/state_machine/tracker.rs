@@ -55,7 +55,7 @@ impl FleetTracker {
             workers: WorkerTable::default(),
             sessions: WorkerMap::default(),
             silence: SilenceMonitor::new(&config.scheduler),
-            index_feed: IndexFeed::new(config.pool.stripe_blocks, now),
+            index_feed: IndexFeed::new(config.pool.get_min_stripe_blocks(), now),
             tasks: Vec::new(),
             health: HealthMonitor::new(seed),
         }

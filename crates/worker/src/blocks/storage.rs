@@ -66,7 +66,7 @@ impl<P: Payload> Storage<P> {
                 .min((MAX_JOB_BYTES as f64 * config.hardware.get_scale(&config.model)) as u64);
         }
         let write_blocks =
-            count_job_blocks(write_bytes, block_bytes).min(config.pool.stripe_blocks);
+            count_job_blocks(write_bytes, block_bytes).min(config.pool.get_stripe_blocks(config.model.block_tokens));
         Self {
             read_queues: (0..store.get_options().drive_count)
                 .map(|_| ReadQueue::new(config))

@@ -123,3 +123,15 @@ fn participant_that_drains_or_loses_unwritten_blocks_keeps_nothing() {
     fixture.report_load(DECODE, &load);
     assert_eq!(place_document(&mut fixture)[1], 0);
 }
+
+#[test]
+fn the_default_stripe_has_as_many_tokens_in_a_deployment_with_small_blocks() {
+    let mut config = Config::default();
+    config.pool.placement = HomePlacement::Striped;
+    let mut fixture = Fixture::with_config(1000, config);
+    for block_tokens in [512, 16] {
+        fixture.prices.block_tokens = block_tokens;
+        let chain = extend_chain(&[], block_tokens.into(), 122_880 / u64::from(block_tokens));
+        assert_eq!(fixture.assign_homes(&chain).len(), 10);
+    }
+}

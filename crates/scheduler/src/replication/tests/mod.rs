@@ -49,6 +49,7 @@ fn create_prices(link_rate: f64, link_price: f64) -> PriceForecast {
     };
     PriceForecast {
         block_bytes: 2048.0,
+        block_tokens: 512,
         path_to_prefill_cost: 0.0,
         path_to_decode_cost: 0.0,
         prefill: devices,
@@ -79,7 +80,11 @@ impl Fixture {
     fn with_placement(worker_count: u32, placement: HomePlacement) -> Self {
         let mut config = Config::default();
         config.pool.placement = placement;
-        config.pool.stripe_blocks = STRIPE_BLOCKS;
+        config.pool.stripe_blocks = Some(STRIPE_BLOCKS);
+        Self::with_config(worker_count, config)
+    }
+
+    fn with_config(worker_count: u32, config: Config) -> Self {
         let mut fixture = Self {
             pool: Pool::new(&config, 1),
             index: BlockIndex::default(),

@@ -129,6 +129,7 @@ pub struct PlanHistory {
     prompt_lengths: RecentSamples,
     /// Those of [`PriceForecast`], for the last plan.
     block_bytes: f64,
+    block_tokens: u32,
     path_to_prefill_cost: f64,
     path_to_decode_cost: f64,
     prompt_tokens: f64,
@@ -155,7 +156,7 @@ impl PlanHistory {
             .is_none();
         self.path_to_prefill_cost = price_path(context, [decode, prefill], lacks_prefill.into());
         self.path_to_decode_cost = price_path(context, [prefill, decode], 1);
-        self.block_bytes = context.block_bytes;
+        (self.block_bytes, self.block_tokens) = (context.block_bytes, context.block_tokens);
         self.prompt_tokens = context.request.prompt_tokens.into();
         self.prompt_lengths.add_sample(self.prompt_tokens);
         self.prefill_context_tokens = fleet.get_prefill_context_tokens();
@@ -229,6 +230,7 @@ impl PlanHistory {
         });
         Some(PriceForecast {
             block_bytes: self.block_bytes,
+            block_tokens: self.block_tokens,
             prefill: forecast_pool(&self.devices[0]),
             decode: forecast_pool(&self.devices[1]),
             path_to_prefill_cost: self.path_to_prefill_cost,
