@@ -19,6 +19,9 @@ pub(crate) struct AnswerText {
     decoder_state: DecoderState,
     /// Decoded and not yet taken.
     text: String,
+    /// The first index from which the rest of `text` is the start of a stop string. New text can only
+    /// advance it, so a token's cost does not depend on the length of the stop strings.
+    stop_prefix_start: usize,
     /// Follows `text`. See [`TextOptions::waits_for_complete_text`].
     incomplete_text: String,
     token_count: u32,
@@ -41,6 +44,7 @@ impl AnswerText {
             tokenizer,
             options,
             text: String::new(),
+            stop_prefix_start: 0,
             incomplete_text: String::new(),
             token_count: 0,
             continuation_point: (0, 0),
@@ -59,6 +63,7 @@ impl AnswerText {
                 return index;
             }
             self.stop_reason = self.append_token(token);
+            self.advance_stop_prefix();
             self.incomplete_token_count = match self.decoder_state.has_incomplete_character() {
                 true => self.incomplete_token_count + 1,
                 false => 0,
@@ -79,7 +84,7 @@ impl AnswerText {
         self.incomplete_token_count <= max_incomplete_count
             && !self.decoder_state.has_invalid_run()
             && self.incomplete_text.is_empty()
-            && self.find_stop_prefix().is_none()
+            && self.stop_prefix_start == self.text.len()
     }
 
     fn append_token(&mut self, token: u32) -> Option<StopReason> {
@@ -106,8 +111,9 @@ impl AnswerText {
         if can_stop && !options.stop_strings.is_empty() {
             // The string that ends first wins, and of those the first in the list.
             for end in old_length + 1..=self.text.len() {
-                let is_suffix =
-                    |stop: &&String| self.text.as_bytes()[..end].ends_with(stop.as_bytes());
+                let is_suffix = |stop: &&String| {
+                    self.text.as_bytes()[self.stop_prefix_start..end].ends_with(stop.as_bytes())
+                };
                 if let Some(stop) = options.stop_strings.iter().find(is_suffix) {
                     self.text.truncate(
                         end - if options.includes_stop_text {
@@ -130,8 +136,12 @@ impl AnswerText {
         if is_last && !self.options.waits_for_complete_text {
             (self.tokenizer.decoder).flush_pending(&mut self.decoder_state, &mut self.text);
         }
-        let length = self.find_stop_prefix().filter(|_| !is_last);
-        self.take_prefix(length.unwrap_or(self.text.len()), read_text);
+        let length = if is_last {
+            self.text.len()
+        } else {
+            self.stop_prefix_start
+        };
+        self.take_prefix(length, read_text);
     }
 
     /// Like [`Self::take_text`] before the end, but only up to a token after which another request
@@ -147,21 +157,19 @@ impl AnswerText {
         read_text(&self.text[..length]);
         self.text.drain(..length);
         self.continuation_point.1 = self.continuation_point.1.saturating_sub(length);
+        self.stop_prefix_start = self.stop_prefix_start.saturating_sub(length);
     }
 
-    /// Returns the first index from which the rest of `text` is the start of a stop string.
-    fn find_stop_prefix(&self) -> Option<usize> {
-        let bytes = self.text.as_bytes();
-        let find_start = |stop: &String| {
-            (bytes.len().saturating_sub(stop.len() - 1)..bytes.len()).find(|&start| {
-                bytes[start] == stop.as_bytes()[0] && stop.as_bytes().starts_with(&bytes[start..])
-            })
+    fn advance_stop_prefix(&mut self) {
+        let (bytes, stop_strings) = (self.text.as_bytes(), &self.options.stop_strings);
+        let is_stop_prefix = |&start: &usize| {
+            let rest = &bytes[start..];
+            (stop_strings.iter())
+                .any(|stop| stop.len() > rest.len() && stop.as_bytes().starts_with(rest))
         };
-        self.options
-            .stop_strings
-            .iter()
-            .filter_map(find_start)
-            .min()
+        self.stop_prefix_start = (self.stop_prefix_start..bytes.len())
+            .find(is_stop_prefix)
+            .unwrap_or(bytes.len());
     }
 }
 
@@ -221,6 +229,21 @@ mod tests {
                 (expected_text.into(), expected_count),
                 "{stop_strings:?}"
             );
+        }
+    }
+
+    #[test]
+    fn only_the_held_text_is_searched_for_stop_strings() {
+        let stop = format!(" one two{}", "!".repeat(500));
+        let mut answer = AnswerText::new(BUILT_IN.clone(), build_options(&[&stop]).into());
+        for (word, held_text) in [
+            (" one", " one"),
+            (" two", " one two"),
+            (" one", " one"),
+            (" three", ""),
+        ] {
+            answer.append_tokens(&encode_text(&BUILT_IN, word, 0));
+            assert_eq!(&answer.text[answer.stop_prefix_start..], held_text);
         }
     }
 
