@@ -23,6 +23,21 @@ empty object. It also hides the files of interrupted writes from listings; 19 ki
 A follow-up that waits for a dead store would hold reservations that other requests need. So a read may take only 2 s, and once a probe
 has waited 250 ms, follow-ups are refused without an estimate.
 
+## One commit point
+
+Release 0.5.0 wrote the turn and the response at once, and each reader checked one of them.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| The commit of a write | The response, written last. Every reader checks it and the turn. | "Both exist" saves one sequential write, but after a stall of the store both writes land, although the stream has failed. |
+| The commit of a deletion | The turn's tombstone, which later turns need too. A read that finds it completes the deletion. | With the response's first, `GET` would say 404 while a later turn could still use the text. |
+| The exact expiry | In the turn's header, with an upper bound in the id | The object's modification time plus the present retention: one gateway with a wrong setting would remove everything. A field in the id: gateways of 0.5.0 would reject it. |
+| Temporary files | Create, check for a tombstone, then write | `O_TMPFILE` leaves no name, but NFS lacks it. |
+| Tenants' shares | One waiter for each tenant in the queue of permits | A fixed share would idle the store for a lone tenant. |
+
+If the last write times out and lands later, the stream has said `store_failed` and every later reader finds the response.
+No order of writes removes that case.
+
 ## Measurements
 
 `benchmarks/conversation_load.py --seconds 40`, 60 requests/s, 8+12 workers at one byte a token, three gateways, a local directory. Everything

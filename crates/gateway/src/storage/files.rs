@@ -6,7 +6,7 @@
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{ErrorKind, Read, Result, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Component, Path, PathBuf};
 
 use object_store::{PutMode, PutPayload};
 
@@ -30,6 +30,15 @@ pub(super) fn create_directory(path: &Path) -> Result<()> {
     create_directory(get_parent(path))?;
     (DirBuilder::new().recursive(true).mode(DIRECTORY_MODE)).create(path)?;
     sync_parent(path)
+}
+
+/// Returns the absolute `path` without `..`, which an object's path cannot have. Later links stay unresolved.
+pub(super) fn resolve_parent_components(path: &Path) -> Result<PathBuf> {
+    path.components()
+        .try_fold(PathBuf::new(), |prefix, component| match component {
+            Component::ParentDir => prefix.join(component).canonicalize(),
+            _ => Ok(prefix.join(component)),
+        })
 }
 
 /// Revokes other users' access to `path`, if it exists.

@@ -54,13 +54,19 @@ impl Objects {
         }
         let directory = std::path::absolute(location)?;
         files::create_directory(&directory)?;
+        let directory = files::resolve_parent_components(&directory)?;
         for prefix in private_prefixes {
             files::restrict_directory(&directory.join(prefix))
                 .with_context(|| format!("cannot give its directory {prefix} the mode 0700"))?;
         }
+        // `LocalFileSystem::new_with_prefix` would resolve links once, and miss a later switch to a copy.
+        let store = Box::new(PrefixStore::new(
+            LocalFileSystem::new(),
+            Path::from_absolute_path(&directory)?,
+        ));
         Ok(Self {
             directory: Some(directory),
-            ..Self::new(Box::new(LocalFileSystem::new_with_prefix(location)?))
+            ..Self::new(store)
         })
     }
 

@@ -566,3 +566,30 @@ async fn a_tenant_does_not_wait_for_the_backlog_of_another() {
         () = write_objects => {}
     }
 }
+
+#[tokio::test]
+async fn every_operation_follows_a_link_that_is_switched_to_a_copy() {
+    let directory = tempfile::tempdir().unwrap();
+    let [old, new, link] = ["old", "new", "link #1 %41 é"].map(|name| directory.path().join(name));
+    std::fs::create_dir(&old).unwrap();
+    std::os::unix::fs::symlink(&old, &link).unwrap();
+    let location = old.join("..").join(link.file_name().unwrap());
+    let records = open_records(location.to_str().unwrap(), Duration::from_secs(DAY)).unwrap();
+    let id = append_turn(&records, History::default(), 0).await.unwrap();
+    std::fs::rename(&old, &new).unwrap();
+    std::fs::remove_file(&link).unwrap();
+    std::os::unix::fs::symlink(&new, &link).unwrap();
+
+    assert!(is_stored(&records, id, 0).await);
+    for expected in [true, false] {
+        assert_eq!(
+            records.delete_response("tenant", id, 0).await.unwrap(),
+            expected
+        );
+    }
+    remove_expired(&records, 2 * DAY).await.unwrap();
+    assert_eq!(
+        new.join(CONVERSATION_DIRECTORY).read_dir().unwrap().count(),
+        0
+    );
+}
