@@ -62,3 +62,17 @@ fn cache_request_beyond_the_memory_limit_is_refused() {
     let status_line = BufReader::new(start_upload()).lines().next();
     assert!(status_line.unwrap().unwrap().contains("429"));
 }
+
+#[test]
+fn the_stop_ids_of_an_open_stream_stay_charged() {
+    let (cluster, client) = start_cluster(&[]);
+    let body = serde_json::json!({
+        "prompt": [1], "max_tokens": 100_000, "ignore_eos": true, "stream": true,
+        "stop_token_ids": Vec::from_iter(100_000..150_000),
+    });
+    let mut reply = client.post("/v1/completions", &body);
+    reply.read_next_data();
+    wait_for_charge(&cluster, 2 * 4 * 50_000);
+    drop(reply);
+    wait_for_metric(&cluster, "body_bytes 0");
+}

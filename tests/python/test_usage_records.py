@@ -3,8 +3,10 @@
 import itertools
 import json
 import os
+import shutil
 import signal
 import subprocess
+import time
 import urllib.request
 
 import anthropic
@@ -167,3 +169,73 @@ def test_first_token_histogram_excludes_flex_requests(tmp_path):
         (gateway,) = (p for p in cluster.processes if p["role"] == "gateway")
         metrics = httpx.get(f"{gateway['admin_url']}/metrics", trust_env=False).text
         assert "kvfleet_gateway_first_token_seconds_count 1\n" in metrics
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_an_answer_ends_after_its_record_is_written(tmp_path, stream):
+    directory = tmp_path / "usage"
+    with start_cluster(tmp_path, f"--set=gateway.usage_log={directory}") as cluster:
+        create = cluster.client.with_options(max_retries=20).completions.create
+
+        def complete_answer():
+            answer = create(model=MODEL, prompt="a", max_tokens=1, stream=stream)
+            return list(answer)
+
+        complete_answer()
+        # No file can be created below a file, so the record must wait. The answer does so for 200 ms.
+        shutil.rmtree(directory)
+        directory.touch()
+        started_at = time.monotonic()
+        complete_answer()
+        assert time.monotonic() - started_at >= 0.2
+        directory.unlink()
+    assert any(row["outcome"] == "completed" for row in read_usage(directory))
+
+
+def test_a_background_answer_has_a_record_before_it_is_stored(tmp_path):
+    directory = tmp_path / "usage"
+    with start_cluster(tmp_path, f"--set=gateway.usage_log={directory}") as cluster:
+        client = cluster.client.with_options(max_retries=20).responses
+        *_, end = client.create(
+            model=MODEL, input="a", max_output_tokens=9, background=True, stream=True
+        )
+    (path,) = directory.iterdir()
+    first, last = map(json.loads, path.read_text().splitlines()[-2:])
+    assert (first["reason"], last["outcome"]) == ("gateway_lost", "completed")
+    assert first["output_tokens"] == end.response.usage.output_tokens
+    assert read_usage(directory, "--records").count(last) == 1
+    assert first not in read_usage(directory, "--records")
+
+
+def test_usage_reads_a_file_that_a_power_loss_has_left(tmp_path):
+    directory = tmp_path / "usage"
+    with start_cluster(tmp_path, f"--set=gateway.usage_log={directory}") as cluster:
+        for _ in range(5):
+            cluster.client.completions.create(model=MODEL, prompt="a", max_tokens=1)
+    (path,) = directory.iterdir()
+    lines = path.read_bytes().splitlines(keepends=True)[-5:]
+    hole = b"\0" * 4096
+    path.write_bytes(
+        b"".join([lines[0], lines[1][:9], hole, lines[2][9:], lines[3], lines[4][:-1]])
+        + hole
+    )
+    expected = {json.loads(lines[index])["request_id"] for index in (0, 3, 4)}
+    records = read_usage(directory, "--records")
+    assert {record["request_id"] for record in records} == expected
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a tmpfs")
+def test_a_gateway_starts_on_a_volume_without_a_free_inode(tmp_path):
+    volume = tmp_path / "usage"
+    volume.mkdir()
+    subprocess.check_call(
+        ["mount", "-t", "tmpfs", "-o", "nr_inodes=2", "tmpfs", volume]
+    )
+    try:
+        (volume / "other").touch()
+        with start_cluster(tmp_path, f"--set=gateway.usage_log={volume}") as cluster:
+            cluster.client.completions.create(model=MODEL, prompt="a", max_tokens=1)
+            (volume / "other").unlink()
+        assert any(row["outcome"] == "completed" for row in read_usage(volume))
+    finally:
+        subprocess.call(["umount", "--lazy", volume])

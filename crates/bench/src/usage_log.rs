@@ -9,7 +9,8 @@ use anyhow::Context;
 use kvfleet_protocol::UsageRecord;
 
 /// Passes each record of a file, or of the `.jsonl` files of a directory, to `handle_record`. It skips an
-/// unfinished last line, which a gateway is still writing or was killed in.
+/// unfinished last line, which a gateway is still writing or was killed in, and the lines that a power
+/// loss has partly replaced by NUL bytes.
 pub fn read_usage_records(
     path: &Path,
     handle_record: &mut dyn FnMut(UsageRecord),
@@ -33,7 +34,19 @@ pub fn read_usage_records(
     {
         line_number += 1;
         match serde_json::from_slice(&line) {
-            Err(error) if error.is_eof() && !line.ends_with(b"\n") => {}
+            Err(error) if error.is_eof() && !line.ends_with(b"\n") => break,
+            Err(_) if line.contains(&0) => {
+                eprintln!(
+                    "{}, line {line_number}: skipping the records that NUL bytes have replaced",
+                    path.display()
+                );
+                let parts = line
+                    .split(|&byte| byte == 0)
+                    .filter(|part| !part.is_empty());
+                parts
+                    .flat_map(serde_json::from_slice)
+                    .for_each(&mut *handle_record);
+            }
             Err(_) if line.trim_ascii().is_empty() => {}
             result => handle_record(
                 result.with_context(|| format!("{}, line {line_number}", path.display()))?,
@@ -59,6 +72,7 @@ impl MergedUsage {
                 record.output_tokens,
                 record.prompt_tokens > 0,
                 record.arrived_at_ms,
+                record.reason != UsageRecord::UNSAVED_REASON,
             )
         };
         let key = (record.tenant.clone(), record.answer_id.clone());

@@ -30,6 +30,9 @@ pub struct UsageRecord {
 }
 
 impl UsageRecord {
+    /// Of the record that precedes the save of a background response. Any other of its request replaces it.
+    pub const UNSAVED_REASON: &str = "gateway_lost";
+
     pub fn is_completed(&self) -> bool {
         self.outcome == "completed"
     }

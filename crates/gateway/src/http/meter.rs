@@ -78,11 +78,21 @@ impl RequestMeter {
         choices.push(request.progress.clone());
     }
 
+    pub fn get_reading(&self) -> MeterReading {
+        self.state.lock().create_reading()
+    }
+
     pub fn take_reading(&self) -> MeterReading {
-        let State { model, choices, .. } = std::mem::take(&mut *self.state.lock());
-        let choices = SmallVec::<[_; 1]>::from_iter(choices.iter().map(|progress| progress.lock()));
+        std::mem::take(&mut *self.state.lock()).create_reading()
+    }
+}
+
+impl State {
+    fn create_reading(&self) -> MeterReading {
+        let choices =
+            SmallVec::<[_; 1]>::from_iter(self.choices.iter().map(|progress| progress.lock()));
         MeterReading {
-            model,
+            model: self.model.clone(),
             admitted_after: (choices.iter().map(|choice| choice.admitted_after))
                 .max_by_key(|after| after.unwrap_or(Duration::MAX))
                 .flatten(),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::OptionFuture;
 use http::HeaderMap;
 use kvfleet_protocol::{Clock, RequestId, UsageRecord};
 use kvfleet_transport::QuotaCharge;
@@ -60,6 +61,8 @@ pub(super) struct RequestRecord {
     pub meter: Arc<RequestMeter>,
     /// Counts the request against `gateway.max_connections`.
     pub permit: Option<QuotaCharge>,
+    /// For [`crate::parsing::RequestOptions::count_list_bytes`].
+    pub options_charge: Option<QuotaCharge>,
     /// They count the request as open, in the gateway and in its connection.
     active_guards: (CountGuard, Option<CountGuard>),
     api: Api,
@@ -71,6 +74,7 @@ pub(super) struct RequestRecord {
     message: Option<Box<str>>,
     /// Of a completed request: prompt, cached and output tokens.
     token_counts: Option<[u32; 3]>,
+    has_usage_record: bool,
 }
 
 impl RequestRecord {
@@ -102,6 +106,7 @@ impl RequestRecord {
             streamed_tokens: None,
             meter: RequestMeter::new(span_parent),
             permit: None,
+            options_charge: None,
             active_guards,
             api,
             log_index: sinks.log.record_start(id, &caller_ids),
@@ -111,6 +116,7 @@ impl RequestRecord {
             reason: "disconnect",
             message: None,
             token_counts: None,
+            has_usage_record: false,
         }
     }
 
@@ -123,13 +129,31 @@ impl RequestRecord {
         self.sinks.usage_log.is_some()
     }
 
-    pub fn record_completion(&mut self, usage: Usage) {
+    /// The answer's last byte must wait for the future, so that no kill loses its usage record.
+    pub fn record_completion(&mut self, usage: Usage) -> impl Future<Output = ()> + use<> {
         (self.outcome, self.reason) = ("completed", get_finish_reason_name(usage.finish_reason));
         self.token_counts = Some([
             usage.prompt_tokens,
             usage.cached_tokens,
             usage.completion_tokens,
         ]);
+        self.has_usage_record = true;
+        self.write_usage_record()
+    }
+
+    /// Precedes the save of a background response, which any gateway can serve from then on. The record stands
+    /// only if the gateway is killed before it has written the outcome.
+    pub async fn record_unsaved_answer(&mut self) {
+        self.reason = UsageRecord::UNSAVED_REASON;
+        self.write_usage_record().await;
+    }
+
+    fn write_usage_record(&self) -> impl Future<Output = ()> + use<> {
+        let writing = (self.sinks.usage_log.as_ref()).and_then(|log| {
+            let reading = self.meter.get_reading();
+            Some(log.append_record(self.create_usage_record(&reading)?))
+        });
+        async { _ = OptionFuture::from(writing).await }
     }
 
     /// A request that has ended before its first token has used no tokens.
@@ -149,6 +173,7 @@ impl RequestRecord {
         let [prompt_tokens, cached_tokens, output_tokens] =
             self.token_counts.or(partial_counts).unwrap_or_default();
         let model = reading.model.as_ref().map(|(model, _)| &model.config.model);
+        let admitted_after = self.admitted_after.or(reading.admitted_after);
         let to_milliseconds = |duration: Duration| duration.as_micros().div_ceil(1000) as u64;
         Some(UsageRecord {
             answer_id: match request_digest {
@@ -162,7 +187,7 @@ impl RequestRecord {
             api: self.api.get_path().into(),
             model: model.map(|model| model.name.clone()),
             version: model
-                .filter(|_| self.admitted_after.is_some())
+                .filter(|_| admitted_after.is_some())
                 .and_then(|model| model.version.clone()),
             tier: reading.model.as_ref().map(|(_, tier)| tier.as_str().into()),
             choice_count: self.choice_count,
@@ -172,7 +197,7 @@ impl RequestRecord {
             cached_tokens,
             output_tokens,
             arrived_at_ms: to_unix_milliseconds(self.arrived_at),
-            admitted_after_ms: self.admitted_after.map(to_milliseconds),
+            admitted_after_ms: admitted_after.map(to_milliseconds),
             first_token_after_ms: (reading.first_token_at)
                 .map(|at| to_milliseconds(self.sinks.clock.to_instant(at) - self.arrived_at)),
             duration_ms: to_milliseconds(self.arrived_at.elapsed()),
@@ -240,7 +265,7 @@ impl Drop for RequestRecord {
         let reading = self.meter.take_reading();
         self.admitted_after = self.admitted_after.or(reading.admitted_after);
         self.count_outcome(&reading);
-        let is_needed = self.span.is_some() || self.has_usage_log();
+        let is_needed = self.span.is_some() || self.has_usage_log() && !self.has_usage_record;
         let usage = is_needed
             .then(|| self.create_usage_record(&reading))
             .flatten();
@@ -253,8 +278,10 @@ impl Drop for RequestRecord {
                 span.set_status(Status::error(self.reason));
             }
         }
-        if let Some((log, usage)) = self.sinks.usage_log.as_ref().zip(usage) {
-            log.append_record(usage);
+        if let Some((log, usage)) = self.sinks.usage_log.as_ref().zip(usage)
+            && !self.has_usage_record
+        {
+            drop(log.append_record(usage));
         }
         let end = RequestEnd {
             outcome: self.outcome,

@@ -7,6 +7,7 @@ mod request_log;
 mod status;
 mod tenants;
 mod tracer;
+mod usage_file;
 mod usage_log;
 
 pub(crate) use attempt_spans::AttemptSpans;

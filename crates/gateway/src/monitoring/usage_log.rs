@@ -1,29 +1,46 @@
-//! Writes usage records on a thread of its own, so that a slow or full volume delays no request.
+//! Writes usage records on a thread of its own, so that a stalled or full volume does not stop serving.
 //! See `journal/usage-and-traces.md`.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, ErrorKind};
 use std::path::PathBuf;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use kvfleet_protocol::UsageRecord;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use tokio::sync::oneshot;
+
+use super::usage_file::{UsageFile, sync_files};
 
 const MAX_QUEUED_RECORDS: usize = 1 << 16;
 const MAX_BATCH_RECORDS: usize = 256;
-/// The time between two `fsync` calls, and between two attempts of a write that fails.
-const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// No answer waits for a write that has taken this long.
+const STALL_THRESHOLD: Duration = Duration::from_millis(200);
+/// The time between two attempts of a write that fails.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a gateway that exits waits for its last records.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The sender is dropped once the kernel has the record.
+type QueuedRecord = Box<(UsageRecord, oneshot::Sender<()>)>;
+
+#[derive(Default)]
+struct WriterState {
+    unwritten_count: AtomicUsize,
+    /// Present during a write.
+    write_started_at: Mutex<Option<Instant>>,
+}
+
 pub(crate) struct UsageLog {
     pub gateway_name: String,
-    /// `None` ends the thread.
-    queue: SyncSender<Option<Box<UsageRecord>>>,
-    /// Disconnects when the thread ends.
+    /// `None` ends the threads.
+    queue: Sender<Option<QueuedRecord>>,
+    state: Arc<WriterState>,
+    /// Disconnects after the last sync.
     thread_end: Mutex<Receiver<()>>,
     dropped_records: Counter,
 }
@@ -35,42 +52,74 @@ impl UsageLog {
         gateway_name: &str,
         dropped_records: Counter,
     ) -> anyhow::Result<Self> {
-        let mut output = Output {
-            directory: (location != "-").then(|| location.into()),
-            process_id: rand::random(),
-            file: None,
+        let directory = (location != "-").then(|| PathBuf::from(location));
+        let file = match directory.as_deref().map(UsageFile::create).transpose() {
+            // Unlike a wrong path, this can pass, and records wait for that.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+                ) =>
+            {
+                None
+            }
+            result => {
+                result.with_context(|| format!("cannot write to gateway.usage_log {location}"))?
+            }
         };
-        (output.open_current_file())
-            .with_context(|| format!("cannot write to gateway.usage_log {location}"))?;
-        let (queue, records) = mpsc::sync_channel(MAX_QUEUED_RECORDS);
+        let (queue, records) = mpsc::channel();
+        let (syncs, written_files) = mpsc::channel();
         let (end_sender, thread_end) = mpsc::channel();
-        std::thread::Builder::new()
-            .name("usage".into())
-            .spawn(move || {
-                output.write_records(&records);
-                drop(end_sender);
-            })?;
+        let state = Arc::<WriterState>::default();
+        let mut output = Output {
+            directory,
+            file,
+            syncs,
+            state: state.clone(),
+        };
+        let build_thread = |name: &str| std::thread::Builder::new().name(name.into());
+        build_thread("usage").spawn(move || output.write_records(&records))?;
+        build_thread("usage-sync").spawn(move || {
+            sync_files(&written_files);
+            drop(end_sender);
+        })?;
         Ok(Self {
             gateway_name: gateway_name.to_owned(),
             queue,
+            state,
             thread_end: thread_end.into(),
             dropped_records,
         })
     }
 
-    pub fn append_record(&self, record: UsageRecord) {
-        if self.queue.try_send(Some(record.into())).is_err() && self.dropped_records.inc() == 0 {
+    /// Queues `record` at once. The future ends when the record would outlive a kill of the process, or
+    /// when the volume counts as stalled.
+    pub fn append_record(&self, record: UsageRecord) -> impl Future<Output = ()> + use<> {
+        let (sender, write_end) = oneshot::channel();
+        if self.state.unwritten_count.load(Relaxed) < MAX_QUEUED_RECORDS {
+            self.state.unwritten_count.fetch_add(1, Relaxed);
+            _ = self.queue.send(Some(Box::new((record, sender))));
+        } else if self.dropped_records.inc() == 0 {
             tracing::error!(
                 "dropping usage records: {MAX_QUEUED_RECORDS} wait for gateway.usage_log"
             );
         }
+        let started_at = (self.state.write_started_at.lock()).unwrap_or_else(Instant::now);
+        async move {
+            _ = tokio::time::timeout_at((started_at + STALL_THRESHOLD).into(), write_end).await
+        }
     }
 
-    /// Blocks until the queued records are written, for at most [`CLOSE_TIMEOUT`].
+    /// Blocks until the queued records are written and synced, for at most [`CLOSE_TIMEOUT`].
     pub fn close(&self) {
-        _ = self.queue.try_send(None);
+        _ = self.queue.send(None);
         if self.thread_end.lock().recv_timeout(CLOSE_TIMEOUT) == Err(RecvTimeoutError::Timeout) {
-            tracing::error!("exiting before gateway.usage_log has taken every record");
+            let record_count = self.state.unwritten_count.load(Relaxed);
+            self.dropped_records.inc_by(record_count as u64);
+            tracing::error!(
+                record_count,
+                "exiting before gateway.usage_log has taken and synced every record"
+            );
         }
     }
 }
@@ -78,94 +127,108 @@ impl UsageLog {
 struct Output {
     /// `None` for standard output.
     directory: Option<PathBuf>,
-    /// Random, so that no process appends to a line that a killed one has left unfinished.
-    process_id: u64,
-    file: Option<(PathBuf, File)>,
+    file: Option<Arc<UsageFile>>,
+    syncs: Sender<Arc<UsageFile>>,
+    state: Arc<WriterState>,
 }
 
 impl Output {
-    fn open_current_file(&mut self) -> io::Result<()> {
+    /// Writes a part of `lines` from `offset` on, and advances that. A line that is unfinished in one file
+    /// starts again in the next, and readers skip the unfinished one.
+    fn write_part(&mut self, lines: &[u8], offset: &mut usize) -> io::Result<()> {
         let Some(directory) = &self.directory else {
+            *offset += rustix::io::write(io::stdout(), &lines[*offset..])?;
             return Ok(());
         };
-        let hour = jiff::Timestamp::now().strftime("%Y-%m-%dT%H");
-        let path = directory.join(format!("{hour}-{:016x}.jsonl", self.process_id));
-        if self
-            .file
-            .as_ref()
-            .is_none_or(|(old_path, _)| *old_path != path)
-        {
-            self.sync_file();
-            fs::create_dir_all(directory)?;
-            let file = File::options().create(true).append(true).open(&path)?;
-            File::open(directory)?.sync_all()?;
-            self.file = Some((path, file));
+        // A collected file frees its space only when it is closed.
+        if self.file.take_if(|file| !file.is_current()).is_some() {
+            *offset = memchr::memrchr(b'\n', &lines[..*offset]).map_or(0, |index| index + 1);
+        }
+        let file = match &self.file {
+            Some(file) => file,
+            None => self.file.insert(UsageFile::create(directory)?),
+        };
+        let byte_count = file.write_bytes(&lines[*offset..], &self.syncs)?;
+        // A file that was collected during a stalled write may lack these bytes. A repeated record is harmless.
+        if file.is_in_place() {
+            *offset += byte_count;
         }
         Ok(())
     }
 
-    fn sync_file(&self) {
-        if let Some(Err(error)) = self.file.as_ref().map(|(_, file)| file.sync_data()) {
-            tracing::error!(%error, "cannot sync gateway.usage_log");
-        }
-    }
-
-    fn write_part(&mut self, bytes: &[u8], is_first_part: bool) -> io::Result<usize> {
-        if is_first_part {
-            self.open_current_file()?;
-        }
-        match &mut self.file {
-            Some((_, file)) => file.write(bytes),
-            None => Ok(rustix::io::write(io::stdout(), bytes)?),
-        }
-    }
-
-    /// After an error it continues at the first unwritten byte, so that no line is torn or repeated.
     fn write_lines(&mut self, lines: &[u8]) {
+        *self.state.write_started_at.lock() = Some(Instant::now());
         let (mut offset, mut has_failed) = (0, false);
         while offset < lines.len() {
-            match self.write_part(&lines[offset..], offset == 0) {
-                Ok(byte_count) => offset += byte_count,
-                Err(error) => {
-                    if !std::mem::replace(&mut has_failed, true) {
-                        tracing::error!(%error, "cannot write to gateway.usage_log; records wait in memory");
-                    }
-                    std::thread::sleep(SYNC_INTERVAL);
+            if let Err(error) = self.write_part(lines, &mut offset) {
+                if !std::mem::replace(&mut has_failed, true) {
+                    tracing::error!(%error, "cannot write to gateway.usage_log; records wait in memory");
                 }
+                std::thread::sleep(RETRY_INTERVAL);
             }
         }
+        *self.state.write_started_at.lock() = None;
     }
 
-    fn write_records(&mut self, records: &Receiver<Option<Box<UsageRecord>>>) {
+    fn write_records(&mut self, records: &Receiver<Option<QueuedRecord>>) {
         let (mut lines, mut is_open) = (Vec::new(), true);
-        let mut sync_at: Option<Instant> = None;
-        while is_open {
-            let timeout = sync_at.map_or(Duration::MAX, |at| at - Instant::now());
-            let first = match records.recv_timeout(timeout) {
-                Err(RecvTimeoutError::Timeout) => None,
-                result => Some(result.unwrap_or(None)),
-            };
-            for record in first
-                .into_iter()
-                .chain(records.try_iter())
-                .take(MAX_BATCH_RECORDS)
-            {
-                let Some(record) = record else {
-                    is_open = false;
-                    break;
-                };
-                serde_json::to_writer(&mut lines, &record).expect("the fields are plain data");
+        while is_open && let Ok(first) = records.recv() {
+            let queued = std::iter::once(first).chain(records.try_iter());
+            let batch = Vec::from_iter(queued.take(MAX_BATCH_RECORDS));
+            is_open = batch.iter().all(Option::is_some);
+            for queued in batch.iter().flatten() {
+                serde_json::to_writer(&mut lines, &queued.0).expect("the fields are plain data");
                 lines.push(b'\n');
-                sync_at.get_or_insert_with(|| Instant::now() + SYNC_INTERVAL);
             }
             self.write_lines(&lines);
             lines.clear();
-            if sync_at
-                .take_if(|at| !is_open || *at <= Instant::now())
-                .is_some()
-            {
-                self.sync_file();
-            }
+            (self.state.unwritten_count).fetch_sub(batch.iter().flatten().count(), Relaxed);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_answer_waits_for_its_record_unless_the_write_is_stalled() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("usage");
+        let log = UsageLog::open(path.to_str().unwrap(), "gateway", Counter::default()).unwrap();
+        // No file can be created below a file.
+        std::fs::remove_dir_all(&path).unwrap();
+        std::fs::write(&path, "").unwrap();
+        let started_at = Instant::now();
+        log.append_record(UsageRecord::default()).await;
+        assert!(started_at.elapsed() >= STALL_THRESHOLD);
+
+        std::fs::remove_file(&path).unwrap();
+        log.close();
+        let file = path.read_dir().unwrap().next().unwrap().unwrap();
+        assert_eq!(
+            std::fs::read_to_string(file.path())
+                .unwrap()
+                .lines()
+                .count(),
+            1
+        );
+    }
+
+    #[test]
+    fn a_line_that_is_unfinished_in_a_collected_file_starts_again_in_a_new_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let list_files = || Vec::from_iter(directory.path().read_dir().unwrap().flatten());
+        let mut output = Output {
+            directory: Some(directory.path().into()),
+            file: None,
+            syncs: mpsc::channel().0,
+            state: Arc::default(),
+        };
+        let (lines, mut offset) = (b"first\nsecond\n", 0);
+        output.write_part(&lines[..9], &mut offset).unwrap();
+        std::fs::remove_file(list_files()[0].path()).unwrap();
+        output.write_part(lines, &mut offset).unwrap();
+        assert_eq!(std::fs::read(list_files()[0].path()).unwrap(), b"second\n");
     }
 }

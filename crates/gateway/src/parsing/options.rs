@@ -115,6 +115,19 @@ pub(crate) struct RequestOptions {
 }
 
 impl RequestOptions {
+    /// Returns the memory of the lists and the answer format, which last as long as the request. Each
+    /// choice has a copy of what engines need.
+    pub fn count_list_bytes(&self) -> usize {
+        let (text, sampling) = (&self.text, &self.sampling);
+        let engine_bytes = size_of_val(&*sampling.stop_token_ids)
+            + size_of_val(&*sampling.allowed_token_ids)
+            + size_of_val(&*sampling.logit_bias)
+            + self.answer_format.as_ref().map_or(0, String::len);
+        size_of_val(&*text.stop_token_ids)
+            + text.stop_strings.iter().map(String::len).sum::<usize>()
+            + engine_bytes * (self.choice_count as usize + 1)
+    }
+
     pub(super) fn new(
         fields: &mut Fields,
         api: Api,
@@ -323,6 +336,8 @@ fn validate_text_options(fields: &mut Fields, config: &ApiConfig) -> Result<Text
     }
     let mut stop_token_ids = fields.stop_token_ids.take().unwrap_or_default();
     stop_token_ids.sort_unstable();
+    stop_token_ids.dedup();
+    stop_token_ids.shrink_to_fit();
     Ok(TextOptions {
         stop_strings,
         stop_token_ids,

@@ -65,8 +65,8 @@ impl<P: Payload> Storage<P> {
             write_bytes = write_bytes
                 .min((MAX_JOB_BYTES as f64 * config.hardware.get_scale(&config.model)) as u64);
         }
-        let write_blocks =
-            count_job_blocks(write_bytes, block_bytes).min(config.pool.get_stripe_blocks(config.model.block_tokens));
+        let write_blocks = count_job_blocks(write_bytes, block_bytes)
+            .min(config.pool.get_stripe_blocks(config.model.block_tokens));
         Self {
             read_queues: (0..store.get_options().drive_count)
                 .map(|_| ReadQueue::new(config))

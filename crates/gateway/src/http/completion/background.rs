@@ -271,6 +271,9 @@ impl AnswerSaver {
         fencing_token: u32,
         mut record: RequestRecord,
     ) -> bool {
+        if failure.is_none() {
+            record.record_unsaved_answer().await;
+        }
         let mut saving = pin!(self.save_outcome(failure.as_ref(), fencing_token));
         // The reader gets an error by the deadline, even while the store keeps the outcome waiting.
         let notice_at = self.get_notice_time(failure.as_ref());
@@ -290,10 +293,9 @@ impl AnswerSaver {
             }
         };
         match &result {
-            Ok((_, Ok(usage))) => record.record_completion(*usage),
+            Ok((_, Ok(usage))) => record.record_completion(*usage).await,
             Ok((_, Err(error))) | Err(error) => record.record_error(error),
         }
-        // The usage record precedes the last event.
         drop(record);
         let is_stored = result.is_ok();
         self.log.send_modify(|log| {

@@ -10,11 +10,14 @@ use kvfleet_transport::{QuotaCharge, QuotaError, TenantQuota};
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 
 use crate::error::ApiError;
+use crate::parsing::RequestOptions;
 use crate::requests::Refusal;
 
 /// A body above this size cannot take the last quarter of the memory, so a few stalled uploads do
 /// not lock out ordinary requests. It also bounds what is allocated before bytes arrive.
 pub(super) const LARGE_BODY_BYTES: usize = 1 << 20;
+/// `gateway.max_connections` bounds the memory of options up to this size.
+const UNCHARGED_OPTION_BYTES: usize = 1 << 10;
 /// Flex requests have this multiple of the limit. Most keep both their body and its token ids.
 const FLEX_LIMIT_FACTOR: usize = 2;
 
@@ -90,6 +93,19 @@ impl BodyMemory {
             true => Err(refuse_for_memory(QuotaError::LimitReached)),
             false => Ok(()),
         }
+    }
+
+    /// It cannot fail, since the request is admitted. Later bodies are refused instead.
+    pub fn charge_options(&self, tenant: &str, options: &RequestOptions) -> Option<MemoryCharge> {
+        let byte_count = options.count_list_bytes();
+        (byte_count > UNCHARGED_OPTION_BYTES).then(|| {
+            let mut charge = match options.service_tier.is_flex() {
+                true => self.create_flex_charge(tenant),
+                false => self.create_charge(tenant),
+            };
+            charge.resize(byte_count);
+            charge
+        })
     }
 
     pub fn create_flex_charge(&self, tenant: &str) -> MemoryCharge {

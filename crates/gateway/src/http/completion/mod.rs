@@ -413,6 +413,8 @@ impl ChoiceSubmitter<'_> {
             ..
         } = &*model;
         record.prompt_tokens = prepared.prompt.get_token_count(model.block_tokens);
+        record.options_charge =
+            (self.handler.body_memory).charge_options(&self.head.tenant, &prepared.options);
         self.set_answer_id(record, id, &prepared);
         let answer_head = AnswerHead {
             id,
@@ -466,7 +468,7 @@ async fn write_whole_answer(
         unsaved.save(&writer).await?;
     }
     writer.write_end(&mut output);
-    record.record_completion(writer.usage);
+    record.record_completion(writer.usage).await;
     Ok(writer.finish_output(output))
 }
 

@@ -50,6 +50,10 @@ struct AnswerStream {
     unsaved: Option<Box<UnsavedResponse>>,
     /// Replaces `unsaved` after the last token.
     saving: Option<BoxFuture<'static, Result<Bytes, ApiError>>>,
+    /// Follows `saving`, and precedes the last event.
+    recording: Option<BoxFuture<'static, ()>>,
+    /// The last tokens, which wait for `recording`, since a client may stop reading after them.
+    held_output: Vec<u8>,
 }
 
 pub(super) fn build_stream_response(
@@ -67,6 +71,8 @@ pub(super) fn build_stream_response(
         tokens: Vec::new(),
         unsaved,
         saving: None,
+        recording: None,
+        held_output: Vec::new(),
     };
     build_event_response(client_timeout, EventSource::Answer(stream))
 }
@@ -156,10 +162,19 @@ impl Drop for AnswerStream {
 
 impl AnswerStream {
     fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<Bytes> {
-        let mut output = Vec::new();
-        if let Err(error) = self.write_ready_events(context, &mut output) {
+        let mut output = std::mem::take(&mut self.held_output);
+        if self.recording.is_none()
+            && let Err(error) = self.write_ready_events(context, &mut output)
+        {
             self.record.record_error(&error);
             self.writer.write_error(&error, &mut output);
+        }
+        if let Some(recording) = &mut self.recording {
+            if recording.as_mut().poll(context).is_pending() {
+                self.held_output = output;
+                return Poll::Pending;
+            }
+            self.writer.write_end(&mut output);
         }
         if output.is_empty() {
             return Poll::Pending;
@@ -204,8 +219,7 @@ impl AnswerStream {
         {
             return Ok(());
         }
-        self.writer.write_end(output);
-        self.record.record_completion(self.writer.usage);
+        self.recording = Some(Box::pin(self.record.record_completion(self.writer.usage)));
         Ok(())
     }
 }

@@ -163,6 +163,8 @@ impl StoredResponse<'_> {
     ) -> BackgroundTask {
         let head = pending.get_answer_head(self.id);
         record.prompt_tokens = head.prompt_tokens;
+        record.options_charge =
+            (self.handler.body_memory).charge_options(&self.tenant, &prepared.options);
         record.answer_id = Some(AnswerId {
             first_request: head.id,
             request_digest: None,
