@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 
 use super::candidate::Candidate;
 use super::cost::{price_path, price_shared_link};
+use crate::WorkerIndex;
 use crate::planner::context::PlanContext;
 use crate::planner::links::{LinkIndex, iter_path};
 use crate::topology::LocationIndex;
@@ -119,6 +120,7 @@ impl DomainHoldings {
 /// A decode candidate as the end of a plan's paths.
 #[derive(Clone, Copy, Debug)]
 pub struct Destination {
+    pub worker: WorkerIndex,
     pub location: LocationIndex,
     /// The cached blocks that it lacks, and their cost on the shared links from their holders.
     cached_blocks: u32,
@@ -137,6 +139,7 @@ impl Destination {
         let missing_blocks =
             (candidate.missing_blocks + cached_blocks).saturating_sub(context.get_block_count());
         Self {
+            worker: candidate.worker,
             location,
             cached_blocks: missing_blocks,
             import_cost: holdings.price_import(context, location, cached_blocks, missing_blocks),

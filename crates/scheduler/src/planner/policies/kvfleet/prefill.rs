@@ -284,6 +284,12 @@ impl PrefillPlacer<'_> {
             let is_cheaper = |cost| best.is_none_or(|best| cost < best.1);
             if is_cheaper(cost) {
                 cost += destination.price_paths(context, location, last.new_blocks);
+                // A decode worker with a backlog from other domains cannot take this handoff any sooner.
+                let free_time = context.get_path_free_time(location, destination.worker);
+                if free_time > last.ready_time {
+                    cost += self.prices.price_first_token(free_time)
+                        - self.prices.price_first_token(last.ready_time);
+                }
                 best = is_cheaper(cost)
                     .then_some((destination.location, cost))
                     .or(best);
