@@ -106,7 +106,7 @@ The load was 2+3 workers and prompts of 2,048 common and 600 own tokens, in the 
 | 0.5.0 (the tester's runs) | 253 to 332; 2,052 without a prefix | Not run |
 | Index by the first missing block; notify only for a provider | 2,043 | 877 to 1,222; 1 to 3 |
 | Also index by chain, and narrow a lookup as its blocks are found | Not run | 1,140; 2 |
-| Admission finds providers only, and a rejected reservation scans nothing | FINAL | 1,355; 0 |
+| Admission finds providers only, and a rejected reservation scans nothing | Not run | 1,355; 0 |
 
 A prefix that is still in the prefill queue keeps all its sharers in one group, which is why the first step was not enough.
 At 660 requests/s, four times the capacity, 1,344 completed with the prefix and 1,346 without. An index entry for each block was not built:

@@ -30,13 +30,14 @@ Release 0.5.0 wrote the turn and the response at once, and each reader checked o
 | Question | Chosen | Rejected |
 | --- | --- | --- |
 | The commit of a write | The response, written last. Every reader checks it and the turn. | "Both exist" saves one sequential write, but after a stall of the store both writes land, although the stream has failed. |
-| The commit of a deletion | The turn's tombstone, which later turns need too. A read that finds it completes the deletion. | With the response's first, `GET` would say 404 while a later turn could still use the text. |
+| The commit of a deletion | The turn's tombstone, which later turns need too. A repeated deletion erases the rest. | With the response's first, `GET` would say 404 while a later turn could still use the text. A read that completed the deletion also erased a response whose turn a restore had not yet written. |
 | The exact expiry | In the turn's header, with an upper bound in the id | The object's modification time plus the present retention: one gateway with a wrong setting would remove everything. A field in the id: gateways of 0.5.0 would reject it. |
 | Temporary files | Create, check for a tombstone, then write | `O_TMPFILE` leaves no name, but NFS lacks it. |
 | Tenants' shares | One waiter for each tenant in the queue of permits | A fixed share would idle the store for a lone tenant. |
 
 If the last write times out and lands later, the stream has said `store_failed` and every later reader finds the response.
-No order of writes removes that case.
+No order of writes removes that case, and a tombstone after the failure would race the same write. A tester showed it with a delay of 13 s
+(`review-store-failed-response-appears-later`), and the manual now says so. `ID.response` has no checksum, since it is the body that 0.5.0 serves.
 
 ## Measurements
 

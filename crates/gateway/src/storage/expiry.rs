@@ -15,8 +15,8 @@ use object_store::path::Path;
 use super::ResponseId;
 use super::objects::{MAX_CONCURRENT_OPERATIONS, ObjectPath};
 use super::records::{
-    LATE_WRITE_SECONDS, MARKER_DIRECTORY, RESPONSE, Records, SECONDS_PER_HOUR, TOMBSTONE_SECONDS,
-    TURN, get_conversation_path, get_marker_path,
+    EXPIRY, LATE_WRITE_SECONDS, MARKER_DIRECTORY, RESPONSE, Records, SECONDS_PER_HOUR,
+    TOMBSTONE_SECONDS, TURN, get_conversation_path, get_marker_path,
 };
 use super::turn::Turn;
 use crate::clock::get_unix_time;
@@ -169,13 +169,19 @@ impl Scan<'_> {
     }
 
     async fn read_expiry(&self, directory: &Path, response: &ListedResponse) -> Result<u64> {
-        let path = to_object_path(format!("{directory}/{}.{TURN}", response.id).into());
+        let id = response.id;
+        let get_path = |kind| to_object_path(format!("{directory}/{id}.{kind}").into());
         let turn = match response.has_outcome {
-            true => self.records.read_object(&path).await?,
+            true => self.records.read_object(&get_path(TURN)).await?,
             false => None,
         };
-        let turn = turn.and_then(|turn| Turn::decode(turn).ok());
-        Ok(turn.map_or(response.max_expiry, |turn| turn.get_expiry(response.id)))
+        let Some(turn) = turn.and_then(|turn| Turn::decode(turn).ok()) else {
+            return Ok(response.max_expiry);
+        };
+        (self
+            .records
+            .read_expiry(&get_path(EXPIRY), id, turn.get_expiry(id), self.cutoff + 1))
+        .await
     }
 }
 

@@ -3,7 +3,7 @@
 //! `object_store` cannot do this job: its files have the mode that the umask allows, and an interrupted write
 //! can leave text that no deletion finds.
 
-use std::fs::{self, DirBuilder, File, Permissions};
+use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io::{ErrorKind, Read, Result, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Component, Path, PathBuf};
@@ -60,6 +60,24 @@ pub(super) fn read_file(path: &Path) -> Result<Option<Vec<u8>>> {
     // A concurrent deletion must not yield a part of the content.
     content.truncate(file.metadata()?.len() as usize);
     Ok(Some(content))
+}
+
+/// Returns the name and the metadata of each file. Unlike `object_store`, it omits none that it cannot examine.
+pub(super) fn list_files(directory: &Path) -> Result<Vec<(String, Metadata)>> {
+    let mut files = Vec::new();
+    for entry in ignore_not_found(directory.read_dir())?
+        .into_iter()
+        .flatten()
+    {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if !name.contains(TEMPORARY_SEPARATOR) {
+            files.extend(
+                ignore_not_found(entry.path().metadata())?.map(|metadata| (name, metadata)),
+            );
+        }
+    }
+    Ok(files)
 }
 
 /// Writes `path` atomically. Returns false if `mode` is `Create` and `path` exists. It is durable either way.

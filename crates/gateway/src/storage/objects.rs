@@ -140,7 +140,20 @@ impl Objects {
         Ok(ignore_not_found(self.store.head(&path.path).await)?.map(|object| object.size))
     }
 
+    /// `prefix` must have no subdirectories.
     pub async fn list_objects(&self, prefix: &ObjectPath) -> Result<Vec<ObjectMeta>> {
+        if let Some(files) = self.run_on_file(prefix, files::list_files).await? {
+            let describe_file = |(name, metadata): (String, std::fs::Metadata)| {
+                Ok(ObjectMeta {
+                    location: format!("{}/{name}", prefix.path).into(),
+                    last_modified: metadata.modified()?.into(),
+                    size: metadata.len(),
+                    e_tag: None,
+                    version: None,
+                })
+            };
+            return files.into_iter().map(describe_file).collect();
+        }
         let _permit = self.acquire_permit(prefix).await?;
         Ok(self.store.list(Some(&prefix.path)).try_collect().await?)
     }

@@ -6,6 +6,7 @@
 //! | `conversations/NAME/ID.response` | The body of `GET /v1/responses/ID` |
 //! | `conversations/NAME/ID.events` | The events of a completed or failed background response, without the last |
 //! | `conversations/NAME/ID.pending`, `ID.input`, `ID.prompt` | The options, the input and the tokenized prompt of a background response, until its outcome |
+//! | `conversations/NAME/ID.expiry` | The expiry of a background response whose save was repeated after its turn was written |
 //! | `conversations/NAME/ID.claim-N` | The kind and the owner of the [`crate::requests::Claim`] that took fencing token N |
 //! | `conversations/NAME/ID.claim-N-result` | Whether that claim was confirmed, or a restart overtook it |
 //! | `conversations/NAME/ID.generation-N` | A fencing token under which the answer began again from its prompt |
@@ -44,6 +45,7 @@ pub(super) const MARKER_DIRECTORY: &str = "expiry";
 pub(super) const TURN: &str = "turn";
 pub(super) const RESPONSE: &str = "response";
 pub(super) const EVENTS: &str = "events";
+pub(super) const EXPIRY: &str = "expiry";
 pub(super) const PENDING: &str = "pending";
 pub(super) const INPUT: &str = "input";
 pub(super) const PROMPT: &str = "prompt";
@@ -150,14 +152,21 @@ impl Records {
         if !id.is_background() {
             self.open_conversation(tenant, id, input, now).await?;
         }
-        let turn = encode_turn(input, &output.items, self.get_expiry(id, now))?;
+        let expires_at = self.get_expiry(id, now);
+        let turn = encode_turn(input, &output.items, expires_at)?;
         let [turn_path, events_path, response_path] =
             [TURN, EVENTS, RESPONSE].map(|kind| get_path(tenant, id, kind));
         let create_turn = async {
             // A gateway that wrote the same answer earlier has given it another expiry.
             match self.create_object(&turn_path, turn.clone()).await? {
                 Some(other) if other.is_empty() => Ok(false),
-                Some(other) => Ok(Turn::decode(other)?.items == Turn::decode(turn.into())?.items),
+                Some(other)
+                    if Turn::decode(other.clone())?.items == Turn::decode(turn.into())?.items =>
+                {
+                    let path = get_path(tenant, id, EXPIRY);
+                    (self.objects.put(&path, expires_at.to_string().into()).await).map(|()| true)
+                }
+                Some(_) => Ok(false),
                 None => anyhow::Ok(true),
             }
         };
@@ -245,22 +254,27 @@ impl Records {
         if !ResponseStatus::parse(&response)?.is_complete() {
             return Ok(Outcome::Stored(response));
         }
-        Ok(
-            match self.read_content(&get_path(tenant, id, TURN)).await? {
-                // Release 0.5.0 wrote both objects at once, and was interrupted.
-                None => Outcome::Removed,
-                // The client may take this for the end of its interrupted deletion.
-                Some(turn) if turn.is_empty() => {
-                    self.erase_objects(tenant, id).await?;
+        Ok(match self.read_object(&get_path(tenant, id, TURN)).await? {
+            // A deletion was interrupted, or a write of release 0.5.0, which created both objects at once.
+            None => Outcome::Removed,
+            // A damaged turn fails only the follow-ups.
+            Some(turn) => match Turn::decode(turn) {
+                Ok(turn)
+                    if now
+                        > self
+                            .read_expiry(
+                                &get_path(tenant, id, EXPIRY),
+                                id,
+                                turn.get_expiry(id),
+                                now,
+                            )
+                            .await? =>
+                {
                     Outcome::Removed
                 }
-                // A damaged turn fails only the follow-ups.
-                Some(turn) => match Turn::decode(turn) {
-                    Ok(turn) if now > turn.get_expiry(id) => Outcome::Removed,
-                    _ => Outcome::Stored(response),
-                },
+                _ => Outcome::Stored(response),
             },
-        )
+        })
     }
 
     /// The ancestors may have expired.
@@ -281,7 +295,29 @@ impl Records {
         };
         let (is_complete, history) =
             futures::try_join!(check_outcome, self.read_turns(tenant, id))?;
-        Ok(history.filter(|history| is_complete && now <= history.expires_at))
+        let Some(mut history) = history.filter(|_| is_complete) else {
+            return Ok(None);
+        };
+        let path = get_path(tenant, id, EXPIRY);
+        history.expires_at = self.read_expiry(&path, id, history.expires_at, now).await?;
+        Ok(Some(history).filter(|history| now <= history.expires_at))
+    }
+
+    /// Returns `turn_expiry`, unless that precedes `now` and the [`EXPIRY`] object at `path` extends it.
+    pub async fn read_expiry(
+        &self,
+        path: &ObjectPath,
+        id: ResponseId,
+        turn_expiry: u64,
+        now: u64,
+    ) -> Result<u64> {
+        if now <= turn_expiry || !id.is_background() {
+            return Ok(turn_expiry);
+        }
+        Ok(match self.read_object(path).await? {
+            Some(content) => str::from_utf8(&content)?.parse()?,
+            None => turn_expiry,
+        })
     }
 
     async fn read_turns(&self, tenant: &str, id: ResponseId) -> Result<Option<History>> {

@@ -385,6 +385,12 @@ async fn readers_agree_on_a_response_with_one_missing_or_empty_object() {
             false => std::fs::write(path, "").unwrap(),
         }
         assert!(!is_stored(&records, id, 0).await);
+        // A restore may still be running, so a read erases nothing.
+        let other_kind = if kind == TURN { RESPONSE } else { TURN };
+        assert_ne!(
+            std::fs::read(get_file(&directory, id, other_kind)).unwrap(),
+            b""
+        );
         records.delete_response("tenant", id, 0).await.unwrap();
         for kind in [TURN, RESPONSE] {
             assert_eq!(std::fs::read(get_file(&directory, id, kind)).unwrap(), b"");
@@ -592,4 +598,35 @@ async fn every_operation_follows_a_link_that_is_switched_to_a_copy() {
         new.join(CONVERSATION_DIRECTORY).read_dir().unwrap().count(),
         0
     );
+}
+
+#[tokio::test]
+async fn expiry_keeps_a_conversation_with_a_file_that_it_cannot_examine() {
+    let (records, directory) = create_records();
+    let id = append_turn(&records, History::default(), 0).await.unwrap();
+    // A link to itself makes `stat` fail.
+    let path = get_file(&directory, create_id(1, 9 * DAY), RESPONSE);
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    remove_expired(&records, 2 * DAY).await.unwrap_err();
+    assert!(get_file(&directory, id, TURN).exists());
+}
+
+#[tokio::test]
+async fn the_retention_counts_from_the_save_that_commits() {
+    let (records, directory) = create_records();
+    let id = create_id(1, 9 * DAY).bind_to_tenant("tenant", true);
+    records
+        .open_conversation("tenant", id, &create_background_response().1, 0)
+        .await
+        .unwrap();
+    write_turn(&records, id, History::default(), 0)
+        .await
+        .unwrap();
+    std::fs::remove_file(get_file(&directory, id, RESPONSE)).unwrap();
+    write_turn(&records, id, History::default(), 3 * DAY)
+        .await
+        .unwrap();
+    remove_expired(&records, 4 * DAY).await.unwrap();
+    assert!(is_stored(&records, id, 4 * DAY).await);
+    assert!(!is_stored(&records, id, 4 * DAY + 1).await);
 }
