@@ -1,7 +1,7 @@
 # Thinking budgets in vLLM's V1 runner
 
 **Problem.** Testers showed that a budget [reaches another request](bugs/engines-thinking-budget-changes-other-answer.md), and
-that a [moved answer repeats its forced tokens](bugs/engines-moved-answer-repeats-thinking-end.md). vLLM keeps 16 values for each
+that a [moved answer repeats its forced tokens](bugs/engines-moved-answer-repeats-thinking-end.md). vLLM keeps 17 values for each
 budget, and updates them by steps.
 
 **Options.** Clearing the row and replaying a continued answer would have fixed both scripts. By reading, three defects would have
