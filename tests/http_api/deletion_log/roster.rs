@@ -306,6 +306,23 @@ fn the_status_shows_a_tenant_only_its_own_deletions() {
     }
 }
 
+/// A known issue: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the status shows the other tenant's deletion")]
+fn the_status_hides_another_tenants_pending_deletion_after_its_record_is_dropped() {
+    let (cluster, client) = start_with_documents("--schedulers 1 --set pool.max_idle_age=4s");
+    kill_node(&cluster, "decode-0");
+    delete_cache(&client, QUERY, 202);
+    wait_for_status(&cluster, "scheduler-0", |status| {
+        status["deletions"]["retained_count"] == 0
+    });
+    let answer = create_client(&cluster, "b").get("/v1/cache").read_json(200);
+    assert_eq!(
+        answer["pending"], false,
+        "the status shows the other tenant's deletion"
+    );
+}
+
 #[test]
 fn the_status_names_the_disk_error_of_a_worker_whose_directory_was_removed() {
     let (cluster, client) = start_with_documents("--schedulers 1");

@@ -486,6 +486,17 @@ impl<P: Payload> Acquirer<P> {
         }
     }
 
+    /// Finds other sources for the blocks that requests are reading from SSD, because a drive hangs.
+    pub fn abandon_ssd_reads(&mut self, settings: &Settings) {
+        for id in Vec::from_iter(self.incomplete.iter()) {
+            let entry = &mut self.entries[id];
+            if entry.get_options().request.is_some() && entry.abandon_begun_reads(settings.id) {
+                entry.cancel_pending_reads(settings.id);
+                self.queue_update(id);
+            }
+        }
+    }
+
     /// Cancels the pending SSD reads of one request, if they would end late and `recompute` is faster.
     /// The next tick sees what that has added to the queue.
     pub fn check_ssd_reads(

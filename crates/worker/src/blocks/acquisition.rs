@@ -507,6 +507,15 @@ impl Acquisition {
         self.record_failure(worker, &blocks);
     }
 
+    /// The same for the blocks whose read has begun and not ended. Returns whether there were any.
+    pub fn abandon_begun_reads(&mut self, worker: NodeId) -> bool {
+        let blocks = std::mem::take(&mut self.ssd_reads.begun).intersect(&self.claimed);
+        // A block whose read has failed may be claimed from another source.
+        let blocks = self.exclude_failures(worker, &blocks);
+        self.record_failure(worker, &blocks);
+        !blocks.is_empty()
+    }
+
     pub fn count_unread_blocks(&self) -> u32 {
         self.ssd_reads.pending.count_blocks()
     }

@@ -457,6 +457,9 @@ impl<P: Payload> BlockManager<P> {
         if is_reading || self.acquirer.streams.count_streams() > 0 {
             let recompute = estimate_recompute_time();
             self.acquirer.check_fetches(now, pause, recompute);
+            if self.storage.has_stalled_drive() {
+                self.acquirer.abandon_ssd_reads(&self.settings);
+            }
             if is_reading {
                 let read_rate = self.storage.get_read_rate();
                 (self.acquirer).check_ssd_reads(now, &self.settings, read_rate, recompute);

@@ -27,6 +27,8 @@ const PROBE_INTERVALS: std::ops::Range<Duration> = Duration::from_secs(1)..Durat
 const MAX_PROBED_SHARE: f64 = 0.5;
 /// Ticks are more frequent, so a longer time without one is a pause of the process, not of the disk.
 const MAX_BUSY_INTERVAL: Duration = Duration::from_millis(100);
+/// Requests stop waiting for a disk that has finished no read for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns the blocks of an SSD job of about `byte_count` bytes.
 pub(super) fn count_job_blocks(byte_count: u64, block_bytes: u64) -> u32 {
@@ -94,6 +96,10 @@ impl ReadQueue {
 
     pub fn is_busy(&self) -> bool {
         self.outstanding_count > 0
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.busy_time - self.finished_busy_time >= STALL_TIMEOUT
     }
 
     pub fn get_busy_time(&self) -> Duration {

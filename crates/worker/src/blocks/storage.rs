@@ -23,6 +23,8 @@ const MAX_DRAIN_WRITE_TIME: Duration = Duration::from_millis(500);
 pub(super) struct SsdReads {
     /// Blocks for which no read has begun.
     pub pending: RangeSet,
+    /// Blocks for which one has, since the last time that none was outstanding.
+    pub begun: RangeSet,
     pub outstanding_count: u32,
     /// The most blocks of one read, if they are not model blocks.
     pub max_read_blocks: Option<u32>,
@@ -113,6 +115,11 @@ impl<P: Payload> Storage<P> {
         self.read_queues.iter().any(ReadQueue::is_busy)
     }
 
+    pub fn has_stalled_drive(&self) -> bool {
+        self.iter_working_queues()
+            .any(|(_, queue)| queue.is_stalled())
+    }
+
     pub fn has_outstanding_writes(&self) -> bool {
         !self.write_start_times.is_empty()
     }
@@ -161,6 +168,9 @@ impl<P: Payload> Storage<P> {
         reads: &mut SsdReads,
     ) -> RangeSet {
         let mut unreadable = RangeSet::default();
+        if reads.outstanding_count == 0 {
+            reads.begun = RangeSet::default();
+        }
         let read_blocks = reads.max_read_blocks.unwrap_or(self.get_read_blocks());
         let max_count = if reads.is_serial {
             1
@@ -172,6 +182,7 @@ impl<P: Payload> Storage<P> {
         {
             if let Some(read) = self.store.begin_ssd_read(used_at, chain, range.clone()) {
                 reads.pending.remove(read.get_blocks());
+                reads.begun.insert(read.get_blocks());
                 reads.outstanding_count += 1;
                 self.push_read(priority, SsdReadJob { read, reader });
             } else {

@@ -203,6 +203,19 @@ fn read_of_a_far_too_slow_local_ssd_is_replaced_on_both_workers() {
 }
 
 #[test]
+fn blocks_whose_read_hangs_are_computed() {
+    let mut cluster = demote_document(1);
+    cluster.config.hardware.ssd_read_rate.0 /= 10_000;
+    let mut request = Request::new(create_tokens(1, DOCUMENT_TOKENS), 0, &[], 1);
+    request.plan.decode.fetches.clear();
+    cluster.complete_request(request);
+    assert_eq!(cluster.get_counters(0).ssd_hit_blocks, 0);
+    // The reads return after the request has ended.
+    cluster.run_for(milliseconds(600_000));
+    cluster.expect_idle();
+}
+
+#[test]
 fn probes_find_a_slow_ssd_and_its_recovery_without_requests() {
     let mut cluster = Cluster::new(Config::default(), 1, 1);
     let nominal_rate = get_estimates(&mut cluster, 0).ssd_read;
