@@ -20,6 +20,7 @@ pub(crate) struct Drive {
     pub is_lost: bool,
     /// The revision that it has saved after its loss, and so after its last write.
     pub final_revision: Option<u64>,
+    pub is_saving_final_start: bool,
     /// [`crate::LogIdentity::starts`].
     pub starts: Vec<DirectoryStart>,
     /// [`crate::LogIdentity::first_sequence_number`].
@@ -50,6 +51,7 @@ impl Drives {
         let create_drive = |disk @ RecoveredDisk { saved, .. }: &RecoveredDisk| Drive {
             is_lost: false,
             final_revision: None,
+            is_saving_final_start: false,
             starts: saved.metadata.starts.clone(),
             first_sequence_number: saved.metadata.first_sequence_number,
             saved_bounds: saved.log.get_bounds().clone(),

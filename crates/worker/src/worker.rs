@@ -278,9 +278,13 @@ impl<E: Engine> Worker<E> {
         });
     }
 
-    /// See [`Store::record_final_start`].
-    pub fn handle_final_start(&mut self, drive: DriveIndex, start: DirectoryStart) {
-        self.blocks.get_store_mut().record_final_start(drive, start);
+    /// See [`Store::begin_final_start`].
+    pub fn begin_final_start(&mut self, drive: DriveIndex) -> Option<DirectoryStart> {
+        self.blocks.get_store_mut().begin_final_start(drive)
+    }
+
+    pub fn finish_final_start(&mut self, drive: DriveIndex, saved: Option<DirectoryStart>) {
+        self.blocks.get_store_mut().finish_final_start(drive, saved);
     }
 
     /// The volume of `drive` lacks `byte_count` bytes of its reserve.

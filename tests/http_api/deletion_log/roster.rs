@@ -310,9 +310,10 @@ fn the_status_shows_a_tenant_only_its_own_deletions() {
 #[test]
 #[should_panic(expected = "the status shows the other tenant's deletion")]
 fn the_status_hides_another_tenants_pending_deletion_after_its_record_is_dropped() {
-    let (cluster, client) = start_with_documents("--schedulers 1 --set pool.max_idle_age=4s");
+    let flags = "--prefill 1 --decode 1 --schedulers 1 --set pool.max_idle_age=2s";
+    let cluster = TestCluster::start(&list_flags(flags));
     kill_node(&cluster, "decode-0");
-    delete_cache(&client, QUERY, 202);
+    delete_cache(&create_client(&cluster, "a"), QUERY, 202);
     wait_for_status(&cluster, "scheduler-0", |status| {
         status["deletions"]["retained_count"] == 0
     });

@@ -38,17 +38,22 @@ impl<P: Payload> Store<P> {
 
     /// Returns what a lost drive should try to save once its jobs have ended, so that no earlier copy
     /// replaces it on the roster. A running erasure may have the revision after the announced one.
-    pub fn get_final_start(&self, drive: DriveIndex) -> Option<DirectoryStart> {
+    /// An exit waits for [`Self::finish_final_start`].
+    pub fn begin_final_start(&mut self, drive: DriveIndex) -> Option<DirectoryStart> {
+        self.drives.all[drive].is_saving_final_start = true;
         let revision = self.get_start_revision().saturating_add(2);
         (self.drives.all[drive].starts.last()).map(|&start| DirectoryStart { revision, ..start })
     }
 
-    /// The drive has saved `start`. An unsaved revision would keep its return from replacing its entry.
-    pub fn record_final_start(&mut self, drive: DriveIndex, start: DirectoryStart) {
-        self.drives.all[drive].final_revision = Some(start.revision);
+    /// `saved` is `None` after a failure. An unsaved revision would keep the drive's return from
+    /// replacing its entry.
+    pub fn finish_final_start(&mut self, drive: DriveIndex, saved: Option<DirectoryStart>) {
+        let drive = &mut self.drives.all[drive];
+        drive.is_saving_final_start = false;
+        drive.final_revision = saved.map(|start| start.revision);
     }
 
-    /// Yields the starts that [`Self::record_final_start`] has received.
+    /// Yields the starts that [`Self::finish_final_start`] has received.
     pub fn iter_final_starts(&self) -> impl Iterator<Item = DirectoryStart> {
         self.drives.all.iter().filter_map(|drive| {
             let revision = drive.final_revision?;

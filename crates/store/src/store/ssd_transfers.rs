@@ -333,7 +333,13 @@ impl<P: Payload> Store<P> {
 
     /// Returns whether an exit would interrupt no write of a working drive, and omit no erasure or revision.
     pub fn is_disk_idle(&self) -> bool {
-        !self.drives.is_writing() && !self.is_erasure_pending()
+        !self.drives.is_writing()
+            && !self.is_erasure_pending()
+            && !self
+                .drives
+                .all
+                .iter()
+                .any(|drive| drive.is_saving_final_start)
     }
 
     /// Returns the first of `limits`, each a drive and the bytes of its write, that has space for

@@ -279,16 +279,14 @@ impl<E: ProcessEngine> Node<E> {
     /// An unmounted drive is still writable through its open directory.
     fn close_lost_disk(self: &Arc<Self>, index: DriveIndex, disk: Arc<FileDisk>) {
         let _context = self.executors.control.enter();
+        let start = self.apply_input(|worker, _| worker.begin_final_start(index));
         let deadline = Instant::now() + LOST_JOB_TIMEOUT;
         while Arc::strong_count(&disk) > 1 && Instant::now() < deadline {
             std::thread::sleep(LOST_JOB_POLL_INTERVAL);
         }
-        let start = self.inspect_worker(|worker, _| worker.get_store().get_final_start(index));
-        if let Some(start) = start.filter(|_| Arc::strong_count(&disk) == 1)
-            && disk.save_revision(start).is_ok()
-        {
-            self.apply_input(|worker, _| worker.handle_final_start(index, start));
-        }
+        let saved = start
+            .filter(|&start| Arc::strong_count(&disk) == 1 && disk.save_revision(start).is_ok());
+        self.apply_input(|worker, _| worker.finish_final_start(index, saved));
     }
 
     /// Shrinks the drive's tier if other files have taken a part of the volume's reserve.
