@@ -13,3 +13,7 @@ one has that digest. The script and its control exit 0.
 
 **Cost.** A new template needs a new version or a release. Once no worker has the first template, a restarted gateway gives 503 for the
 label and logs why.
+
+**A bug of the fix.** That test failed once on a busy machine. A gateway learned of a release while it loaded a description with the old
+template, and then bound the label to that template again. It now discards a load whose binding has changed. The race did not show in
+116 further runs before the change, so no test forces it.

@@ -35,6 +35,8 @@ enum State {
     },
     Loading {
         source: NodeId,
+        /// The label's prompt format when the load began.
+        bound_format: Option<u64>,
     },
     Failed,
     /// Aliases and limits can change under one label, so the description is loaded again when its `source` leaves.
@@ -296,7 +298,10 @@ impl ModelDiscovery {
             let (config, tokenizers) = (self.config.clone(), self.tokenizers.clone());
             let bound_format = entry.get_bound_format(&self.rules);
             let current = entry.prompt_format.and(entry.models.first()).cloned();
-            entry.state = State::Loading { source: worker };
+            entry.state = State::Loading {
+                source: worker,
+                bound_format,
+            };
             self.loads.spawn(async move {
                 let load =
                     move || load_models(id, &bytes, config, &tokenizers, bound_format, current);
@@ -321,6 +326,16 @@ impl ModelDiscovery {
         let Some(entry) = self.entries.iter_mut().find(|entry| entry.id == id) else {
             return;
         };
+        // The load may have kept the format of a label that has since been released, and must not bind it again.
+        if let State::Loading {
+            bound_format: Some(format),
+            ..
+        } = entry.state
+            && entry.get_bound_format(&self.rules) != Some(format)
+        {
+            entry.start_download(now, endpoint);
+            return self.publish_catalog();
+        }
         let deployment = &entry.deployment;
         let result = result.and_then(|loaded| {
             let unix_milliseconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
@@ -343,15 +358,17 @@ impl ModelDiscovery {
                     endpoint.execute(NetworkCommand::Send(worker, Message::DescriptionLoaded));
                 }
                 match entry.state {
-                    State::Loading { source } if entry.workers.contains(&source) => State::Loaded {
-                        source: Some(source),
-                    },
+                    State::Loading { source, .. } if entry.workers.contains(&source) => {
+                        State::Loaded {
+                            source: Some(source),
+                        }
+                    }
                     _ => State::Failed,
                 }
             }
             Err(error) => {
                 tracing::error!(%deployment, "cannot serve a deployment: {error:#}");
-                if let State::Loading { source } = entry.state
+                if let State::Loading { source, .. } = entry.state
                     && error.is::<FormatMismatch>()
                     && entry.workers.contains(&source)
                     && !entry.mismatched_workers.contains(&source)
