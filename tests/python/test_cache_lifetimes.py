@@ -162,6 +162,18 @@ def test_a_full_quota_allows_renewals_and_leaves_capacity_for_another_tenant(clu
     wait_until(lambda: request_lifetime("b", create_ids(4)) == 4 * BLOCK_TOKENS)
 
 
+def test_a_question_that_follows_its_upload_at_once_finds_every_block(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        client = cluster.client.with_options(max_retries=8).responses
+        for number in range(12):
+            text = f"{number}" + " word" * 2000
+            options = {"model": MODEL, "input": text, "store": False}
+            upload = client.create(max_output_tokens=0, **options)
+            usage = client.create(max_output_tokens=1, **options).usage
+            expected = upload.usage.input_tokens // BLOCK_TOKENS * BLOCK_TOKENS
+            assert usage.input_tokens_details.cached_tokens == expected
+
+
 def test_a_prewarm_fills_the_cache_without_a_decode_step(cluster):
     client, anthropic_client = create_clients(cluster)
     texts = [create_text() for _ in range(4)]

@@ -36,6 +36,9 @@ impl<C> RequestManager<C> {
             if !request.attempt.has_pending_participant() {
                 request.record_granted_lifetime();
                 if request.submission.prompt.cache_hints.is_prewarm {
+                    // The prefill worker's report ends the booking. A cancellation would precede that
+                    // report, and hide the blocks from a question that follows at once.
+                    request.attempt.placement = None;
                     request.delivery.advance(now, 0);
                     let event = QueuedEvent::Completed(0, FinishReason::Length);
                     return self.finish_request(now, slot, event);

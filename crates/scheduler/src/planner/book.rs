@@ -198,6 +198,7 @@ impl Planner {
             senders: booking.senders,
             shared_links: booking.shared_links,
             is_admitted,
+            is_prewarm: request.cache_hints.is_prewarm,
             // For an admitted booking that no report ends.
             expiry_time: now + 2.0 * predicted_seconds + first_token_target,
             prediction: None,

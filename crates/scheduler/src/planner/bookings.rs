@@ -42,12 +42,19 @@ pub struct Booking {
     pub senders: SmallVec<[WorkerIndex; 4]>,
     pub shared_links: SmallVec<[LinkIndex; 4]>,
     pub is_admitted: bool,
+    /// The decode worker gets no blocks, so the last prefill worker's report ends it.
+    pub is_prewarm: bool,
     pub expiry_time: f64,
     /// For a new request that this scheduler planned.
     pub prediction: Option<Prediction>,
 }
 
 impl Booking {
+    /// Returns the last prefill worker of a prewarm.
+    pub fn find_prewarm_worker(&self) -> Option<WorkerIndex> {
+        self.iter_holders().nth(1).filter(|_| self.is_prewarm)
+    }
+
     /// Returns the workers that get the whole chain.
     fn iter_holders(&self) -> impl Iterator<Item = WorkerIndex> {
         (self.participants.iter().rev().take(2)).map(|participant| participant.worker)
@@ -146,6 +153,11 @@ impl Bookings {
 
     pub fn contains(&self, attempt: AttemptId) -> bool {
         self.find_key(attempt).is_some()
+    }
+
+    /// See [`Booking::find_prewarm_worker`].
+    pub fn find_prewarm_worker(&self, attempt: AttemptId) -> Option<WorkerIndex> {
+        self.entries[self.find_key(attempt)?].find_prewarm_worker()
     }
 
     /// Starts loading what [`Self::prefetch_booking`] reads.

@@ -150,8 +150,9 @@ impl<'a> ChainSources<'a> {
             if booking.attempt.request == request.attempt.request || common_blocks == 0 {
                 return;
             }
-            // The last segment and the decode worker get the whole chain.
-            for participant in booking.participants.iter().rev().take(2) {
+            // The last segment and the decode worker get the whole chain, except the decode worker of a prewarm.
+            let holders = booking.participants.iter().rev().take(2);
+            for participant in holders.skip(booking.is_prewarm.into()) {
                 let view = &fleet[participant.worker];
                 if view.generation == participant.generation && self.is_usable(&view.state) {
                     self.sources.push(Source {

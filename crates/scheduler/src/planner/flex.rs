@@ -74,6 +74,7 @@ impl Planner {
             senders: Default::default(),
             shared_links: Default::default(),
             is_admitted,
+            is_prewarm: request.cache_hints.is_prewarm,
             expiry_time: now
                 + 2.0
                     * (plan.predicted_first_token_after.as_secs_f64()

@@ -253,7 +253,7 @@ impl Planner {
             }
         }
         if view.state.role != Role::Decode {
-            return;
+            return self.end_prewarm_bookings(worker, report);
         }
         // A booking ends once its decode worker has all blocks, which the index then lists.
         for update in &report.updates {
@@ -263,6 +263,10 @@ impl Planner {
                 self.flex_bookings.remove(attempt);
             }
             if !matches!(update, AttemptUpdate::Reserved { .. })
+                && self
+                    .bookings
+                    .find_prewarm_worker(update.get_attempt())
+                    .is_none()
                 && let Some(booking) = self.bookings.remove(update.get_attempt())
             {
                 let AttemptUpdate::DecodeStarted { at_step, .. } = *update else {
@@ -281,6 +285,19 @@ impl Planner {
                 if ready_time > Some(time + targets.first_token_seconds / 2.0) {
                     self.cancel_transfers(&booking);
                 }
+            }
+        }
+    }
+
+    /// The index lists the blocks of a prewarm once its last prefill worker has reported them.
+    fn end_prewarm_bookings(&mut self, worker: WorkerIndex, report: &WorkerReport) {
+        for update in &report.updates {
+            if let AttemptUpdate::PrefillFinished { attempt } | AttemptUpdate::Ended { attempt, .. } =
+                *update
+                && self.bookings.find_prewarm_worker(attempt) == Some(worker)
+                && let Some(booking) = self.bookings.remove(attempt)
+            {
+                self.cancel_transfers(&booking);
             }
         }
     }
@@ -417,8 +434,12 @@ impl Planner {
         // expiry follows its prediction, which a slow link can put hours ahead.
         let is_lost = |booking: &Booking| {
             let decode = booking.participants.last();
+            // The decode worker of a prewarm can report its end before the prefill worker does.
+            let prefill = booking.find_prewarm_worker();
             (decode.and_then(|entry| self.fleet.get_worker(entry.worker)))
                 .is_none_or(|view| !view.decode.has_sequence(booking.attempt))
+                && (prefill.and_then(|worker| self.fleet.get_worker(worker)))
+                    .is_none_or(|view| !view.prefill.has_job(booking.attempt))
         };
         for booking in self.bookings.remove_expired(now.as_secs_f64(), is_lost) {
             self.cancel_transfers(&booking);

@@ -68,6 +68,10 @@ impl PrefillQueue {
         }
     }
 
+    pub fn has_job(&self, attempt: AttemptId) -> bool {
+        self.jobs.iter().any(|job| job.attempt == attempt)
+    }
+
     pub fn cancel_job(&mut self, now: f64, attempt: AttemptId) {
         self.unreported_jobs
             .retain(|(job, _)| job.attempt != attempt);
