@@ -1,4 +1,4 @@
-"""A background response that has its id completes, whatever happens to its gateway, worker, store or readers."""
+"""A background response outlives faults and readers, and a running response keeps little in memory."""
 
 import itertools
 import json
@@ -22,7 +22,7 @@ from test_background_responses import (
     wait_for_outcome,
 )
 from test_openai import MODEL, START_TIMEOUT_SECONDS
-from test_stored_responses import ask_question
+from test_stored_responses import DOCUMENT, ask_question, count_document_copies
 
 SLOW_PREFILL = ("--set", "hardware.prefill_tokens_per_second=8000")
 FAST_DECODE = (
@@ -319,3 +319,37 @@ def test_concurrent_replays_wait_for_the_body_memory(tmp_path: Path) -> None:
                 assert b"response.incomplete" in connection.getresponse().read()
         # The events of these replays have 340 MiB.
         assert read_peak_mib(tmp_path, "gateway-1") < initial_mib + 100
+
+
+def test_the_inputs_of_running_responses_may_exceed_the_body_memory(
+    tmp_path: Path,
+) -> None:
+    flags = (
+        "--set",
+        "gateway.body_memory_limit=2MiB",
+        "--set",
+        "gateway.max_body_size=1MiB",
+    )
+    with start_gateways(tmp_path, *flags) as (clients, _):
+        client = clients[0]._client.with_options(max_retries=8).responses
+        options = {
+            "model": MODEL,
+            "input": DOCUMENT,
+            "extra_body": {"ignore_eos": True},
+        }
+        with ExitStack() as stack:
+            for _ in range(50):
+                stream = client.create(max_output_tokens=20_000, stream=True, **options)
+                response_id = next(stack.enter_context(stream)).response.id
+            pattern = f"responses/conversations/*/{response_id}.input"
+            wait_until(lambda: list(tmp_path.glob(pattern)))
+            input_path = get_object_path(tmp_path, response_id, "input")
+            clients[1].delete(response_id)
+            assert not input_path.exists() or input_path.read_bytes() == b""
+            response = client.create(max_output_tokens=20, **options)
+        items = [{"role": "user", "content": DOCUMENT}, *response.output]
+        items.append({"role": "user", "content": "Why?"})
+        expected = ask_question(clients[1], items, store=False).output_text
+        assert ask_question(clients[1], "Why?", response).output_text == expected
+        wait_until(lambda: not list(tmp_path.glob("responses/conversations/*/*.input")))
+        assert count_document_copies(tmp_path) == 1

@@ -1,4 +1,6 @@
-//! The objects that only a background response has. `records` lists their paths.
+//! The objects of a response in progress, most of which only a background response has. `records` lists their paths.
+
+use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -151,6 +153,36 @@ impl Records {
 }
 
 impl ResponseStore {
+    /// For a response without `background`, whose `input` has at least [`super::MIN_OFFLOADED_BYTES`].
+    pub async fn save_input(
+        &self,
+        tenant: String,
+        id: ResponseId,
+        input: Arc<StoredInput>,
+    ) -> Result<(), ApiError> {
+        self.run_task(STORE_TIMEOUT, move |records| async move {
+            (records.open_conversation(&tenant, id, &input, get_unix_time())).await?;
+            // It must not replace the tombstone of a deletion.
+            let (path, content) = (
+                get_path(&tenant, id, INPUT),
+                encode_turn(&input, &[], id.expires_at)?,
+            );
+            records
+                .objects
+                .put_if_absent(&path, content)
+                .await
+                .map(drop)
+        })
+        .await
+    }
+
+    pub async fn delete_input(&self, tenant: String, id: ResponseId) -> Result<(), ApiError> {
+        self.run_task(STORE_TIMEOUT, move |records| async move {
+            records.delete_object(&get_path(&tenant, id, INPUT)).await
+        })
+        .await
+    }
+
     /// Returns whether the response has an outcome or a tombstone. No clock takes part.
     pub async fn has_outcome(&self, tenant: String, id: ResponseId) -> Result<bool, ApiError> {
         Ok(self.load_size(tenant, id, RESPONSE).await?.is_some())

@@ -43,7 +43,10 @@ pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the calls for a background response are repeated while the store fails.
 pub(crate) const MAX_OUTAGE: Duration = Duration::from_secs(3600);
 
-/// The same for a history, whose request may hold reservations meanwhile.
+/// A smaller input stays in memory until its response is saved, unless that is a background response.
+pub(crate) const MIN_OFFLOADED_BYTES: usize = 16 << 10;
+
+/// The longest wait for a history, whose request may hold reservations meanwhile.
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A store is stalled while a probe has had no answer for this long.
 const STALL_THRESHOLD: Duration = Duration::from_millis(250);

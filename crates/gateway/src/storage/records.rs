@@ -5,7 +5,7 @@
 //! | `conversations/NAME/ID.turn` | A [`Turn`] |
 //! | `conversations/NAME/ID.response` | The body of `GET /v1/responses/ID` |
 //! | `conversations/NAME/ID.events` | The events of a completed or failed background response, without the last |
-//! | `conversations/NAME/ID.pending`, `ID.input`, `ID.prompt` | The options, the input and the tokenized prompt of a background response, until its outcome |
+//! | `conversations/NAME/ID.pending`, `ID.input`, `ID.prompt` | The options, the input and the tokenized prompt of a background response, until its outcome. Another response can have the input too. |
 //! | `conversations/NAME/ID.expiry` | The expiry of a background response whose save was repeated after its turn was written |
 //! | `conversations/NAME/ID.claim-N` | The kind and the owner of the [`crate::requests::Claim`] that took fencing token N |
 //! | `conversations/NAME/ID.claim-N-result` | Whether that claim was confirmed, or a restart overtook it |
@@ -381,6 +381,8 @@ impl Records {
         erase(RESPONSE).await?;
         if id.is_background() {
             try_join_all([PENDING, INPUT, PROMPT, EVENTS].map(erase)).await?;
+        } else if id.byte_count as usize >= super::MIN_OFFLOADED_BYTES {
+            erase(INPUT).await?;
         }
         (self
             .objects

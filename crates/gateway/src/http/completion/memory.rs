@@ -24,7 +24,7 @@ const FLEX_LIMIT_FACTOR: usize = 2;
 /// [`StoreBuffers`] have the limit divided by this.
 const STORE_BUFFER_DIVISOR: u64 = 4;
 
-/// Bounds the inputs and events of background responses that are on their way to or from the store. They
+/// Bounds the inputs and events of stored responses that are on their way to or from the store. They
 /// belong to accepted work and are soon freed, so their tasks wait instead of being refused.
 pub(super) struct StoreBuffers {
     limit_bytes: u32,
@@ -106,6 +106,11 @@ impl BodyMemory {
             charge.resize(byte_count);
             charge
         })
+    }
+
+    /// Returns whether a quarter is in use. From a half on, one of several tenants can be refused.
+    pub fn is_filling_up(&self) -> bool {
+        self.total_bytes.load(Ordering::Relaxed) > self.limit_bytes / 4
     }
 
     pub fn create_flex_charge(&self, tenant: &str) -> MemoryCharge {

@@ -3,6 +3,7 @@
 mod background;
 mod choices;
 mod memory;
+mod offloaded_input;
 mod pending;
 mod reattachment;
 mod recovery;
@@ -386,12 +387,12 @@ impl ChoiceSubmitter<'_> {
     /// Starts the submitted `choices`. `last_event_id` is present if they continue a stream.
     async fn start_answer(
         &self,
-        (model, prepared, charge): (Arc<ServedModel>, PreparedRequest, MemoryCharge),
+        (model, mut prepared, charge): (Arc<ServedModel>, PreparedRequest, MemoryCharge),
         last_event_id: Option<EventId>,
         record: &mut RequestRecord,
         choices: &mut Choices,
     ) -> Result<Answer, ApiError> {
-        let unsaved = self.create_unsaved_response(&model, &prepared);
+        let mut unsaved = self.create_unsaved_response(&model, &prepared);
         if let Some(unsaved) = unsaved
             .as_ref()
             .filter(|unsaved| unsaved.id.is_background())
@@ -416,6 +417,10 @@ impl ChoiceSubmitter<'_> {
         record.options_charge =
             (self.handler.body_memory).charge_options(&self.head.tenant, &prepared.options);
         self.set_answer_id(record, id, &prepared);
+        if let Some(unsaved) = &mut unsaved {
+            unsaved.offload_input(&self.handler.body_memory);
+            prepared.options = unsaved.options.clone();
+        }
         let answer_head = AnswerHead {
             id,
             stored_id: unsaved.as_ref().map(|unsaved| unsaved.id),

@@ -9,6 +9,7 @@ use futures::future::BoxFuture;
 use kvfleet_protocol::{OutputLimits, Prompt};
 
 use super::choices::ChoiceSubmitter;
+use super::offloaded_input::OffloadedInput;
 use crate::answer::AnswerWriter;
 use crate::clock::get_unix_time;
 use crate::error::ApiError;
@@ -22,20 +23,27 @@ pub(super) struct UnsavedResponse {
     pub id: ResponseId,
     pub store: Arc<ResponseStore>,
     pub tenant: String,
-    /// They have a `stored_input`, unless the response is a background response that has started.
+    /// They have a `stored_input`, unless that is offloaded, or the response is a background response that has started.
     pub options: Arc<RequestOptions>,
     /// Present until then for a background response.
     pub prompt: Option<(Arc<Prompt>, OutputLimits)>,
+    pub offloaded_input: Option<Box<OffloadedInput>>,
     pub created_at: u64,
     pub deadline: Instant,
 }
 
 impl UnsavedResponse {
     /// `writer` must have all its tokens.
-    pub fn save(&self, writer: &AnswerWriter) -> BoxFuture<'static, Result<Bytes, ApiError>> {
+    pub fn save(
+        mut self: Box<Self>,
+        writer: &AnswerWriter,
+    ) -> BoxFuture<'static, Result<Bytes, ApiError>> {
         let output = writer
             .build_stored_output()
             .expect("only the Responses API has a stored input");
+        if let Some(input) = self.offloaded_input.take() {
+            return async move { input.save_response(&self, output).await }.boxed();
+        }
         (self.store)
             .save_response(
                 self.tenant.clone(),
@@ -57,7 +65,7 @@ impl UnsavedResponse {
             .await
     }
 
-    fn get_input(&self) -> Arc<StoredInput> {
+    pub fn get_input(&self) -> Arc<StoredInput> {
         self.options
             .stored_input
             .clone()
@@ -95,6 +103,7 @@ impl ChoiceSubmitter<'_> {
             tenant: tenant.clone(),
             options: options.clone(),
             prompt: (options.is_background).then(|| (request.prompt.clone(), request.limits)),
+            offloaded_input: None,
             created_at: get_unix_time(),
             deadline,
         }))

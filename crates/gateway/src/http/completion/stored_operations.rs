@@ -157,8 +157,7 @@ impl StoredResponse<'_> {
                 CurrentState::Pending(pending) => *pending,
                 CurrentState::Final(response) => {
                     is_flex = has_flex_tier(&response);
-                    let _charge = self.charge_memory(response.len())?;
-                    let replaying = self.replay_events(&response, sender);
+                    let replaying = self.replay_events(response, sender);
                     let events = (disconnection.run_until_cancelled(replaying).await)
                         .ok_or(Failure::StreamLost)?;
                     sender.send_chunk(events?, true).await;
@@ -283,10 +282,10 @@ impl StoredResponse<'_> {
     /// Returns the events of the stored `response` that the client of `sender` lacks.
     async fn replay_events(
         &self,
-        response: &[u8],
+        response: Bytes,
         sender: &EventSender,
     ) -> Result<Bytes, ApiError> {
-        let (status, first_number) = (parse_status(response)?, sender.first_number);
+        let (status, first_number) = (parse_status(&response)?, sender.first_number);
         let mut output = Vec::new();
         if status == ResponseStatus::Cancelled {
             let error = Failure::Revoked.into();
@@ -294,25 +293,34 @@ impl StoredResponse<'_> {
             return Ok(output.into());
         }
         let (store, tenant, id) = (self.store, &self.tenant, self.id);
+        // A replay keeps nothing while it waits for its turn.
+        let response_bytes = response.len();
+        drop(response);
         let event_bytes = store.load_events_size(tenant.clone(), id).await?;
         let buffers = &self.handler.body_memory.store_buffers;
         // For the stored events, and for their copy until that is charged.
         let _permit = buffers
-            .reserve_bytes(tenant, 2 * event_bytes + response.len())
+            .reserve_bytes(tenant, 2 * event_bytes + response_bytes)
             .await;
-        let events = (store.load_events(tenant.clone(), id).await?)
-            .filter(|events| status.is_complete() || ends_with_error(events));
+        let (events, ResponseState::Final(response)) = futures::try_join!(
+            store.load_events(tenant.clone(), id),
+            store.load_state(tenant.clone(), id)
+        )?
+        else {
+            return Err(reject_id());
+        };
+        let events = events.filter(|events| status.is_complete() || ends_with_error(events));
         let next_number = match events {
             Some(events) => copy_missing_events(&events, sender, &mut output)?,
             None if status.is_complete() => return Err(reject_id()),
             // The gateway that had the tokens was lost.
             None => {
-                write_numbered_error(&create_stored_error(response), first_number, &mut output);
+                write_numbered_error(&create_stored_error(&response), first_number, &mut output);
                 first_number + 1
             }
         };
         if next_number >= first_number {
-            write_final_event(response, status, next_number, &mut output);
+            write_final_event(&response, status, next_number, &mut output);
         }
         output.shrink_to_fit();
         let charge = self.charge_memory(output.len())?;

@@ -175,6 +175,7 @@ impl StoredResponse<'_> {
             tenant: self.tenant.clone(),
             options: prepared.options.clone(),
             prompt: None,
+            offloaded_input: None,
             created_at: head.created_at,
             deadline: Instant::now() + pending.get_remaining_time(),
         });
