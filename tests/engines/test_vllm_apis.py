@@ -44,7 +44,7 @@ def cluster(tmp_path_factory):
         directory,
         *("--prefill=1", "--decode=1", "--schedulers=1", "--dram-capacity=400MB"),
         *("--set=requests.first_token_target=60s", "--set=requests.base_timeout=5m"),
-        "--gateways=3",
+        "--gateways=4",
         cache_blocks=32,
         engine_flags=[
             "--max-model-len=1024",
@@ -298,11 +298,43 @@ def test_a_sampled_chat_resumes_after_its_gateway_is_killed(cluster):
     assert list(read_chunks(urls[0], chunks[0][0])) == chunks[1:]
 
 
+def test_a_sampled_background_response_without_a_lease_starts_again(cluster):
+    client, *_, killed_client = (
+        openai.OpenAI(base_url=f"{url}/v1", api_key="unused").responses
+        for url in cluster.read_manifest()["gateway_urls"]
+    )
+    stream = killed_client.create(
+        model=MODEL,
+        input=[QUESTION],
+        temperature=1.5,
+        max_output_tokens=100,
+        background=True,
+        stream=True,
+        extra_body={"ignore_eos": True},
+    )
+    events = list(itertools.islice(stream, 8))
+    os.kill(cluster.get_nodes("gateway")[3]["pid"], signal.SIGKILL)
+    response_id = events[0].response.id
+    # A claim on a restart invalidates the lease, as the loss of the worker would.
+    (entry,) = cluster.directory.rglob(f"owners/*/{response_id}.*")
+    (pending,) = cluster.directory.rglob(f"{response_id}.pending")
+    pending.with_suffix(".claim-1").write_text(f"restart 1 {entry.parent.name}")
+    with pytest.raises(openai.APIError, match="generated again"):
+        list(client.retrieve(response_id, stream=True, starting_after=7))
+    restarted = list(client.retrieve(response_id, stream=True))
+    assert restarted[:2] == events[:2] and restarted[2].sequence_number > 2**32
+    response = restarted[-1].response
+    assert response.usage.output_tokens == 100
+    deltas = [event.delta for event in restarted if event.type.endswith("text.delta")]
+    parts = [part.text for item in response.output for part in item.content]
+    assert "".join(deltas) == "".join(parts)
+
+
 def test_a_sampled_background_response_survives_its_worker_and_then_its_gateway(
     cluster,
 ):
     """It must be the last test, because the restarted worker ends with it."""
-    client, _, killed_client = (
+    client, _, killed_client, _ = (
         openai.OpenAI(base_url=f"{url}/v1", api_key="unused").responses
         for url in cluster.read_manifest()["gateway_urls"]
     )

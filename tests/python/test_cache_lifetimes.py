@@ -163,10 +163,10 @@ def test_a_full_quota_allows_renewals_and_leaves_capacity_for_another_tenant(clu
 
 
 def test_a_question_that_follows_its_upload_at_once_finds_every_block(tmp_path):
-    with start_cluster(tmp_path) as cluster:
+    with start_cluster(tmp_path, "--prefill", "4") as cluster:
         client = cluster.client.with_options(max_retries=8).responses
         for number in range(12):
-            text = f"{number}" + " word" * 2000
+            text = f"{number}" + " word" * 12_000
             options = {"model": MODEL, "input": text, "store": False}
             upload = client.create(max_output_tokens=0, **options)
             usage = client.create(max_output_tokens=1, **options).usage

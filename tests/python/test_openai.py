@@ -41,8 +41,8 @@ class Cluster:
 def start_cluster(
     state_directory: Path, *extra_flags: str, scheduler_count: int = 1
 ) -> Iterator[Cluster]:
-    flags = ["--prefill", "1", "--port", "0", *extra_flags]
-    flags += [] if "--decode" in flags else ["--decode", "1"]
+    flags = ["--port", "0", *extra_flags]
+    flags += [f"{flag}=1" for flag in ("--prefill", "--decode") if flag not in flags]
     flags += ["--schedulers", str(scheduler_count)]
     manifest_path = state_directory / "cluster.json"
     with subprocess.Popen([BINARY, "up", *flags, "--state-dir", state_directory]) as up:
