@@ -85,5 +85,4 @@ the first block's key, and the scheduler assumes that its holders have the whole
 
 ## Open
 
-- The default memory for bodies holds about 800 uploads of 240 KB that wait for their answers' ends.
 - The store has no metrics of its own.

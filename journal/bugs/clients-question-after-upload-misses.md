@@ -1,0 +1,16 @@
+# A question that followed its upload at once computed blocks again
+
+Found by an independent tester (a model) of the clients. Script: `clients-question-after-upload-misses`.
+
+About half of the questions within 50 ms of an upload missed 2,000 to 9,700 tokens, or were refused for a rate limit.
+
+**Cause.** The gateway cancelled the upload's booking at the end of its prefill. Until the prefill worker's next report, the blocks were
+neither in flight nor in the index. The decode worker's report could end the booking as early.
+
+**Fix.** The gateway leaves the booking, and only the last prefill worker's report ends it. The decode worker of an upload no longer counts
+as a source. Two runs of the script had no miss and no refusal.
+
+**Test.** `tests/python/test_cache_lifetimes.py`: `test_a_question_that_follows_its_upload_at_once_finds_every_block`.
+
+**Cost.** The scheduler looks up a booking for each ended attempt of a prefill worker. That was not measured. The booking of a flex upload
+still ends with its decode worker's report.

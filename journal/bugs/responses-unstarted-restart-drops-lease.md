@@ -1,0 +1,14 @@
+# A restart claim without an attempt made the next gateway discard the only lease
+
+Found by an independent tester (a model) of stored and background responses. Script: `responses-unstarted-restart-drops-lease`.
+
+A gateway was killed just after its restart claim. The response read as `in_progress` until its deadline.
+
+**Cause.** No attachment may cross a restart claim, and nothing else could continue the response.
+
+**Fix.** The lease is still discarded, but the response then starts again from its stored prompt. The script no longer reaches its
+window, because a reader no longer causes a restart. So the test writes such a claim itself.
+
+**Test.** `tests/python/test_background_recovery.py`: `test_a_response_that_loses_its_gateway_and_worker_completes_without_a_request`.
+
+**Cost.** On a real engine, a client that has tokens of the discarded lease must read the stream from its start.
