@@ -11,4 +11,8 @@ deadline. An attachment takes its deadline from the lease alone.
 
 **Test.** `tests/python/test_background_recovery.py`: `test_a_fast_wall_clock_does_not_fail_a_response`, which moves the stored deadline instead of a clock.
 
-**Cost.** A response whose gateway dies just before the deadline can read as `in_progress` for a few seconds after it.
+**A bug of the first fix.** The history checker (seed 7101, a full store) read `in_progress` after the deadline, because the holder was
+alive but could not save. Such a read now waits up to 4 s for the outcome, and otherwise gives `store_failed`. The test is
+`test_a_response_is_not_in_progress_after_its_deadline`.
+
+**Cost.** That wait. A flex response has no such rule, so it reads as `in_progress` after its deadline while its gateway cannot save it.

@@ -268,6 +268,18 @@ def test_the_error_at_the_deadline_does_not_wait_for_the_store(tmp_path: Path) -
         assert wait_for_outcome(clients[1], response_id).status == "failed"
 
 
+def test_a_response_is_not_in_progress_after_its_deadline(tmp_path: Path) -> None:
+    with start_gateways(tmp_path) as (clients, signal_node):
+        response_id = create_response(clients[0], 100, 3000).id
+        signal_node("decode-0", signal.SIGKILL)
+        time.sleep(2)
+        # The other gateways take it for alive until after the deadline.
+        signal_node("gateway-0", signal.SIGKILL)
+        time.sleep(1)
+        client = clients[1]._client.with_options(max_retries=3).responses
+        assert client.retrieve(response_id).status == "failed"
+
+
 def test_a_running_response_keeps_neither_its_input_nor_its_events(
     tmp_path: Path,
 ) -> None:

@@ -16,6 +16,8 @@ use crate::storage::{ClaimHolder, OrphanEntry, ResponseState};
 const CONCURRENT_RECOVERIES: usize = 32;
 /// A response fails this long after its deadline on this gateway's wall clock, whoever may have it.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(3600);
+/// A worker drops a lease within this time after its deadline.
+const LEASE_EXPIRY_DELAY: Duration = Duration::from_secs(1);
 
 impl CompletionHandler {
     /// Looks once at each entry that has no task, and returns how many remain. `create_record` takes the tenant.
@@ -112,6 +114,16 @@ impl StoredResponse<'_> {
             Some(owner) => self.store.is_owner_alive(owner, self.id).await,
             None => Ok(false),
         }
+    }
+
+    /// Returns whether the deadline has passed, unless only this gateway's wall clock may say so: a lease has
+    /// outlasted it, or the response may be waiting for flex capacity.
+    pub(super) async fn is_outcome_due(&self, pending: &PendingResponse) -> bool {
+        if !pending.is_overdue_by(LEASE_EXPIRY_DELAY) {
+            return pending.get_remaining_time().is_zero();
+        }
+        !pending.options.service_tier.is_flex()
+            && !matches!(self.probe_lease(false).await, LeasePresence::Present(_))
     }
 
     async fn find_holder(&self, pending: &PendingResponse) -> Result<ClaimHolder, ApiError> {

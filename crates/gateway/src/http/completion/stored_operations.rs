@@ -1,7 +1,7 @@
 //! What any gateway can do with the id of a response: read, resume, adopt, cancel and delete it.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http::StatusCode;
@@ -36,6 +36,8 @@ const READER_BACKOFF: Backoff = Backoff {
     min: Duration::from_millis(25),
     max: Duration::from_secs(1),
 };
+/// How long a read waits for an outcome that is due. The loss of a gateway shows within this time.
+const OUTCOME_WAIT: Duration = Duration::from_secs(4);
 
 /// A response of one tenant, which may not exist.
 pub(in crate::http) struct StoredResponse<'a> {
@@ -83,9 +85,17 @@ impl CompletionHandler {
 impl StoredResponse<'_> {
     pub async fn read_response(&self) -> Result<JsonResponse, ApiError> {
         let charge = self.charge_memory(self.id.byte_count as usize)?;
-        let body = match self.load_state().await? {
-            CurrentState::Pending(pending) => pending.response.into(),
-            CurrentState::Final(response) => response,
+        let started_at = Instant::now();
+        let body = loop {
+            match self.load_state().await? {
+                CurrentState::Final(response) => break response,
+                CurrentState::Pending(pending) if !self.is_outcome_due(&pending).await => {
+                    break pending.response.into();
+                }
+                // Its gateway runs, but has not been able to store the outcome.
+                _ if started_at.elapsed() > OUTCOME_WAIT => return Err(Failure::StoreFailed.into()),
+                _ => sleep(OUTCOME_WAIT / 40).await,
+            }
         };
         self.build_charged_response(body, charge)
     }
