@@ -7,8 +7,11 @@ About half of the questions within 50 ms of an upload missed 2,000 to 9,700 toke
 **Cause.** The gateway cancelled the upload's booking at the end of its prefill. Until the prefill worker's next report, the blocks were
 neither in flight nor in the index. The decode worker's report could end the booking as early.
 
-**Fix.** The gateway leaves the booking, and only the last prefill worker's report ends it. The decode worker of an upload no longer counts
-as a source. Two runs of the script had no miss and no refusal.
+**Fix.** The gateway leaves the booking, and only the last prefill worker's report ends it, 100 ms later. The decode worker of an upload no
+longer counts as a source. The script has no miss and no refusal.
+
+**First attempt.** The booking ended with that report. 5 of 576 questions still missed, since a report's blocks reach the index on
+another thread.
 
 **Test.** `tests/python/test_cache_lifetimes.py`: `test_a_question_that_follows_its_upload_at_once_finds_every_block`.
 

@@ -19,6 +19,7 @@ mod task;
 mod tests;
 pub mod versions;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use kvfleet_config::{Config, PolicyName};
@@ -50,6 +51,8 @@ use policies::{CacheAwarePolicy, KvfleetPolicy, LeastLoadedPolicy};
 pub use task::{Decision, LocatedRequest, PlannerTask};
 use versions::VersionSelector;
 
+/// A report's blocks reach the index on another thread, and requests that were looked up earlier may still be queued.
+const INDEX_DELAY_SECONDS: f64 = 0.1;
 /// A request that has waited longer for its decision shows a backlog.
 const BACKLOGGED_WAIT: Duration = Duration::from_millis(1);
 /// In a backlog, random workers serve mostly to measure their pools' devices, and this share of the decisions is enough.
@@ -147,6 +150,8 @@ pub struct Planner {
     bookings: Bookings,
     /// Apart from `bookings`, so that only flex requests wait for these blocks in flight.
     flex_bookings: Bookings,
+    /// The prewarms that their workers have reported, each with the time at which its booking ends.
+    reported_prewarms: VecDeque<(f64, AttemptId)>,
     rng: PlannerRng,
 }
 
@@ -181,6 +186,7 @@ impl Planner {
             links: SharedLinks::new(config.requests.first_token_target.as_secs_f64() / 2.0),
             bookings: Bookings::default(),
             flex_bookings: Bookings::default(),
+            reported_prewarms: VecDeque::new(),
             rng,
         };
         planner.add_deployment(0, &config.model.get_deployment());
@@ -253,7 +259,7 @@ impl Planner {
             }
         }
         if view.state.role != Role::Decode {
-            return self.end_prewarm_bookings(worker, report);
+            return self.end_prewarm_bookings(now, worker, report);
         }
         // A booking ends once its decode worker has all blocks, which the index then lists.
         for update in &report.updates {
@@ -289,15 +295,14 @@ impl Planner {
         }
     }
 
-    /// The index lists the blocks of a prewarm once its last prefill worker has reported them.
-    fn end_prewarm_bookings(&mut self, worker: WorkerIndex, report: &WorkerReport) {
+    /// The index lists the blocks of a prewarm soon after its last prefill worker has reported them.
+    fn end_prewarm_bookings(&mut self, now: f64, worker: WorkerIndex, report: &WorkerReport) {
         for update in &report.updates {
             if let AttemptUpdate::PrefillFinished { attempt } | AttemptUpdate::Ended { attempt, .. } =
                 *update
                 && self.bookings.find_prewarm_worker(attempt) == Some(worker)
-                && let Some(booking) = self.bookings.remove(attempt)
             {
-                self.cancel_transfers(&booking);
+                (self.reported_prewarms).push_back((now + INDEX_DELAY_SECONDS, attempt));
             }
         }
     }
@@ -430,6 +435,12 @@ impl Planner {
     }
 
     pub fn handle_tick(&mut self, now: Timestamp) {
+        let is_due = |(time, _): &mut (f64, _)| *time <= now.as_secs_f64();
+        while let Some((_, attempt)) = self.reported_prewarms.pop_front_if(is_due) {
+            if let Some(booking) = self.bookings.remove(attempt) {
+                self.cancel_transfers(&booking);
+            }
+        }
         // No report ends an attempt that its decode worker does not have, as after a restart. Its
         // expiry follows its prediction, which a slow link can put hours ahead.
         let is_lost = |booking: &Booking| {
