@@ -11,7 +11,7 @@ neither in flight nor in the index. The decode worker's report could end the boo
 longer counts as a source. The script has no miss and no refusal.
 
 **First attempt.** The booking ended with that report. 5 of 576 questions still missed, since a report's blocks reach the index on
-another thread.
+another thread. With the delay, 0 of 1,152 missed.
 
 **Test.** `tests/python/test_cache_lifetimes.py`: `test_a_question_that_follows_its_upload_at_once_finds_every_block`.
 

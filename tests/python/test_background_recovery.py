@@ -152,6 +152,20 @@ def test_no_stream_joins_two_generations_of_an_answer(tmp_path: Path) -> None:
             assert rest == events[index + 1 :]
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the events of a lost answer cannot be replaced",
+)
+def test_a_response_completes_after_part_of_another_answer_was_stored(
+    tmp_path: Path,
+) -> None:
+    with start_gateways(tmp_path) as (clients, _):
+        response_id = create_response(clients[0], token_count=100).id
+        get_object_path(tmp_path, response_id, "events").write_text("another answer")
+        assert wait_for_outcome(clients[1], response_id).status == "incomplete"
+
+
 def test_a_waiting_flex_response_outlives_its_gateway_and_its_closed_readers(
     tmp_path: Path,
 ) -> None:
