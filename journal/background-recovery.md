@@ -27,4 +27,4 @@ Only the chosen designs were built.
 - A turn and its events are created only once. If a gateway dies between them and the response, its worker dies too, and the new
   answer differs, the response fails.
 - A restart claim that never starts its attempt still invalidates the earlier lease. The response then starts again from its prompt.
-- A restart is not charged to the tenant's rate limits again, and reports the blocks of the lost attempt as cached.
+- A restart is not charged to the tenant's rate limits again.

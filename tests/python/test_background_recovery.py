@@ -33,6 +33,10 @@ FAST_DECODE = (
 SMALL_DECODE_MEMORY = ("--set", "hardware.decode_memory_tokens=24000")
 
 
+class ResponseFailedError(Exception):
+    pass
+
+
 def wait_until(condition: Callable[[], object]) -> None:
     deadline = time.monotonic() + START_TIMEOUT_SECONDS
     while not condition():
@@ -154,7 +158,7 @@ def test_no_stream_joins_two_generations_of_an_answer(tmp_path: Path) -> None:
 
 @pytest.mark.xfail(
     strict=True,
-    raises=AssertionError,
+    raises=ResponseFailedError,
     reason="the events of a lost answer cannot be replaced",
 )
 def test_a_response_completes_after_part_of_another_answer_was_stored(
@@ -163,7 +167,8 @@ def test_a_response_completes_after_part_of_another_answer_was_stored(
     with start_gateways(tmp_path) as (clients, _):
         response_id = create_response(clients[0], token_count=100).id
         get_object_path(tmp_path, response_id, "events").write_text("another answer")
-        assert wait_for_outcome(clients[1], response_id).status == "incomplete"
+        if wait_for_outcome(clients[1], response_id).status == "failed":
+            raise ResponseFailedError
 
 
 def test_a_waiting_flex_response_outlives_its_gateway_and_its_closed_readers(
@@ -219,6 +224,36 @@ def test_an_upload_outlasts_a_failure_of_the_store(tmp_path: Path) -> None:
         response = wait_for_outcome(clients[1], response_id)
         assert response.status == "completed"
         ask_question(clients[2], "Why?", response)
+
+
+def test_no_gateway_adopts_an_answer_that_a_running_one_cannot_save(
+    tmp_path: Path,
+) -> None:
+    with start_gateways(tmp_path) as (clients, _):
+        response_id = create_response(clients[0], token_count=80).id
+        path = get_object_path(tmp_path, response_id, "turn")
+        path.mkdir()
+        log_path = tmp_path / "logs" / "gateway-0.log"
+        wait_until(lambda: "the response store failed" in log_path.read_text())
+        # The worker offers the answer to each gateway, one a second.
+        time.sleep(3.5)
+        path.rmdir()
+        assert wait_for_outcome(clients[1], response_id).usage.output_tokens == 80
+        assert not get_object_path(tmp_path, response_id, "claim-1").exists()
+
+
+def test_the_prompt_is_removed_after_a_gateway_without_an_entry_has_ended_the_response(
+    tmp_path: Path,
+) -> None:
+    with start_gateways(tmp_path) as (clients, signal_node):
+        response_id = create_response(clients[0], token_count=5000).id
+        signal_node("gateway-0", signal.SIGKILL)
+        # These are the objects of a restart and a deletion at a gateway of release 0.5.0.
+        get_object_path(tmp_path, response_id, "claim-1").write_text("restart 1")
+        time.sleep(6)
+        get_object_path(tmp_path, response_id, "response").touch()
+        path = get_object_path(tmp_path, response_id, "prompt")
+        wait_until(lambda: not path.exists())
 
 
 def test_an_offer_that_precedes_the_pending_record_does_not_revoke_the_response(

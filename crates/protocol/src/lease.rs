@@ -175,6 +175,9 @@ pub struct LeaseQuery {
     /// An attempt without a token does not match while it has a gateway, since an attachment would restart it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub skips_prefill: bool,
+    /// A finished answer does not match while its gateway is connected, and so may be saving it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub skips_saving: bool,
     /// See [`LeaseTerms::request_digest`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub request_digest: Option<u64>,

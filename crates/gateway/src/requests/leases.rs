@@ -85,6 +85,7 @@ impl<C> RequestManager<C> {
             stream: terms.stream,
             condition,
             skips_prefill: false,
+            skips_saving: false,
             request_digest: terms.request_digest,
         });
         let slot = self.insert_admitted_request(submission, context);

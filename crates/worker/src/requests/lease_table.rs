@@ -220,7 +220,10 @@ impl LeaseTable {
         let is_skipped = query.skips_prefill
             && answer.state == AnswerState::Running { offset }
             && answer.orphaned_at.is_none();
-        (is_match && !is_skipped).then_some(answer.lease.fencing_token)
+        let is_saving =
+            matches!(answer.state, AnswerState::Finished(_)) && answer.gateway.is_some();
+        (is_match && !is_skipped && !(query.skips_saving && is_saving))
+            .then_some(answer.lease.fencing_token)
     }
 
     /// Keeps a copy of the deltas, and gives them their attempt's current id.

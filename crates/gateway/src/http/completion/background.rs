@@ -333,11 +333,8 @@ impl AnswerSaver {
             Some(error) => error.clone(),
             None => match retry_store(|| self.save_answer()).await? {
                 Some((outcome, usage)) => return Ok((outcome, Ok(usage))),
-                // A lost gateway has written part of another generation, which cannot be replaced.
-                None => {
-                    sleep(COMMIT_WAIT).await;
-                    Failure::RetriesExhausted.into()
-                }
+                // An earlier gateway has written part of another generation, which cannot be replaced.
+                None => Failure::RetriesExhausted.into(),
             },
         };
         let UnsavedResponse {
@@ -345,6 +342,10 @@ impl AnswerSaver {
         } = &*self.unsaved;
         // A gateway that is cut off must not fail an answer that another one continues.
         (store.save_claim(tenant.clone(), *id, Claim::Restart { fencing_token })).await?;
+        if failure.is_none() {
+            // That earlier gateway may still commit its answer.
+            sleep(COMMIT_WAIT).await;
+        }
         let outcome = retry_store(|| self.save_failure(&error)).await?;
         Ok((outcome, Err(error)))
     }

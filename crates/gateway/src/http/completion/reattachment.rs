@@ -193,6 +193,7 @@ impl ResumedStream<'_> {
                 stream: terms.stream,
                 condition: AttachCondition::HasPrefix(position),
                 skips_prefill: false,
+                skips_saving: false,
                 request_digest: terms.request_digest,
             })
         };

@@ -82,7 +82,7 @@ impl StoredResponse<'_> {
             }
         };
         let holder = self.find_holder(&pending).await?;
-        if holder.owner != Some(entry.owner)
+        if holder.owner.is_some_and(|owner| owner != entry.owner)
             || (entry.owner == store.get_owner_id() && store.has_task(id))
         {
             return Ok(true);
@@ -94,6 +94,10 @@ impl StoredResponse<'_> {
         if pending.get_remaining_time().is_zero() {
             let error = Failure::DeadlineExceeded.into();
             return (self.abort_response(&pending, Some(&error)).await).map(|_| true);
+        }
+        // A gateway of release 0.5.0 has no heartbeat and no entry, and leaves the prompt in the store.
+        if holder.owner.is_none() {
+            return Ok(false);
         }
         self.restart_answer(pending, holder.fencing_token, create_record)
             .await
@@ -110,6 +114,13 @@ impl StoredResponse<'_> {
         if let LeasePresence::Present(_) = self.probe_lease(false).await {
             return Ok(true);
         }
+        self.is_holder_alive(pending).await
+    }
+
+    pub(super) async fn is_holder_alive(
+        &self,
+        pending: &PendingResponse,
+    ) -> Result<bool, ApiError> {
         match self.find_holder(pending).await?.owner {
             Some(owner) => self.store.is_owner_alive(owner, self.id).await,
             None => Ok(false),

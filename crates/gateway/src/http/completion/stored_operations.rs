@@ -218,8 +218,11 @@ impl StoredResponse<'_> {
         let (store, tenant, id) = (self.store, &self.tenant, self.id);
         match store.load_state(tenant.clone(), id).await? {
             ResponseState::Pending(record) => {
-                let (pending, condition) =
-                    (PendingResponse::parse(&record)?, AttachCondition::IsOffered);
+                let pending = PendingResponse::parse(&record)?;
+                if self.is_being_saved(&pending).await? {
+                    return Ok(());
+                }
+                let condition = AttachCondition::IsOffered;
                 return (self.attach_answer(pending, condition, &mut None, create_record()?)).await;
             }
             // The attempt starts before its gateway has written the record.
@@ -229,16 +232,40 @@ impl StoredResponse<'_> {
         Ok(())
     }
 
+    /// Returns whether a running gateway has the finished answer, which its worker offers until it is stored.
+    /// Each further gateway would only add a task that waits for the same store.
+    async fn is_being_saved(&self, pending: &PendingResponse) -> Result<bool, ApiError> {
+        if self.store.has_task(self.id) {
+            return Ok(true);
+        }
+        let query = LeaseQuery {
+            skips_saving: true,
+            ..self.create_lease_query()
+        };
+        match self.handler.submitter.probe_lease(query).await.presence {
+            LeasePresence::Present(_) => Ok(false),
+            _ => self.is_holder_alive(pending).await,
+        }
+    }
+
     /// See [`LeaseQuery::skips_prefill`].
     pub(super) async fn probe_lease(&self, skips_prefill: bool) -> LeasePresence {
         let query = LeaseQuery {
+            skips_prefill,
+            ..self.create_lease_query()
+        };
+        self.handler.submitter.probe_lease(query).await.presence
+    }
+
+    fn create_lease_query(&self) -> LeaseQuery {
+        LeaseQuery {
             request: RequestId(rand::random()),
             stream: self.id.derive_stream_key(&self.tenant),
             condition: AttachCondition::HasPrefix(StreamPosition::default()),
-            skips_prefill,
+            skips_prefill: false,
+            skips_saving: false,
             request_digest: None,
-        };
-        self.handler.submitter.probe_lease(query).await.presence
+        }
     }
 
     pub async fn save_claim(&self, claim: Claim) -> Result<u32, Failure> {

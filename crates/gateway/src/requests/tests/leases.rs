@@ -44,6 +44,7 @@ fn probe_absent_lease(harness: &mut Harness, round: u64, fencing_token: u32) -> 
         stream: STREAM,
         condition: AttachCondition::HasPrefix(StreamPosition::default()),
         skips_prefill: false,
+        skips_saving: false,
         request_digest: None,
     };
     harness.manager.probe_lease(harness.now, query);

@@ -68,6 +68,7 @@ fn is_found(table: &LeaseTable, index: u64, request_digest: Option<u64>) -> bool
         stream: get_stream(index),
         condition: AttachCondition::HasPrefix(StreamPosition::default()),
         skips_prefill: false,
+        skips_saving: false,
         request_digest,
     };
     table.find_match(&query).is_some()
