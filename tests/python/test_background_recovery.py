@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import signal
 import socket
 import time
@@ -21,8 +22,14 @@ from test_background_responses import (
     start_gateways,
     wait_for_outcome,
 )
-from test_openai import MODEL, START_TIMEOUT_SECONDS
-from test_stored_responses import DOCUMENT, ask_question, count_document_copies
+from test_flex import start_new_version
+from test_openai import MODEL, START_TIMEOUT_SECONDS, start_cluster
+from test_stored_responses import (
+    DOCUMENT,
+    ask_question,
+    connect_client,
+    count_document_copies,
+)
 
 SLOW_PREFILL = ("--set", "hardware.prefill_tokens_per_second=8000")
 FAST_DECODE = (
@@ -168,6 +175,25 @@ def test_a_response_completes_after_part_of_another_answer_was_stored(
         response_id = create_response(clients[0], token_count=100).id
         get_object_path(tmp_path, response_id, "events").write_text("another answer")
         if wait_for_outcome(clients[1], response_id).status == "failed":
+            raise ResponseFailedError
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=ResponseFailedError,
+    reason="a stored prompt belongs to one version",
+)
+def test_a_lost_response_completes_on_another_version(tmp_path: Path) -> None:
+    flags = ("--gateways=2", "--set=model.version=v1")
+    with start_cluster(tmp_path, *flags) as cluster, ExitStack() as stack:
+        response_id = create_response(cluster.client.responses, 100, 9000).id
+        for name in ("gateway-0", "prefill-0", "decode-0"):
+            os.kill(cluster.process_ids[name], signal.SIGKILL)
+        for role in ("prefill", "decode"):
+            worker = stack.enter_context(start_new_version(cluster, role, tmp_path))
+            stack.callback(worker.kill)
+        url = json.loads((tmp_path / "cluster.json").read_text())["gateway_urls"][1]
+        if wait_for_outcome(connect_client(url), response_id).status == "failed":
             raise ResponseFailedError
 
 
