@@ -1,8 +1,9 @@
 //! The wear budget.
 
+use std::path::Path;
 use std::time::Duration;
 
-use kvfleet_protocol::{Block, Retention, WorkerLoad};
+use kvfleet_protocol::{Block, Retention, Timestamp, WorkerLoad};
 use kvfleet_store::{FileDisk, MemoryDisk, Store, StoreOptions};
 
 use crate::support::*;
@@ -102,6 +103,22 @@ fn writes_precede_the_peak_of_the_fleet_demand_whatever_the_local_one() {
     );
 }
 
+fn open_with_unwritten_chain(
+    directory: &Path,
+    now: Timestamp,
+    seed: u64,
+) -> (FileDisk, Store<Block>) {
+    let (disk, recovered) = FileDisk::open(directory, create_budget_options(), now).unwrap();
+    let mut store = Store::new(create_budget_options(), recovered);
+    insert_chain(
+        &mut store,
+        now,
+        &extend_chain(&[], seed, 100),
+        Retention::Home,
+    );
+    (disk, store)
+}
+
 #[test]
 fn a_directory_keeps_its_used_budget_which_delays_no_erasure() {
     let (directory, now) = (tempfile::tempdir().unwrap(), convert_seconds(1));
@@ -109,15 +126,7 @@ fn a_directory_keeps_its_used_budget_which_delays_no_erasure() {
         (0, BUDGET_BLOCKS * BLOCK_BYTES / 97 / (BLOCK_BYTES + 96)),
         (1, 0),
     ] {
-        let (disk, recovered) =
-            FileDisk::open(directory.path(), create_budget_options(), now).unwrap();
-        let mut store = Store::<Block>::new(create_budget_options(), recovered);
-        insert_chain(
-            &mut store,
-            now,
-            &extend_chain(&[], seed, 100),
-            Retention::Home,
-        );
+        let (disk, mut store) = open_with_unwritten_chain(directory.path(), now, seed);
         let mut written_count = 0;
         while let Some(job) = store.begin_demotion(now, 8, true) {
             disk.write(&job).unwrap();
@@ -140,15 +149,7 @@ fn a_directory_keeps_its_used_budget_which_delays_no_erasure() {
 fn writes_that_end_out_of_order_keep_the_latest_history() {
     let (directory, now) = (tempfile::tempdir().unwrap(), convert_seconds(1));
     let write_counts = [0, 1].map(|seed| {
-        let (disk, recovered) =
-            FileDisk::open(directory.path(), create_budget_options(), now).unwrap();
-        let mut store = Store::<Block>::new(create_budget_options(), recovered);
-        insert_chain(
-            &mut store,
-            now,
-            &extend_chain(&[], seed, 100),
-            Retention::Home,
-        );
+        let (disk, mut store) = open_with_unwritten_chain(directory.path(), now, seed);
         let jobs = Vec::from_iter(std::iter::from_fn(|| store.begin_demotion(now, 4, true)));
         jobs.iter().rev().for_each(|job| disk.write(job).unwrap());
         jobs.len()
