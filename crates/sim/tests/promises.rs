@@ -32,7 +32,10 @@ fn seed_26009573_recovers_from_its_faults() {
 #[test]
 #[should_panic(expected = "was refused after only")]
 fn no_request_is_refused_below_its_rate_limit() {
-    check_seed(26_008_850);
+    // Whether two requests meet at the limit depends on the whole history of a run.
+    for seed in [26_008_850, 26_010_795, 26_010_301] {
+        check_seed(seed);
+    }
 }
 
 #[test]
