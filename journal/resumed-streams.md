@@ -13,7 +13,7 @@ Only the chosen designs were built, except where a row says otherwise.
 | --- | --- | --- |
 | When to attach | After a probe of every choice, and after the lost ones are admitted. An attachment ends the first connection, so it must not precede a step that can fail. | Attaching at once restarted choices that were then cancelled, which was the source of the late tokens. |
 | Request ids | The request's meter gives each submission of a choice its own. | An offset in each of three callers: one had forgotten it. |
-| The keys of a regenerated answer | The same, with a higher fencing token. Workers report the highest that they know. | A new secret fences nothing, and two resumptions of one id both complete. |
+| The keys of a regenerated answer | The same, with a higher fencing token. Workers report the highest that they know, and it grows with the stream's age. | A new secret fences nothing, and two resumptions of one id both complete. |
 | Workers that miss a fence | A gateway repeats its last 8,192 fences to each worker that connects. | Fences at the schedulers would make a resumption depend on them. |
 | Tying a resumption to its request | A digest of the first request's id, prompt, options, tier and `n` in the lease. | A longer checksum in the event id can be forged. A digest in the stream key would lose the streams of 0.5.0. |
 | New fields of an event id | A second MessagePack value after the origin, which 0.5.0 skips. | A longer array does not parse in 0.5.0. |

@@ -81,6 +81,13 @@ def test_the_prompts_token_ids_are_not_repeated(url: str) -> None:
     assert choices and not any("prompt_token_ids" in choice for choice in choices)
 
 
+def test_a_position_with_another_hash_does_not_restart_its_choice(url: str) -> None:
+    stream = EventStream(prompt="a", max_tokens=3, n=2).connect(url).read_chunks()
+    origin, _, position = stream.last_id.split(".")
+    stream.last_id = f"{origin}.{'A' * 15}C.{position}"
+    assert stream.connect(url, NO_REGENERATION).outcome == "stream_lost"
+
+
 def test_a_changed_request_changes_no_bill(tmp_path: Path) -> None:
     with start_cluster(
         tmp_path, f"--set=gateway.usage_log={tmp_path}/usage"

@@ -28,11 +28,22 @@ use crate::requests::{Failure, LeasePresence, ProbeResult, Refusal, Replacement,
 
 /// A lease can move or end between its lookup and the attachment, which then starts again.
 const MAX_LOOKUP_COUNT: u32 = 3;
-/// A regenerated choice exceeds the highest known fencing token by a step in this range. It overtakes the
+/// A regenerated choice exceeds every earlier fencing token by a step in this range. It overtakes the
 /// attachments that only a silent worker knows, and two concurrent regenerations get different tokens.
-const FENCING_TOKEN_STEPS: std::ops::Range<u32> = 1 << 8..1 << 16;
-/// Leaves room for attachments below the token of a revocation.
-const MAX_REGENERATED_TOKEN: u32 = 1 << 31;
+const FENCING_TOKEN_STEPS: std::ops::Range<u32> = 256..768;
+/// Workers of 0.5.0 report no tokens, so a token also grows with the age of its stream, at this rate.
+const FENCING_TOKENS_PER_MILLISECOND: u64 = 16;
+/// These leave room for later tokens below that of a revocation.
+const MAX_TOKEN_BY_AGE: u32 = 1 << 30;
+const MAX_REPORTED_TOKEN: u32 = 1 << 31;
+
+/// Returns the token of a regeneration, `age_ms` after the stream's first request.
+fn draw_fencing_token(reported_token: u32, age_ms: u64) -> u32 {
+    let token_by_age = age_ms.saturating_mul(FENCING_TOKENS_PER_MILLISECOND);
+    let token_by_age = token_by_age.min(MAX_TOKEN_BY_AGE.into()) as u32;
+    reported_token.min(MAX_REPORTED_TOKEN).max(token_by_age)
+        + rand::random_range(FENCING_TOKEN_STEPS)
+}
 
 /// Returns whether a new attempt is likely to repeat the tokens of the first.
 fn is_repeatable(model: &ServedModel, request: &PreparedRequest) -> bool {
@@ -222,9 +233,10 @@ impl ResumedStream<'_> {
         let is_lost =
             |&index: &usize| !matches!(results[index].presence, LeasePresence::Present(_));
         let indices = Vec::from_iter((0..results.len()).filter(is_lost));
-        // A choice has no lease before its prefill has finished, and then any answer may follow.
+        // A choice has no lease before its prefill has finished, and then any answer may follow. Only the
+        // initial position matches every lease, so only its miss shows that there is none.
         let is_unstarted = indices.len() < results.len()
-            && (indices.iter()).all(|&index| last_id.positions[index].token_count == 0);
+            && (indices.iter()).all(|&index| last_id.positions[index] == StreamPosition::default());
         if indices.is_empty() {
             return Ok(Default::default());
         } else if timeout.is_zero() {
@@ -236,11 +248,12 @@ impl ResumedStream<'_> {
         {
             return Err(Failure::StreamLost.into());
         }
+        let age_ms = to_unix_milliseconds(Instant::now())
+            .saturating_sub(last_id.origin.created_at.saturating_mul(1000));
         let submitting = async {
             regenerator.check_request_memory(self.model, self.request, choices)?;
             let submit_choice = |&index: &usize| {
-                let fencing_token = (results[index].fencing_token.min(MAX_REGENERATED_TOKEN))
-                    + rand::random_range(FENCING_TOKEN_STEPS);
+                let fencing_token = draw_fencing_token(results[index].fencing_token, age_ms);
                 let mode = SubmitMode::Replacement(Replacement {
                     fencing_token,
                     max_cached_tokens: last_id.extension.map(|first| first.cached_tokens),
@@ -280,4 +293,19 @@ impl ResumedStream<'_> {
 async fn wait_for_admissions(requests: &[(usize, OpenRequest)]) -> Result<(), ApiError> {
     let admissions = (requests.iter()).map(|(_, request)| request.wait_for_admission());
     try_join_all(admissions).await.map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_regeneration_has_a_higher_token_with_or_without_a_report() {
+        for age_ms in (0..10_000).step_by(10) {
+            let first_token = draw_fencing_token(0, age_ms);
+            assert!(draw_fencing_token(0, age_ms + 50) > first_token);
+            assert!(draw_fencing_token(first_token, 0) > first_token);
+        }
+        assert!(draw_fencing_token(u32::MAX, u64::MAX) < kvfleet_protocol::REVOKED_FENCING_TOKEN);
+    }
 }
