@@ -231,6 +231,28 @@ def test_a_waiting_flex_response_learns_of_its_cancellation_elsewhere(
             list(stream)
 
 
+def test_a_response_waits_for_workers_until_its_deadline(tmp_path: Path) -> None:
+    with start_gateways(tmp_path) as (clients, signal_node):
+        response_id = read_first_token(create_response(clients[0], stream=True)).id
+        signal_node("decode-0", signal.SIGSTOP)
+        try:
+            # Any other request fails after 10 s without workers.
+            time.sleep(13)
+        finally:
+            signal_node("decode-0", signal.SIGCONT)
+        assert wait_for_outcome(clients[1], response_id).status == "incomplete"
+
+
+def test_an_idle_gateway_renews_its_heartbeat_before_it_returns_an_id(
+    tmp_path: Path,
+) -> None:
+    with start_gateways(tmp_path) as (clients, _):
+        for client in clients:
+            response_id = create_response(client).id
+            (entry,) = tmp_path.glob(f"responses/owners/*/{response_id}.*")
+            assert entry.parent.with_suffix(".heartbeat").exists()
+
+
 def test_a_reader_does_not_restart_the_prefill(tmp_path: Path) -> None:
     with start_gateways(tmp_path, *SLOW_PREFILL) as (clients, _):
         response_id = create_response(clients[0], token_count=5).id
@@ -330,6 +352,9 @@ def test_a_failed_response_is_replayed_with_its_events(tmp_path: Path) -> None:
         for number in (0, 4, len(events) - 2, len(events) - 1):
             replayed = replay_raw_events(clients[1], response_id, number)
             assert replayed == events[number + 1 :]
+        # A client can be this far in an answer that was then restarted.
+        (error,) = replay_raw_events(clients[1], response_id, len(events) + 10)
+        assert error["code"] == "response_failed"
 
 
 def test_the_error_at_the_deadline_does_not_wait_for_the_store(tmp_path: Path) -> None:

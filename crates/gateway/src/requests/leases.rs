@@ -69,6 +69,17 @@ pub(super) struct LeaseState {
     holder: Option<(NodeId, AttemptId)>,
 }
 
+impl<C> Request<C> {
+    /// A background response has no client that could retry it. The exception is a flex response that has
+    /// never started and never moved, whose failure lets its gateway choose another version.
+    pub fn waits_until_deadline(&self) -> bool {
+        self.submission.is_background()
+            && !(self.is_flex()
+                && self.history.started_attempt_count == 0
+                && self.lease.fencing_token == 0)
+    }
+}
+
 impl<C> RequestManager<C> {
     /// Opens a request that continues the answer of `submission.lease`, from its first token. The prompt,
     /// the limits and the deadline are taken from the lease. Without one, it fails with

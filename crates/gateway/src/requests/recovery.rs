@@ -182,6 +182,7 @@ impl<C> RequestManager<C> {
         match refusal {
             // No work is lost with a request that has not started, and its client can retry elsewhere.
             _ if request.history.started_attempt_count == 0
+                && !request.submission.is_background()
                 && (self.schedulers).are_all_lost(now, self.workers.grace_period.ends_at) =>
             {
                 return self.fail_request(now, slot, Failure::RetriesExhausted);
@@ -194,6 +195,7 @@ impl<C> RequestManager<C> {
             Refusal::Scheduler(reason) if reason != RefusalReason::OverFairShare => {
                 request.history.unplaced_since = now
             }
+            _ if request.waits_until_deadline() => {}
             _ if now
                 - request
                     .history

@@ -101,6 +101,8 @@ struct OwnerState {
     released_entries: HashMap<Path, OrphanEntry>,
     observations: HashMap<OwnerId, Observation>,
     observed_at: Option<Instant>,
+    /// When the last successful write of this process's heartbeat began.
+    heartbeat_at: Option<Instant>,
 }
 
 pub(super) struct Owners {
@@ -164,10 +166,11 @@ impl Owners {
             !(state.task_counts.is_empty() && state.released_entries.is_empty())
         };
         if has_entries {
-            let content = rand::random::<u64>().to_string();
+            let (content, started_at) = (rand::random::<u64>().to_string(), Instant::now());
             (records.objects)
                 .put(&self.own_id.get_heartbeat_path(), content.into())
                 .await?;
+            self.state.lock().heartbeat_at = Some(started_at);
         }
         Ok(())
     }
@@ -249,7 +252,13 @@ impl ResponseStore {
             ownership.entry.clone(),
             STORE_TIMEOUT.min(deadline - Instant::now()),
         );
+        let owners = self.owners.clone();
         self.run_task(max_wait, move |records| async move {
+            // An idle process has no heartbeat, so the others may count it as lost.
+            let heartbeat_at = owners.state.lock().heartbeat_at;
+            if heartbeat_at.is_none_or(|time| time.elapsed() > HEARTBEAT_INTERVAL * 5 / 4) {
+                owners.write_heartbeat(&records).await?;
+            }
             let path = entry.get_object_path();
             records
                 .objects
@@ -302,8 +311,17 @@ impl ResponseStore {
             )
         };
         for (owner, silence) in lost_owners {
+            let owners = self.owners.clone();
             let listing = self.run_task(STORE_TIMEOUT, move |records| async move {
-                list_entries(&records, owner, silence).await
+                let mut entries = list_entries(&records, owner, silence).await?;
+                // A process that was only idle has changed its heartbeat before it wrote these.
+                if !entries.is_empty() {
+                    owners.observe_heartbeats(&records).await?;
+                    if owners.state.lock().is_alive(owner) {
+                        entries.clear();
+                    }
+                }
+                Ok(entries)
             });
             orphans.extend(listing.await.unwrap_or_default());
         }

@@ -36,7 +36,7 @@ const STORE_BACKOFF: Backoff = Backoff {
 const NOTICE_MARGIN: Duration = Duration::from_millis(12);
 /// The time that a gateway has to commit an outcome that it has begun to write.
 const COMMIT_WAIT: Duration = Duration::from_secs(2);
-/// A flex response without progress looks for its cancellation at this interval while it has a reader.
+/// A response without progress looks for another outcome at this interval while it has a reader.
 const OUTCOME_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Without a reader, it does so after this many intervals.
 const UNREAD_POLL_INTERVALS: u32 = 30;
@@ -200,18 +200,11 @@ impl AnswerSaver {
         Ok(())
     }
 
-    /// A waiting flex response has no lease, through which a cancellation at another gateway would reach it.
+    /// A response that waits for workers has no lease, through which another gateway's outcome would reach it.
     async fn wait_for_other_outcome(&self) {
         let UnsavedResponse {
-            store,
-            tenant,
-            id,
-            options,
-            ..
+            store, tenant, id, ..
         } = &*self.unsaved;
-        if !options.service_tier.is_flex() {
-            return std::future::pending().await;
-        }
         let (mut token_count, mut idle_count) = (0, 0);
         loop {
             sleep(OUTCOME_POLL_INTERVAL).await;

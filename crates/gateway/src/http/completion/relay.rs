@@ -129,6 +129,13 @@ impl EventSender {
                     let (tokens, completion) = (&log.tokens, log.completion);
                     writer.write_next_tokens(tokens, completion, MAX_CHUNK_TOKENS, &mut events);
                     None
+                } else if let Some(error) = log
+                    .failure
+                    .as_ref()
+                    .filter(|_| number < self.first_number && !has_failed)
+                {
+                    // A restarted answer has failed before it reached the client's position.
+                    Some(Err(error.clone()))
                 } else if let Some(error) = log.failure.as_ref().filter(|_| !has_failed) {
                     writer.write_failure(error, &mut events);
                     has_failed = true;

@@ -358,6 +358,13 @@ impl StoredResponse<'_> {
         };
         if next_number >= first_number {
             write_final_event(&response, status, next_number, &mut output);
+        } else if !status.is_complete() && first_number > next_number + 1 {
+            // A restarted answer has failed before it reached the client's position.
+            write_numbered_error(
+                &create_stored_error(&response),
+                first_number - 1,
+                &mut output,
+            );
         }
         output.shrink_to_fit();
         let charge = self.charge_memory(output.len())?;
