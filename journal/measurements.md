@@ -196,7 +196,7 @@ tuned Mooncake Store on the same cores. Mooncake Store does not encrypt. These a
 | `benchmarks/streams/stream_faults.py --seconds 110 --warm-up-seconds 10 --processes 6`, which kills, pauses or cuts off a gateway every 5 s at load 1.0; three runs, each on 18 EPYC cores | All 15,314 resumed streams complete. The p99 stall from a reconnect is 122 to 214 ms. Under 0.2% of the prefill is for answers that had begun. |
 | All prefill workers of `up --workers 10` are killed | The fleet serves again after 11.4 s. |
 | All of its decode workers are killed | All 18 running streams complete. |
-| `simulate --seeds`, 10,000 seeds | None breaks P1 to P4. One misses the recovery check, which is a [known issue](../docs/known-issues.md). |
+| `simulate --seeds`, 10,000 seeds | None breaks P1 to P4. One misses the recovery check, which is a [known issue](../README.md#known-issues). |
 | `simulate --prefill 400 --load 0.8 --warm-up 5m --duration 40s --tenants a:1,b:9 --gateways 1 --fault 305s:delete:gateway-0`, which deletes a tenth of the blocks | 100% good. |
 | `simulate --deletion-seeds`, 10,000 seeds | All pass. |
 | `benchmarks/deletion/load.py --deletions-per-second 100`, on 8+12 real workers at load 1.0 | 100% good. Logs stay under 150 kB for 13 retention periods, and a worker joins in 0.1 s or less. |

@@ -120,7 +120,7 @@ def test_an_engine_continues_after_a_restart_before_its_first_store_and_a_pause(
     wait_for_hit(engine, "resumed").assert_matches(expected)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="docs/known-issues.md")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
 def test_no_step_waits_for_the_heartbeat_timeout_of_a_paused_server(
     engine_and_port: tuple[Engine, int],
 ) -> None:

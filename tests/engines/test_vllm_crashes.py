@@ -66,7 +66,7 @@ def test_a_request_stops_after_it_has_crashed_two_engines(crash_outcomes) -> Non
     assert crash_outcomes[DEVICE_FAULT_TOKEN] == ("engine_failed", 2, 1)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="docs/known-issues.md")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
 def test_a_request_that_raises_a_runtime_error_crashes_one_engine(
     crash_outcomes,
 ) -> None:

@@ -185,7 +185,7 @@ def test_weights_that_an_extension_has_changed_share_no_blocks(
     assert answer.cached_tokens == 0 and answer.token_ids != expected.token_ids
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="docs/known-issues.md")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md")
 def test_a_deletion_erases_the_memory_of_an_engine(
     pool: Cluster, engines: list[Engine]
 ) -> None:

@@ -21,14 +21,14 @@ fn check_seed(seed: u64) {
     check_fault_run(&scenario, &report).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
 }
 
-/// A known issue: see docs/known-issues.md.
+/// A known issue: see README.md.
 #[test]
 #[should_panic(expected = "after healing")]
 fn seed_26009573_recovers_from_its_faults() {
     check_seed(26_009_573);
 }
 
-/// A known issue: see docs/known-issues.md.
+/// A known issue: see README.md.
 #[test]
 #[should_panic(expected = "was refused after only")]
 fn no_request_is_refused_below_its_rate_limit() {

@@ -143,7 +143,7 @@ fn a_fleet_with_saturated_zone_links_refuses_the_requests_that_would_be_late() {
     check_admitted_requests(5);
 }
 
-/// See docs/known-issues.md.
+/// A known issue: see README.md.
 #[test]
 #[should_panic(expected = "admitted requests are late")]
 fn a_fleet_whose_zone_links_carry_few_blocks_a_second_refuses_the_requests_that_would_be_late() {

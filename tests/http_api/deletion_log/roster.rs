@@ -306,7 +306,7 @@ fn the_status_shows_a_tenant_only_its_own_deletions() {
     }
 }
 
-/// A known issue: see docs/known-issues.md.
+/// A known issue: see README.md.
 #[test]
 #[should_panic(expected = "the status shows the other tenant's deletion")]
 fn the_status_hides_another_tenants_pending_deletion_after_its_record_is_dropped() {

@@ -1,0 +1,28 @@
+# Open bugs without a fix
+
+An independent tester (a model) found each of these on 0.5.0, in the area given, and wrote a script of that name. No fix
+was tried, except where the table says so. The causes are the testers', mostly from reading the code. The README's
+[known issues](../../README.md#known-issues) give the triggers and effects.
+
+The tests are strict expected failures in `tests/python/test_known_issues_*.py`.
+
+| Script | Area | Cause | Test |
+| --- | --- | --- | --- |
+| `operator-canary-share-cuts-drain` | Operator's tools | A drain is extended only for a version that is not the sessions' destination. | `test_a_canary_share_does_not_shorten_the_drain_of_the_old_version` |
+| `operator-slow-model-streams-migrate` | Operator's tools | One progress timeout comes from the gateway's own config. | `test_an_answer_of_a_slow_model_stays_on_its_worker` |
+| `operator-idle-model-refuses-fallback` | Operator's tools | Neither a short prompt's retry fingerprint nor the record of shedding names the model. | `test_an_idle_model_serves_a_prompt_that_another_has_refused` |
+| `operator-restart-keeps-old-targets` | Operator's tools | A deployment keeps the targets of its first worker. | `test_a_rolling_restart_applies_a_new_first_token_target` |
+| `operator-upgrade-refuses-continuation` | Operator's tools | An `x-cache-epoch` without a deployment is read as the default one. | `test_a_cache_epoch_of_0_4_0_continues_on_a_named_model`, which removes the suffix. The script needs 0.4.0, and was not run again. |
+| `tenants-paused-choices-escape-output-limit` | Tenants | A disconnect refunds the charge, and a resumption checks no limit. | `test_resumed_choices_stay_within_the_output_limit` |
+| `tenants-short-answers-disable-output-limit` | Tenants | Nothing bounds the `max_tokens` that predictions admit. | `test_long_answers_after_short_ones_stay_within_the_output_limit` |
+| `tenants-background-reconnection-escapes-output-limit` | Tenants | Each attachment takes the next 60 s as paid. | No test yet: it takes over a minute. |
+| `tenants-long-answer-charge-lapses-each-minute` | Tenants | A charge is renewed only after it has expired. | No test yet: it takes over a minute. |
+| `clients-cached-follow-up-blocks-tenant` | Clients | An estimate is charged as wholly uncached. | `test_a_cached_text_is_not_charged_as_uncached_while_it_is_tokenized` |
+| `storage-lifetime-lost-after-cancel` | Storage | A cancelled request's copy orders form a cycle with the new fetches, and are then abandoned. | No test yet: the race does not occur in every cluster. |
+| `core-reconnection-ends-free-renewals` | Core | Each new report stream counts as a start of the worker, which hides its grants. | `test_a_renewal_is_free_after_workers_reconnect` |
+| `core-second-copies-exceed-lifetime-quota` | Core | A grant charges one home, but every home copy gets the lifetime. | `test_second_copies_stay_within_the_lifetime_quota` |
+| `clients-developer-message-discards-cached-document` | Clients | System messages are merged at the start, [deliberately](clients-developer-message-discards-cached-document.md). | `test_a_later_developer_message_keeps_the_cached_prefix` |
+| `operations-usage-memory-grows-with-answers` | Operations | Every answer's record stays in one map, also for totals. | `test_the_memory_of_usage_totals_does_not_grow_with_the_answers` |
+| `clients-messages-stream-loses-cache-usage` | Clients | `message_start` has no cache usage. | `test_a_streamed_message_reports_the_lifetime_of_its_writes` |
+| `suspects-bench-false-wrong-tokens` | Suspected bugs | The check uses the block size of the drawn deployment, not of the one that answered. | `test_bench_verifies_two_versions_with_different_block_sizes` |
+| A remark in `review-store-damaged-turn`, on 0.6.0 | The response store | `ID.response` has no checksum. | `test_a_damaged_stored_response_is_not_returned` |
