@@ -40,6 +40,14 @@ STRICT_TEMPLATE = (
     "{{ raise_exception('roles must alternate') }}{% endif %}"
     "[{{ message.role }}]{{ message.content }}{% endfor %}[assistant]"
 )
+# Like Llama 3.1's, it prints only the first part of a system message, and with tools a user's too.
+TRUNCATING_TEMPLATE = (
+    "{% for message in messages %}[{{ message.role }}]"
+    "{% if message.role == 'system' or (tools and message.role == 'user') %}"
+    "{{ message.content[0].text }}{% else %}"
+    "{% for part in message.content %}{{ part.text }}|{% endfor %}"
+    "{% endif %}{% endfor %}[assistant]"
+)
 QUESTION = {"role": "user", "content": "Who pays?"}
 
 
@@ -64,6 +72,13 @@ def client(
 @pytest.fixture(scope="module")
 def strict_client(tmp_path_factory: pytest.TempPathFactory) -> Iterator[openai.OpenAI]:
     yield from start_client(tmp_path_factory, STRICT_TEMPLATE)
+
+
+@pytest.fixture(scope="module")
+def truncating_client(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> Iterator[openai.OpenAI]:
+    yield from start_client(tmp_path_factory, TRUNCATING_TEMPLATE)
 
 
 def request_answer(client: openai.OpenAI, path: str, body: Json) -> tuple[str, int]:
@@ -257,6 +272,47 @@ def test_an_upload_can_be_continued(
     assert request_answer(strict_client, "/responses", body) == expected
     assert responses.input_tokens.count(**body).input_tokens == expected[1]
     assert expected[1] > BLOCK_TOKENS
+    answer = responses.create(model=MODEL, max_output_tokens=4, **body)
+    body = {"previous_response_id": answer.id, "input": "Why?"}
+    assert request_answer(strict_client, "/responses", body)[1] > expected[1]
+
+
+@pytest.mark.parametrize("second_text", ["", "No."])
+def test_reasoning_after_a_text_is_merged_for_a_strict_template(
+    strict_client: openai.OpenAI, second_text: str
+) -> None:
+    texts = list(filter(None, ["Yes.", second_text]))
+    first, *rest = ({"role": "assistant", "content": text} for text in texts)
+    reasoning = {"type": "reasoning", "content": build_parts(["So"], "reasoning_text")}
+    merged = {"role": "assistant", "content": "\n".join(texts), "reasoning": "So"}
+    chat = {"messages": [QUESTION, merged, QUESTION]}
+    expected = request_answer(strict_client, "/chat/completions", chat)
+    body = {"input": [QUESTION, first, reasoning, *rest, QUESTION]}
+    assert request_answer(strict_client, "/responses", body) == expected
+
+
+@pytest.mark.parametrize("has_tools", [False, True])
+def test_no_part_is_lost_to_a_template_that_prints_only_the_first(
+    truncating_client: openai.OpenAI, has_tools: bool
+) -> None:
+    parts = build_parts(["Be brief.", "Allow no refund."])
+    joined_parts = build_parts(["Be brief.\nAllow no refund."])
+    functions = [{"name": "find", "parameters": SCHEMA}] * has_tools
+    user = {"role": "user", "content": parts}
+    chat = {
+        "messages": [
+            {"role": "system", "content": joined_parts},
+            user | {"content": joined_parts} if has_tools else user,
+        ],
+        "tools": [{"type": "function", "function": tool} for tool in functions],
+    }
+    expected = request_answer(truncating_client, "/chat/completions", chat)
+    tools = [{"name": "find", "input_schema": SCHEMA}] * has_tools
+    body = {"system": parts, "messages": [user], "tools": tools}
+    assert request_answer(truncating_client, "/messages", body) == expected
+    tools = [{"type": "function", **tool} for tool in functions]
+    body = {"input": [{"role": "system", "content": parts}, user], "tools": tools}
+    assert request_answer(truncating_client, "/responses", body) == expected
 
 
 def test_the_tool_runner_works_at_its_defaults(strict_client: openai.OpenAI) -> None:

@@ -61,7 +61,7 @@ pub(crate) struct StoredInput {
     pub history_bytes: usize,
     /// [`History::expires_at`], or 0 without a history.
     pub parent_expires_at: u64,
-    /// A JSON array that is not empty.
+    /// A JSON array, without whitespace between its tokens.
     pub items: Bytes,
 }
 

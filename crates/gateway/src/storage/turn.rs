@@ -79,7 +79,10 @@ pub(super) fn encode_turn(
     output_items: &[serde_json::Value],
     expires_at: u64,
 ) -> Result<PutPayload> {
-    let output_items = String::from_iter(output_items.iter().map(|item| format!(",{item}")));
+    let mut output_items = String::from_iter(output_items.iter().map(|item| format!(",{item}")));
+    if input.items == "[]" && !output_items.is_empty() {
+        output_items.remove(0);
+    }
     let items = [
         input.items.slice(..input.items.len() - "]".len()),
         Bytes::from(output_items + "]"),

@@ -10,6 +10,7 @@ mod python_repr;
 mod python_strings;
 mod roles;
 mod token_boundaries;
+mod truncated_roles;
 mod values;
 
 use std::sync::Arc;
@@ -92,6 +93,8 @@ pub(crate) struct ChatTemplate {
     /// Takes the place of the default in a request with `tools`.
     tool_template: Option<NamedTemplate>,
     default_variables: Map<String, Value>,
+    /// The roles of which only the first part is printed, in a request without and with `tools`.
+    truncated_roles: [Vec<&'static str>; 2],
 }
 
 impl ChatTemplate {
@@ -134,7 +137,7 @@ impl ChatTemplate {
         let boundaries = Arc::new(boundaries);
         python_operators::add_filters(&mut environment, &boundaries);
         python_strings::add_filters(&mut environment, &boundaries);
-        Ok(Self {
+        let mut template = Self {
             environments: FUEL_LIMITS.map(|fuel| {
                 environment.set_fuel(Some(fuel));
                 environment.clone()
@@ -144,7 +147,12 @@ impl ChatTemplate {
             tool_template,
             default_variables: parse_with_literals(config.template_variables.as_bytes())
                 .context("api.template_variables is not a JSON object")?,
-        })
+            truncated_roles: Default::default(),
+        };
+        template.truncated_roles = [false, true].map(|has_tools| {
+            truncated_roles::find_truncated_roles(&template, has_tools, control_tokens)
+        });
+        Ok(template)
     }
 
     fn select_template(&self, has_tools: bool) -> &NamedTemplate {
@@ -219,6 +227,11 @@ impl ChatTemplate {
         }
         if merge_policy == MergePolicy::Always {
             roles::merge_messages(&mut messages, has_parts);
+        }
+        // A chat keeps vLLM's prompt, even where that lacks parts.
+        if merge_policy != MergePolicy::Never {
+            let has_tools = !variables["tools"].is_null();
+            roles::merge_parts(&mut messages, &self.truncated_roles[usize::from(has_tools)]);
         }
         let mut marked_count = 0;
         messages

@@ -22,6 +22,18 @@ pub(super) fn join_parts(content: Value, keeps_empty_texts: bool) -> String {
         .unwrap_or_default()
 }
 
+/// Leaves one part in each message that has one of `roles` and several parts.
+pub(super) fn merge_parts(messages: &mut [Message], roles: &[&str]) {
+    for message in messages {
+        let has_several_parts =
+            (message["content"].as_array()).is_some_and(|parts| parts.len() > 1);
+        if has_several_parts && roles.iter().any(|&role| message["role"] == role) {
+            let text = join_parts(message["content"].take(), false);
+            message["content"] = json!([{"type": "text", "text": text}]);
+        }
+    }
+}
+
 /// Turns developer messages into system messages. Like vLLM, it then merges all system messages, even
 /// for a template that allows several.
 pub(super) fn convert_developer_messages(messages: &mut Vec<Message>) {
@@ -60,12 +72,11 @@ fn merge_system_messages(messages: &mut Vec<Message>, build_content: impl Fn(Str
     messages.insert(0, Message::from_iter(fields));
 }
 
-/// Merging must not move reasoning before a text, nor a text before a tool call.
+/// Merging must not move a text before a tool call.
 fn can_merge(earlier: &Message, later: &Message) -> bool {
     earlier["role"] == later["role"]
         && earlier["role"] != "tool"
         && !earlier.contains_key("tool_calls")
-        && !later.contains_key("reasoning")
 }
 
 /// Returns whether [`merge_messages`] would change the messages, and keep a continued one last.
@@ -97,6 +108,12 @@ pub(super) fn merge_messages(messages: &mut Vec<Message>, has_parts: bool) {
                 text.push_str(&later_text);
             }
             _ => unreachable!("messages with one role have one form of content"),
+        }
+        for key in ["reasoning", "reasoning_content"] {
+            if let Some(Value::String(reasoning)) = later.shift_remove(key) {
+                let start = earlier.get(key).and_then(Value::as_str).unwrap_or_default();
+                earlier.insert(key.into(), (start.to_owned() + &reasoning).into());
+            }
         }
         earlier.extend(later.shift_remove_entry("tool_calls"));
         true
