@@ -27,5 +27,5 @@ Only the chosen designs were built.
 - A turn and its events are created only once. If a gateway dies between them and the response, its worker dies too, and the new
   answer differs, the response fails.
 - A restart claim that never starts its attempt still invalidates the earlier lease. The response then starts again from its prompt.
-- A gateway of 0.5.0 ignores generations. In a rolling upgrade on a real engine, it can join a lost answer and its restart.
+- A gateway of 0.5.0 cannot resume the stream of an answer that restarted on a real engine.
 - A restart is not charged to the tenant's rate limits again.

@@ -157,6 +157,10 @@ def test_no_stream_joins_two_generations_of_an_answer(tmp_path: Path) -> None:
             events = list(clients[2].retrieve(response_id, stream=True))
             numbers = [event.sequence_number for event in events]
             assert numbers == [0, 1, *range(2**32 + 2, 2**32 + len(events))]
+        # Release 0.5.0 would skip a client's events by counting these.
+        assert (
+            b"\n\n" not in get_object_path(tmp_path, response_id, "events").read_bytes()
+        )
         for index in (1, 20):
             options = {"stream": True, "starting_after": numbers[index]}
             rest = list(clients[1].retrieve(response_id, **options))

@@ -14,7 +14,9 @@ use tokio::time::{sleep, timeout, timeout_at};
 use super::choices::Choices;
 use super::memory::StoreBuffers;
 use super::pending::{PendingResponse, SavedPrompt};
-use super::relay::{AnswerLog, EventSender, create_relay};
+use super::relay::{
+    AnswerLog, EVENT_END, EventSender, RESTARTED_EVENT_END, create_relay, replace_event_ends,
+};
 use super::resubmission::RetainedRequest;
 use super::stored::UnsavedResponse;
 use super::stream::build_relay_response;
@@ -349,7 +351,10 @@ impl AnswerSaver {
             store, tenant, id, ..
         } = &*self.unsaved;
         let (writer, events, _permit) = self.write_events().await;
-        let events = Bytes::from(events);
+        let mut events = Bytes::from(events);
+        if self.get_template().generation > 0 {
+            events = replace_event_ends(events, EVENT_END, RESTARTED_EVENT_END);
+        }
         let input = store.load_input(tenant.clone(), *id).await?;
         let has_input = input.is_some();
         let mut saved = Err(Failure::Revoked.into());

@@ -16,6 +16,8 @@ use crate::requests::Failure;
 use crate::storage::{OwnerId, ResponseId};
 
 const RECORD_VERSION: u32 = 1;
+/// That of a response with a generation. Release 0.5.0 refuses it, since it would join two generations.
+const RESTARTED_RECORD_VERSION: u32 = 2;
 
 /// What another gateway needs to continue the response from its lease.
 #[derive(Serialize, Deserialize)]
@@ -80,12 +82,24 @@ impl PendingResponse {
 
     pub fn parse(record: &[u8]) -> Result<Self, ApiError> {
         match serde_json::from_slice::<Self>(record) {
-            Ok(pending) if pending.version == RECORD_VERSION => Ok(pending),
+            Ok(pending)
+                if [RECORD_VERSION, RESTARTED_RECORD_VERSION].contains(&pending.version) =>
+            {
+                Ok(pending)
+            }
             _ => {
-                tracing::warn!("a pending response does not have format {RECORD_VERSION}");
+                tracing::warn!(
+                    "a pending response has neither format {RECORD_VERSION} nor {RESTARTED_RECORD_VERSION}"
+                );
                 Err(Failure::StoreFailed.into())
             }
         }
+    }
+
+    /// Returns the record that must replace this one before a new generation starts.
+    pub fn serialize_restarted_record(&mut self) -> Bytes {
+        self.version = RESTARTED_RECORD_VERSION;
+        (serde_json::to_vec(self).expect("the fields are plain data")).into()
     }
 
     pub fn get_answer_head(&self, id: ResponseId) -> AnswerHead {

@@ -16,6 +16,9 @@ use crate::error::ApiError;
 use crate::storage::ResponseStatus;
 
 pub(super) const EVENT_END: &[u8] = b"\n\n";
+/// Ends the stored events of a generation above 0. Release 0.5.0 skips a client's events by counting
+/// [`EVENT_END`], so it sends a resuming client none of these, instead of a part of another answer.
+pub(super) const RESTARTED_EVENT_END: &[u8] = b"\n\r\n";
 const MAX_CHUNK_TOKENS: usize = 32;
 
 /// A background response as far as this gateway has it.
@@ -55,6 +58,21 @@ pub(super) fn create_relay(first_number: u64) -> (EventSender, EventReceiver) {
             has_ended: false,
         },
     )
+}
+
+/// No event contains either end.
+pub(super) fn replace_event_ends(events: Bytes, old_end: &[u8], new_end: &[u8]) -> Bytes {
+    let (mut output, mut start) = (Vec::new(), 0);
+    for end in find_iter(&events, old_end) {
+        output.extend_from_slice(&events[start..end]);
+        output.extend_from_slice(new_end);
+        start = end + old_end.len();
+    }
+    if start == 0 {
+        return events;
+    }
+    output.extend_from_slice(&events[start..]);
+    output.into()
 }
 
 impl EventSender {

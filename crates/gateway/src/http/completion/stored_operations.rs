@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::background::parse_status;
 use super::pending::PendingResponse;
-use super::relay::{EVENT_END, EventSender, create_relay};
+use super::relay::{EVENT_END, EventSender, RESTARTED_EVENT_END, create_relay, replace_event_ends};
 use super::stream::build_relay_response;
 use super::{CompletionHandler, MemoryCharge, Response, insert_version_header};
 use crate::answer::{
@@ -346,7 +346,9 @@ impl StoredResponse<'_> {
         else {
             return Err(reject_id());
         };
-        let events = events.filter(|events| status.is_complete() || ends_with_error(events));
+        let events = events
+            .map(|events| replace_event_ends(events, RESTARTED_EVENT_END, EVENT_END))
+            .filter(|events| status.is_complete() || ends_with_error(events));
         let next_number = match events {
             Some(events) => copy_missing_events(&events, sender, &mut output)?,
             None if status.is_complete() => return Err(reject_id()),

@@ -61,14 +61,14 @@ impl StoredResponse<'_> {
     /// Generates the answer again from its start, and supersedes the holder of `fencing_token`.
     pub(super) async fn restart_answer(
         &self,
-        pending: PendingResponse,
+        mut pending: PendingResponse,
         fencing_token: u32,
         create_record: impl Fn() -> Result<RequestRecord, ApiError>,
     ) -> Result<(), ApiError> {
         let (store, tenant, id) = (self.store, &self.tenant, self.id);
         let model = self.find_model(&pending)?;
-        let saved = (store.load_prompt(tenant.clone(), id).await?).ok_or(Failure::StreamLost)?;
-        let saved = SavedPrompt::parse(&saved)?;
+        let prompt = (store.load_prompt(tenant.clone(), id).await?).ok_or(Failure::StreamLost)?;
+        let saved = SavedPrompt::parse(&prompt)?;
         if saved.deployment != model.deployment {
             return Err(refuse_other_deployment());
         }
@@ -96,6 +96,8 @@ impl StoredResponse<'_> {
         // Only the simulated engine is certain to repeat its tokens.
         if model.config.model.engine != EngineKind::Simulated {
             (store.save_generation(tenant.clone(), id, fencing_token)).await?;
+            let restarted = pending.serialize_restarted_record();
+            (store.replace_pending(tenant.clone(), id, restarted, prompt)).await?;
         }
         let (request, terms) = (&choices.requests[0], id.create_lease_terms(tenant));
         self.handler.submitter.broadcast_fence(StreamFence {
