@@ -18,3 +18,4 @@ start exits 0, also with `--control`. Nobody but the author has checked that cop
 **Cost.** A scaled-away worker that can never be decommissioned, such as one with a broken disk, keeps its pod for the grace period.
 
 **Remaining.** A pod that cannot read its StatefulSet keeps its disk, because it cannot tell a scale-down from a restart.
+A reload that comes after the retries have ended, 3,540 s by default, still leaves deletions pending.

@@ -141,8 +141,33 @@ fn a_directory_keeps_its_used_budget_which_delays_no_erasure() {
             "{load:?}"
         );
         store.remove(&extend_chain(&[], 0, 100), 0..100, true);
-        assert!(store.begin_erasure(now).is_some());
+        let erasure = store.begin_erasure(now).unwrap();
+        disk.take_metadata_bytes();
+        disk.erase(&erasure).unwrap();
+        assert!(disk.take_metadata_bytes() > 0);
     }
+}
+
+#[test]
+fn a_drain_writes_copies_that_are_older_than_those_of_an_ssd_with_space() {
+    let (directory, options) = (tempfile::tempdir().unwrap(), create_options(100, 100));
+    let (disk, recovered) = FileDisk::open(directory.path(), options, Timestamp::ZERO).unwrap();
+    let mut store = Store::<Block>::new(options, recovered);
+    let chains = [0, 1].map(|seed| extend_chain(&[], seed, 8));
+    let drain_store = |store: &mut Store<Block>, now| {
+        while let Some(job) = store.begin_demotion(now, 8, true) {
+            disk.write(&job).unwrap();
+            store.finish_demotion(now, job, true);
+        }
+    };
+    insert_chain(&mut store, convert_seconds(1), &chains[0], Retention::Home);
+    drain_store(&mut store, convert_seconds(1));
+    insert_chain(&mut store, convert_seconds(2), &chains[1], Retention::Home);
+    // This use makes the SSD's copies newer than the unwritten ones.
+    insert_chain(&mut store, convert_seconds(3), &chains[0], Retention::Home);
+    let used_bytes = store.get_drive_used_bytes(0);
+    drain_store(&mut store, convert_seconds(4));
+    assert!(used_bytes > 0 && store.get_drive_used_bytes(0) == 2 * used_bytes);
 }
 
 #[test]
