@@ -133,12 +133,42 @@ fn a_client_reads_its_puts_after_a_deletion_but_not_those_before_it() {
             });
             assert_eq!(get_values(client, &["key"], 0, 1), [Some(vec![round])]);
         }
-        wait_until("the deletion is complete", || {
-            let arguments = ["delete-cache", "--url", cluster.get_gateway_url(0)];
-            let output = Command::new(BINARY).args(arguments).output().unwrap();
-            output.status.success().then_some(())
-        });
+        delete_cache(&cluster);
     }
+}
+
+fn delete_cache(cluster: &TestCluster) {
+    wait_until("the deletion is complete", || {
+        let arguments = ["delete-cache", "--url", cluster.get_gateway_url(0)];
+        let output = Command::new(BINARY).args(arguments).output().unwrap();
+        output.status.success().then_some(())
+    });
+}
+
+/// Runs its callback when a client hashes it.
+struct KeyWithCallback<F>(F);
+
+impl<F: Fn()> AsRef<[u8]> for KeyWithCallback<F> {
+    fn as_ref(&self) -> &[u8] {
+        self.0();
+        b"key"
+    }
+}
+
+#[test]
+fn a_put_does_not_use_a_default_scope_that_was_opened_after_its_start() {
+    let cluster = TestCluster::start(&SMALL_CLUSTER);
+    let client = PoolClient::connect(PoolClientOptions {
+        timeout: Duration::from_secs(30),
+        ..build_options(&cluster)
+    })
+    .unwrap();
+    let key = KeyWithCallback(|| {
+        delete_cache(&cluster);
+        wait_until("a put succeeds", || client.put(&["other"], 0, &[[1]]).ok());
+    });
+    assert!(client.put(&[key], 0, &[[2]]).is_err());
+    assert_eq!(get_values(&client, &["key"], 0, 1), [None]);
 }
 
 #[test]

@@ -187,6 +187,8 @@ impl PoolClient {
         first_index: usize,
         values: &[impl AsRef<[&'a [u8]]>],
     ) -> Result<(), PoolError> {
+        // First, because another put may open a scope after a deletion that follows `start_time`.
+        let scope = (self.scope.clone()).or_else(|| self.default_scope.get_recent_scope());
         let (start_time, tenant) = (Instant::now(), self.directory.get_tenant());
         let hashed = self.hash_keys(keys, first_index, values.len())?;
         let values: Vec<_> = values.iter().map(AsRef::as_ref).collect();
@@ -209,8 +211,6 @@ impl PoolClient {
             }
             result
         };
-        // Before the wait for a thread, in which another put may open a scope after a deletion.
-        let scope = (self.scope.clone()).or_else(|| self.default_scope.get_recent_scope());
         match put_values(hashed, scope) {
             // The checksums were bound to the storage keys of the previous tenant.
             Err(PoolError::NotStored { .. }) if self.directory.get_tenant() != tenant => {
