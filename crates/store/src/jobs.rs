@@ -35,6 +35,18 @@ impl SsdRead {
         self.drive
     }
 
+    /// Returns a copy for a thread that may never return it. It holds no pin and no DRAM, so only
+    /// the original goes back to the store.
+    pub fn clone_without_pin(&self) -> Self {
+        Self {
+            keys: self.keys.clone(),
+            extent_range: self.extent_range.clone(),
+            reserved: ReservedBytes::default(),
+            pin: Pin::default(),
+            ..*self
+        }
+    }
+
     pub fn get_keys(&self) -> &[BlockKey] {
         &self.keys
     }

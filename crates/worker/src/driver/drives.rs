@@ -11,7 +11,7 @@ use futures::future::join_all;
 use kvfleet_config::Config;
 use kvfleet_protocol::{Block, Timestamp};
 use kvfleet_store::{
-    DiskError, DriveIndex, FileDisk, RecoveredDisk, Store, StoreOptions, is_drive_failure,
+    DiskError, DriveIndex, FileDisk, RecoveredDisk, SsdRead, Store, StoreOptions, is_drive_failure,
 };
 use kvfleet_transport::BlockMemory;
 use parking_lot::{Mutex, MutexGuard};
@@ -172,8 +172,6 @@ pub(super) fn open_store(
 }
 
 /// Scrubs a small tier before the worker joins, so that no deletion waits for it.
-///
-/// The reads run on another thread, from which a hang takes the store back.
 pub(super) fn start_scrub(
     now: Timestamp,
     store: Store<Block>,
@@ -183,33 +181,13 @@ pub(super) fn start_scrub(
     if store.get_unscrubbed_bytes() == 0 {
         return store;
     }
-    // The store, and the drive of the last read.
-    let progress = Arc::new(Mutex::new(Some((store, 0))));
-    let (thread_progress, memory) = (progress.clone(), memory.clone());
+    let memory = memory.clone();
     let disks = Vec::from_iter(drives.iter().map(Drive::get_disk));
-    let (sender, ended) = mpsc::channel::<()>();
-    std::thread::spawn(move || {
-        let (_sender, start_time) = (sender, Instant::now());
-        let mut guard = thread_progress.lock();
-        while start_time.elapsed() < STARTUP_SCRUB_TIMEOUT
-            && let Some((store, drive)) = &mut *guard
-            && let Some(job) = store.begin_scrub_read(now, STARTUP_SCRUB_READ_BLOCKS)
-        {
-            *drive = job.get_drive();
-            let disk = disks[*drive]
-                .as_ref()
-                .expect("only open drives have blocks");
-            let blocks = MutexGuard::unlocked(&mut guard, || {
-                disk.read(&job, |length| memory.allocate_plaintext(length))
-            });
-            if let Some((store, _)) = &mut *guard {
-                store.finish_ssd_read(job, blocks.len() as u32);
-            }
-        }
+    let (mut store, hung_drive) = run_scrub_reads(now, store, HANG_TIMEOUT, move |job| {
+        let disk = (disks[job.get_drive()].as_ref()).expect("only open drives have blocks");
+        (disk.read(job, |length| memory.allocate_plaintext(length))).len() as u32
     });
-    let is_hung = ended.recv_timeout(HANG_TIMEOUT) == Err(mpsc::RecvTimeoutError::Timeout);
-    let (mut store, index) = progress.lock().take().expect("only this call takes it");
-    if is_hung {
+    if let Some(index) = hung_drive {
         tracing::error!(directory = %drives[index].directory.display(), "a read of the scrub hangs");
         store.lose_drive(index);
         (drives[index].disk.lock()).take_if(|_| store.is_drive_lost(index));
@@ -221,6 +199,44 @@ pub(super) fn start_scrub(
         );
     }
     store
+}
+
+/// Calls `count_verified_blocks` on another thread. A read that still runs after `hang_timeout`
+/// counts as failed, and its drive is returned with the store.
+fn run_scrub_reads(
+    now: Timestamp,
+    store: Store<Block>,
+    hang_timeout: Duration,
+    count_verified_blocks: impl Fn(&SsdRead) -> u32 + Send + 'static,
+) -> (Store<Block>, Option<DriveIndex>) {
+    // The store, and the running read.
+    let progress = Arc::new(Mutex::new(Some((store, None))));
+    let thread_progress = progress.clone();
+    let (sender, ended) = mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        let (_sender, start_time) = (sender, Instant::now());
+        let mut guard = thread_progress.lock();
+        while start_time.elapsed() < STARTUP_SCRUB_TIMEOUT
+            && let Some((store, running_job)) = &mut *guard
+            && let Some(job) = store.begin_scrub_read(now, STARTUP_SCRUB_READ_BLOCKS)
+        {
+            let job = running_job.insert(job).clone_without_pin();
+            let verified_count = MutexGuard::unlocked(&mut guard, || count_verified_blocks(&job));
+            if let Some((store, running_job)) = &mut *guard
+                && let Some(job) = running_job.take()
+            {
+                store.finish_ssd_read(job, verified_count);
+            }
+        }
+    });
+    _ = ended.recv_timeout(hang_timeout);
+    let (mut store, hung_job) = progress.lock().take().expect("only this call takes it");
+    let hung_drive = hung_job.as_ref().map(SsdRead::get_drive);
+    if let Some(job) = hung_job {
+        // The last drive is never lost, so its scrub must be able to end.
+        store.finish_ssd_read(job, 0);
+    }
+    (store, hung_drive)
 }
 
 impl<E: ProcessEngine> Node<E> {
@@ -335,5 +351,53 @@ pub(super) async fn close_drives(node: &Arc<Node<impl ProcessEngine>>) {
         })
         });
         _ = tokio::time::timeout(CLOSE_TIMEOUT, join_all(jobs)).await;
+    } else if node.drives.iter().any(|drive| drive.get_disk().is_some()) {
+        tracing::warn!(
+            "the SSD tier has an unfinished write, erasure or scrub, so the next start scrubs it"
+        );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kvfleet_protocol::{BlockKey, BlockOwner, Retention};
+    use kvfleet_store::{Insertion, MemoryDisk, ReservedBytes};
+
+    use super::*;
+
+    #[test]
+    fn the_scrub_ends_after_a_hung_read_of_the_only_drive() {
+        let (config, now) = (Config::default(), Timestamp::ZERO);
+        let options = StoreOptions {
+            block_bytes: 64,
+            drive_count: 1,
+            ..StoreOptions::new(&config.hardware.scale_to(&config.model), &config)
+        };
+        let mut disk = MemoryDisk::<Block>::default();
+        let mut store = Store::new(options, disk.recover());
+        let chain = [1, 2].map(BlockKey::from_bits);
+        let insertion = Insertion {
+            chain: &chain,
+            first_index: 0,
+            payloads: &chain.map(|key| Block::seal(key, vec![1; 64].into())),
+            owner: Some(BlockOwner::default()),
+            retention: Retention::Home,
+        };
+        (store.insert(now, insertion, &mut ReservedBytes::default())).unwrap();
+        disk.write(&store.begin_demotion(now, 2, true).unwrap())
+            .unwrap();
+        let mut recovered = disk.recover();
+        recovered.needs_scrub = true;
+        let store = Store::new(options, recovered);
+        assert_eq!(store.get_unscrubbed_bytes(), 128);
+
+        let (_sender, receiver) = mpsc::channel();
+        let wait_for_sender = move |_: &SsdRead| receiver.recv().unwrap_or(0);
+        let (mut store, _) =
+            run_scrub_reads(now, store, Duration::from_millis(200), wait_for_sender);
+        while let Some(job) = store.begin_scrub_read(now, 1) {
+            store.finish_ssd_read(job, 1);
+        }
+        assert_eq!(store.get_unscrubbed_bytes(), 0);
     }
 }
