@@ -188,6 +188,12 @@ impl<P: Payload> Store<P> {
         self.unpin_without_use(job.pin);
     }
 
+    /// Returns whether the job's drive is lost, or a deletion erases its slots despite its pin. Its
+    /// failure is then no sign of corruption.
+    pub fn is_read_invalidated(&self, job: &SsdRead) -> bool {
+        self.is_drive_lost(job.drive) || self.purge.is_overdue(job.extent_range.id)
+    }
+
     /// Ends a read that was not executed.
     pub fn cancel_ssd_read(&mut self, job: SsdRead) {
         self.unpin_without_use(job.pin);

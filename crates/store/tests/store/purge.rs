@@ -199,7 +199,9 @@ fn a_lasting_pin_keeps_only_its_dram_and_delays_no_later_deletion() {
     let hung_read = (tiers.store.begin_ssd_read(tiers.now, &chains[0], 0..2)).unwrap();
 
     delete_scope(&mut tiers, &mut log, scopes[0]);
+    assert!(!tiers.store.is_read_invalidated(&hung_read));
     tiers.purge();
+    assert!(tiers.store.is_read_invalidated(&hung_read));
     assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
     assert!(!is_on_disk(directory.path(), &chains[0]));
     assert_eq!(tiers.store.get_blocks(&chains[0], 0..5).len(), 5);

@@ -232,7 +232,8 @@ impl<P: Payload> Storage<P> {
         if job.reader != SsdReader::Probe {
             self.read_bytes += job.read.get_byte_count();
         }
-        self.checksum_failures += u64::from(!failed.is_empty() && !self.store.is_drive_lost(drive));
+        self.checksum_failures +=
+            u64::from(!failed.is_empty() && !self.store.is_read_invalidated(&job.read));
         self.store.finish_ssd_read(job.read, verified_count);
         self.queue_scrub_reads(now);
         failed
