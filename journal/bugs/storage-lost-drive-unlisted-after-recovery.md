@@ -16,5 +16,5 @@ would not replace that entry.
 `a_lost_drive_without_an_entry_keeps_deletions_pending_until_it_is_declared_absent` in the scheduler.
 
 **Cost.** A worker that first starts with a directory that it cannot open keeps deletions pending, as one with a single
-such directory did. Only names compare, so an older disk of the same name stands in for a drive that joined
+such directory did. For such a directory only names compare, so an older disk of the same name stands in for one that joined
 after the backup to which the schedulers were restored.

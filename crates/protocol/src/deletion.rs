@@ -61,7 +61,7 @@ pub struct WorkerLogState {
     pub other_directories: Vec<WorkerId>,
     /// The directories that the worker no longer uses. Their entries count as absent.
     pub lost_directory_count: u32,
-    /// Those of them that have saved a revision after their last write, with that revision.
+    /// Those of them that were open, with the revision saved after their last write, or else 0.
     pub lost_starts: Vec<DirectoryStart>,
     /// Before the verification: the clusters other than [`FollowerState::cluster`] of some directories.
     pub outvoted_clusters: Vec<ClusterId>,

@@ -123,7 +123,9 @@ impl DeletionSync {
             store.get_start_revision(),
             store.has_disk_error(),
             store.count_working_drives(),
-            store.iter_final_starts().count(),
+            (store.iter_final_starts())
+                .filter(|start| start.revision > 0)
+                .count(),
         );
         if self.announced_version != *store.get_confirmed_version()
             || self.announced_disk_state != disk_state

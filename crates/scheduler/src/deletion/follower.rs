@@ -183,6 +183,12 @@ impl Follower {
         (self.sent_replacement.replace(revision) != Some(revision)).then_some(revision)
     }
 
+    pub fn iter_lost_ids(&self) -> impl Iterator<Item = WorkerId> {
+        (self.get_worker_state().into_iter())
+            .flat_map(|state| &state.lost_starts)
+            .map(|start| start.id)
+    }
+
     pub fn save_start_revision(&self, storage: &mut LogStorage) {
         let start_revision = self
             .get_worker_state()

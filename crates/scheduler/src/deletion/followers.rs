@@ -26,6 +26,13 @@ const MAX_RECORDS_PER_TICK: usize = 1 << 17;
 /// Removes a roster entry of release 0.2.0. No directory that joins later has a higher generation.
 const CONVERTED_GENERATION: u32 = u32::MAX / 2;
 
+/// The lost directories of one name for which no roster entry has been found.
+#[derive(Default)]
+struct LostDirectoryCounts {
+    with_id: usize,
+    without_id: usize,
+}
+
 #[derive(Default)]
 pub(super) struct Followers {
     followers: BTreeMap<NodeId, Follower>,
@@ -87,36 +94,59 @@ impl Followers {
         ids
     }
 
+    /// Yields the name and the id of each lost directory that a connected worker has opened, and
+    /// whose current start the roster lacks.
+    pub fn iter_unlisted_starts<'a>(
+        &'a self,
+        state: &'a ClusterState,
+    ) -> impl Iterator<Item = (&'a Arc<str>, WorkerId)> {
+        (self.iter_members(state))
+            .flat_map(|(_, follower)| follower.iter_lost_ids().map(|id| (&follower.name, id)))
+            .filter(|&(name, id)| (state.roster.get(&id)).is_none_or(|entry| entry.name != *name))
+    }
+
     /// Yields a connected worker's name for each of its lost directories that the roster has no entry
-    /// for, as after the loss of the log. The worker may not know their ids, so only names compare.
+    /// for, as after the loss of the log. Names compare where the worker could not read an id.
     pub fn iter_unlisted_directories<'a>(
         &'a self,
         state: &'a ClusterState,
     ) -> impl Iterator<Item = &'a Arc<str>> {
-        let mut lost_counts = BTreeMap::<_, usize>::new();
+        let mut lost_counts = BTreeMap::<_, LostDirectoryCounts>::new();
         for (_, follower) in self.iter_members(state) {
             if let Some(count @ 1..) =
                 (follower.get_worker_state()).map(|state| state.lost_directory_count)
             {
-                *lost_counts.entry(&follower.name).or_default() += count as usize;
+                lost_counts.entry(&follower.name).or_default().without_id +=
+                    (count as usize).saturating_sub(follower.iter_lost_ids().count());
             }
         }
         if !lost_counts.is_empty() {
-            let working_ids = BTreeSet::from_iter(self.followers.values().flat_map(|follower| {
+            for (name, _) in self.iter_unlisted_starts(state) {
+                lost_counts.entry(name).or_default().with_id += 1;
+            }
+            let known_ids = BTreeSet::from_iter(self.followers.values().flat_map(|follower| {
                 let has_lost_directory = lost_counts.contains_key(&follower.name);
                 let earlier_ids = (follower.earlier_ids.iter()).filter(move |_| has_lost_directory);
-                follower.iter_roster_ids().chain(earlier_ids.copied())
+                (follower.iter_roster_ids().chain(earlier_ids.copied()))
+                    .chain(follower.iter_lost_ids())
             }));
-            // An entry that is no member is that of a directory which was declared erased, or has moved.
             for (id, entry) in &state.roster {
-                if let Some(count) = lost_counts.get_mut(&entry.name)
-                    && !working_ids.contains(id)
+                if let Some(counts) = lost_counts.get_mut(&entry.name)
+                    && !known_ids.contains(id)
                 {
+                    // A member may be an earlier start, and keeps deletions pending. Any other entry
+                    // is that of a directory which was declared erased, or has moved.
+                    let count = match entry.is_member() && counts.with_id > 0 {
+                        true => &mut counts.with_id,
+                        false => &mut counts.without_id,
+                    };
                     *count = count.saturating_sub(1);
                 }
             }
         }
-        (lost_counts.into_iter()).flat_map(|(name, count)| std::iter::repeat_n(name, count))
+        (lost_counts.into_iter()).flat_map(|(name, counts)| {
+            std::iter::repeat_n(name, counts.with_id + counts.without_id)
+        })
     }
 
     pub fn add_follower(&mut self, info: &NodeInfo) {

@@ -257,6 +257,13 @@ impl DeletionService {
     /// it returns `Saving`.
     pub fn forget_worker(&mut self, worker_name: &str) -> RosterState {
         let storage = &mut self.replica.storage;
+        let unlisted_ids = Vec::from_iter(
+            (self.followers.iter_unlisted_starts(storage.get_state()))
+                .filter_map(|(name, id)| (&**name == worker_name).then_some(id)),
+        );
+        for &id in &unlisted_ids {
+            storage.merge_roster_entry(id, RosterEntry::new(worker_name.into(), 1));
+        }
         let unlisted_count = (self
             .followers
             .iter_unlisted_directories(storage.get_state()))
@@ -272,7 +279,7 @@ impl DeletionService {
         let mut ids = self.followers.list_absent_members(storage.get_state());
         ids.retain(|id| &*storage.get_state().roster[id].name == worker_name);
         ids.iter().for_each(|&id| storage.remove_from_roster(id));
-        if !ids.is_empty() || unlisted_count > 0 {
+        if !ids.is_empty() || !unlisted_ids.is_empty() || unlisted_count > 0 {
             RosterState::Absent
         } else if self.replica.poll_state_saved() {
             self.poll_roster_state(worker_name)

@@ -53,12 +53,13 @@ impl<P: Payload> Store<P> {
         drive.final_revision = saved.map(|start| start.revision);
     }
 
-    /// Yields the starts that [`Self::finish_final_start`] has received.
+    /// Yields the start of each lost drive that was open, with the revision that
+    /// [`Self::finish_final_start`] has received, or else 0.
     pub fn iter_final_starts(&self) -> impl Iterator<Item = DirectoryStart> {
-        self.drives.all.iter().filter_map(|drive| {
-            let revision = drive.final_revision?;
+        let lost_drives = self.drives.all.iter().filter(|drive| drive.is_lost);
+        lost_drives.filter_map(|drive| {
             Some(DirectoryStart {
-                revision,
+                revision: drive.final_revision.unwrap_or(0),
                 ..*drive.starts.last()?
             })
         })

@@ -440,6 +440,25 @@ fn a_lost_drive_without_an_entry_keeps_deletions_pending_until_it_is_declared_ab
 }
 
 #[test]
+fn the_entry_of_an_erased_drive_does_not_stand_for_another_lost_drive() {
+    let mut schedulers = Schedulers::start(3);
+    let mut state = schedulers.join_worker(&[0, 1, 2], DIRECTORY);
+    let name = WORKER.to_string();
+    // The first drive has no known id. The second was open, and joined after the backup.
+    for lost_id in [None, Some(kvfleet_protocol::WorkerId(77))] {
+        let worker = state.worker.as_mut().unwrap();
+        worker.lost_directory_count = 1;
+        worker.lost_starts =
+            Vec::from_iter(lost_id.map(|id| kvfleet_protocol::DirectoryStart { id, revision: 0 }));
+        schedulers.send_message(WORKER, 0, DeletionMessage::State(state.clone()));
+        let service = &mut schedulers.services[0];
+        assert_eq!(service.get_status().unlisted_drive_workers, [name.as_str()]);
+        service.forget_worker(&name);
+        assert!(service.get_status().unlisted_drive_workers.is_empty());
+    }
+}
+
+#[test]
 fn a_minority_of_drives_from_another_log_makes_the_roster_unconfirmed() {
     let mut schedulers = Schedulers::start_confirmed(3);
     let mut state = schedulers.join_worker(&[0, 1, 2], DIRECTORY);
