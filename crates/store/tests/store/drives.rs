@@ -115,6 +115,29 @@ fn a_returning_drive_loses_deleted_blocks_whenever_the_record_is_truncated() {
     }
 }
 
+/// Known issue: all drives share one revision, which is announced only once each has saved it.
+#[test]
+#[should_panic(expected = "a copy would replace the healthy drive")]
+fn a_drain_announces_the_revision_of_a_healthy_drive_beside_a_stalled_one() {
+    let mut disks = vec![MemoryDisk::default(); 2];
+    for (id, disk) in (1..).zip(&mut disks) {
+        disk.record_start(kvfleet_protocol::WorkerId(id));
+    }
+    let mut worker = Worker::start(disks);
+    worker.save_log(1, &DeletionLog::default());
+    worker.write_chain(5);
+    let earlier_revision = worker.store.get_start_revision();
+    worker.store.request_final_revision();
+    worker.store.end_demotions();
+    let [healthy_job, _stalled_job] =
+        [(); 2].map(|()| worker.store.begin_erasure(worker.now).unwrap());
+    worker.store.finish_erasure(worker.now, healthy_job, true);
+    assert!(
+        worker.store.get_start_revision() > earlier_revision,
+        "a copy would replace the healthy drive"
+    );
+}
+
 #[test]
 fn only_the_drive_of_another_cluster_is_erased() {
     let disks = [(2, 1), (1, 2), (1, 3)].map(|(cluster, seed)| {

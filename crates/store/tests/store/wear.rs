@@ -134,6 +134,12 @@ fn a_directory_keeps_its_used_budget_which_delays_no_erasure() {
             store.finish_demotion(now, job, true);
         }
         assert_eq!(written_count, expected_count);
+        // The wear file counts in pages. The budget has the records already, so they do not count.
+        let metadata_bytes = disk.take_metadata_bytes();
+        assert!(
+            metadata_bytes.is_multiple_of(4096) && (metadata_bytes > 0 || written_count == 0),
+            "{metadata_bytes}"
+        );
         let mut load = WorkerLoad::default();
         store.fill_load(now, &mut load);
         assert!(

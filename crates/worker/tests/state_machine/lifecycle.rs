@@ -150,10 +150,9 @@ fn drain_finishes_short_requests_and_hands_over_long_ones() {
     );
 }
 
-#[test]
-fn a_drain_that_times_out_ends_its_writes_and_saves_a_revision_after_them() {
+fn drain_after_long_prompts(ssd_write_rate: &str) -> Cluster {
     let mut config = Config::default();
-    config.hardware.ssd_write_rate = "200MB".parse().unwrap();
+    config.hardware.ssd_write_rate = ssd_write_rate.parse().unwrap();
     let mut cluster = Cluster::new(config, 1, 1);
     for seed in 0..3 {
         cluster.complete_request(Request::new(create_tokens(seed, 51_300), 0, &[], 1));
@@ -161,9 +160,24 @@ fn a_drain_that_times_out_ends_its_writes_and_saves_a_revision_after_them() {
     let started_at = cluster.now;
     cluster.nodes[0].worker.start_drain(started_at);
     cluster.run_until(|cluster| cluster.nodes[0].is_drained);
+    cluster
+}
+
+#[test]
+fn a_drain_that_times_out_ends_its_writes_and_saves_a_revision_after_them() {
+    let cluster = drain_after_long_prompts("200MB");
     let store = cluster.nodes[0].worker.get_store();
     assert!((1..300).contains(&store.get_digest().ssd.block_count));
     assert!(store.is_disk_consistent());
+}
+
+/// Known issue: a drain limits only the size of the writes that begin after one slow write has ended.
+#[test]
+#[should_panic(expected = "the next start must scrub")]
+fn a_drain_of_a_very_slow_drive_ends_in_a_clean_stop() {
+    let cluster = drain_after_long_prompts("20MB");
+    let store = cluster.nodes[0].worker.get_store();
+    assert!(store.is_disk_consistent(), "the next start must scrub");
 }
 
 #[test]
