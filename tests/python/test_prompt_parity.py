@@ -41,8 +41,11 @@ STRICT_TEMPLATE = (
     "[{{ message.role }}]{{ message.content }}{% endfor %}[assistant]"
 )
 # Like Llama 3.1's, it prints only the first part of a system message, and with tools a user's too.
+# Like Qwen3-VL's, it skips a later system message.
 TRUNCATING_TEMPLATE = (
-    "{% for message in messages %}[{{ message.role }}]"
+    "{% for message in messages if message.role != 'system' or message == messages[0] %}"
+    "{% if message.role == 'assistant' %}{{ raise_exception('no eos_token') }}{% endif %}"
+    "[{{ message.role }}]"
     "{% if message.role == 'system' or (tools and message.role == 'user') %}"
     "{{ message.content[0].text }}{% else %}"
     "{% for part in message.content %}{{ part.text }}|{% endfor %}"
@@ -312,6 +315,20 @@ def test_no_part_is_lost_to_a_template_that_prints_only_the_first(
     assert request_answer(truncating_client, "/messages", body) == expected
     tools = [{"type": "function", **tool} for tool in functions]
     body = {"input": [{"role": "system", "content": parts}, user], "tools": tools}
+    assert request_answer(truncating_client, "/responses", body) == expected
+
+
+@pytest.mark.parametrize("role", ["system", "developer"])
+def test_no_instruction_is_lost_to_a_template_that_prints_only_the_first(
+    truncating_client: openai.OpenAI, role: str
+) -> None:
+    merged = {"role": "system", "content": "Be brief.\n\nAllow no refund."}
+    chat = {"messages": [merged, QUESTION]}
+    expected = request_answer(truncating_client, "/chat/completions", chat)
+    messages = [QUESTION, {"role": role, "content": "Allow no refund."}]
+    body = {"system": "Be brief.", "messages": messages}
+    assert request_answer(truncating_client, "/messages", body) == expected
+    body = {"instructions": "Be brief.", "input": messages}
     assert request_answer(truncating_client, "/responses", body) == expected
 
 

@@ -4,13 +4,13 @@
 mod breakpoint;
 mod content_format;
 mod environment;
+mod omissions;
 mod python_json;
 mod python_operators;
 mod python_repr;
 mod python_strings;
 mod roles;
 mod token_boundaries;
-mod truncated_roles;
 mod values;
 
 use std::sync::Arc;
@@ -21,6 +21,7 @@ use minijinja::{Environment, ErrorKind};
 use serde_json::{Map, Value};
 
 pub(super) use self::environment::remove_comments;
+use self::omissions::Omissions;
 use self::python_operators::CompiledTemplate;
 use self::python_strings::is_whitespace;
 use self::token_boundaries::TokenBoundaries;
@@ -93,8 +94,8 @@ pub(crate) struct ChatTemplate {
     /// Takes the place of the default in a request with `tools`.
     tool_template: Option<NamedTemplate>,
     default_variables: Map<String, Value>,
-    /// The roles of which only the first part is printed, in a request without and with `tools`.
-    truncated_roles: [Vec<&'static str>; 2],
+    /// In a request without and with `tools`.
+    omissions: [Omissions; 2],
 }
 
 impl ChatTemplate {
@@ -147,11 +148,10 @@ impl ChatTemplate {
             tool_template,
             default_variables: parse_with_literals(config.template_variables.as_bytes())
                 .context("api.template_variables is not a JSON object")?,
-            truncated_roles: Default::default(),
+            omissions: Default::default(),
         };
-        template.truncated_roles = [false, true].map(|has_tools| {
-            truncated_roles::find_truncated_roles(&template, has_tools, control_tokens)
-        });
+        template.omissions = [false, true]
+            .map(|has_tools| omissions::find_omissions(&template, has_tools, control_tokens));
         Ok(template)
     }
 
@@ -222,16 +222,20 @@ impl ChatTemplate {
                 message["content"] = roles::join_parts(message["content"].take(), has_parts).into();
             }
         }
+        // A chat keeps vLLM's prompt, even where that lacks some of its texts.
+        let omissions = (merge_policy != MergePolicy::Never)
+            .then(|| &self.omissions[usize::from(!variables["tools"].is_null())]);
+        if omissions.is_some_and(|omissions| omissions.affects_instructions(&messages)) {
+            roles::merge_instructions(&mut messages, has_parts, continues_final_message);
+        }
         if !template.has_developer_role {
             roles::convert_developer_messages(&mut messages);
         }
         if merge_policy == MergePolicy::Always {
             roles::merge_messages(&mut messages, has_parts);
         }
-        // A chat keeps vLLM's prompt, even where that lacks parts.
-        if merge_policy != MergePolicy::Never {
-            let has_tools = !variables["tools"].is_null();
-            roles::merge_parts(&mut messages, &self.truncated_roles[usize::from(has_tools)]);
+        if let Some(omissions) = omissions {
+            roles::merge_parts(&mut messages, &omissions.truncated_roles);
         }
         let mut marked_count = 0;
         messages

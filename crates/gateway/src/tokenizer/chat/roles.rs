@@ -22,14 +22,20 @@ pub(super) fn join_parts(content: Value, keeps_empty_texts: bool) -> String {
         .unwrap_or_default()
 }
 
+fn build_content(text: String, has_parts: bool) -> Value {
+    match has_parts {
+        true => json!([{"type": "text", "text": text}]),
+        false => text.into(),
+    }
+}
+
 /// Leaves one part in each message that has one of `roles` and several parts.
 pub(super) fn merge_parts(messages: &mut [Message], roles: &[&str]) {
     for message in messages {
         let has_several_parts =
             (message["content"].as_array()).is_some_and(|parts| parts.len() > 1);
         if has_several_parts && roles.iter().any(|&role| message["role"] == role) {
-            let text = join_parts(message["content"].take(), false);
-            message["content"] = json!([{"type": "text", "text": text}]);
+            message["content"] = build_content(join_parts(message["content"].take(), false), true);
         }
     }
 }
@@ -37,19 +43,40 @@ pub(super) fn merge_parts(messages: &mut [Message], roles: &[&str]) {
 /// Turns developer messages into system messages. Like vLLM, it then merges all system messages, even
 /// for a template that allows several.
 pub(super) fn convert_developer_messages(messages: &mut Vec<Message>) {
-    if !messages
+    if messages
         .iter()
         .any(|message| message["role"] == "developer")
     {
-        return;
+        rename_developer_messages(messages);
+        merge_system_messages(messages, false);
     }
-    for message in messages.iter_mut() {
+}
+
+fn rename_developer_messages(messages: &mut [Message]) {
+    for message in messages {
         if message["role"] == "developer" {
             message["role"] = "system".into();
             message.shift_remove("tools");
         }
     }
-    merge_system_messages(messages, Value::from);
+}
+
+/// Merges the system and developer messages at the start, unless the answer continues one of them.
+pub(super) fn merge_instructions(
+    messages: &mut Vec<Message>,
+    has_parts: bool,
+    continues_final_message: bool,
+) {
+    if messages[1..].iter().any(is_instruction)
+        && !(continues_final_message && messages.last().is_some_and(is_instruction))
+    {
+        rename_developer_messages(messages);
+        merge_system_messages(messages, has_parts);
+    }
+}
+
+fn is_instruction(message: &Message) -> bool {
+    is_system(message) || message["role"] == "developer"
 }
 
 fn is_system(message: &Message) -> bool {
@@ -57,7 +84,7 @@ fn is_system(message: &Message) -> bool {
 }
 
 /// Leaves at most one system message, at the start.
-fn merge_system_messages(messages: &mut Vec<Message>, build_content: impl Fn(String) -> Value) {
+fn merge_system_messages(messages: &mut Vec<Message>, has_parts: bool) {
     if !messages[1..].iter().any(is_system) {
         return;
     }
@@ -67,7 +94,10 @@ fn merge_system_messages(messages: &mut Vec<Message>, build_content: impl Fn(Str
         .collect();
     let fields = [
         ("role".into(), "system".into()),
-        ("content".into(), build_content(texts.join("\n\n"))),
+        (
+            "content".into(),
+            build_content(texts.join("\n\n"), has_parts),
+        ),
     ];
     messages.insert(0, Message::from_iter(fields));
 }
@@ -81,7 +111,6 @@ fn can_merge(earlier: &Message, later: &Message) -> bool {
 
 /// Returns whether [`merge_messages`] would change the messages, and keep a continued one last.
 pub(super) fn has_mergeable_messages(conversation: &Conversation) -> bool {
-    let is_instruction = |message: &Message| is_system(message) || message["role"] == "developer";
     let messages = &conversation.messages;
     !(conversation.continues_final_message && messages.last().is_some_and(is_instruction))
         && (messages.windows(2))
@@ -91,10 +120,7 @@ pub(super) fn has_mergeable_messages(conversation: &Conversation) -> bool {
 /// Gives `messages` the strictest order that templates require: one system message at the start, and
 /// no role twice in a row. Every `content` must be an array of parts, or else every one a string.
 pub(super) fn merge_messages(messages: &mut Vec<Message>, has_parts: bool) {
-    merge_system_messages(messages, |text| match has_parts {
-        true => json!([{"type": "text", "text": text}]),
-        false => text.into(),
-    });
+    merge_system_messages(messages, has_parts);
     messages.dedup_by(|later, earlier| {
         if !can_merge(earlier, later) {
             return false;
