@@ -21,8 +21,14 @@ has saved it. Only a scheduler without any rules waits.
 **Prompt formats.** Adding `[api]` to the id of a simulated deployment would have changed the ids in saved bindings, and would not cover files that only
 gateways have. Instead the first gateway binds a digest of the tokenizer and the template, in the same way.
 
+**Vocabularies.** A name has the vocabulary of its version with the lowest rank, which begins as the time of the binding. A gateway raises the
+rank of a label without workers above those of the running versions, and the schedulers save that. A start time in each scheduler's memory was
+rejected, because a rolling restart of the schedulers would lose the order.
+
 ## What remains
 
+- Token ids get 503 while the oldest version has one role and the others have another vocabulary.
+- A gateway that is cut off from an oldest version with one role takes it for departed, which changes the vocabulary at all gateways.
 - Clocks still order two requests that are open at the same time, and a rule that got 503 after it applied.
 - A minority with old disks, and no gateway that knows better, can serve a provisional binding until it reaches another node.
 - Gateways whose own `[model]` is one simulated label can have different templates. A real engine's id covers `[api]`.

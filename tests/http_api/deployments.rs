@@ -471,8 +471,25 @@ fn the_resumed_stream_of_a_background_response_names_its_version() {
 
 #[test]
 fn a_rollout_of_both_roles_keeps_the_last_old_prefill_worker_until_the_new_version_can_serve() {
-    let flags = "--prefill 2 --decode 2 --schedulers 1 --set worker.drain_timeout=10m \
-                 --set gateway.drain_delay=0s";
+    check_rollout_hold(2, false);
+}
+
+#[test]
+fn a_rollout_of_both_roles_keeps_two_old_prefill_workers_that_could_stop_together() {
+    check_rollout_hold(4, false);
+}
+
+#[test]
+fn a_scheduler_that_starts_during_a_drain_keeps_the_last_old_prefill_worker() {
+    check_rollout_hold(2, true);
+}
+
+/// Replaces half of the prefill workers, `prefill-1` last, while a decode worker drains.
+fn check_rollout_hold(prefill_count: usize, restarts_scheduler: bool) {
+    let flags = format!(
+        "--prefill {prefill_count} --decode 2 --schedulers 1 --set worker.drain_timeout=10m \
+         --set gateway.drain_delay=0s"
+    );
     let cluster = TestCluster::start(&Vec::from_iter(flags.split_whitespace()));
     let client = Client::new(cluster.get_gateway_url(0));
     let body = json!({"prompt": [1], "max_tokens": 20_000, "ignore_eos": true, "stream": true});
@@ -485,9 +502,28 @@ fn a_rollout_of_both_roles_keeps_the_last_old_prefill_worker_until_the_new_versi
         (state["running_sequence_count"] != 0).then_some(())
     });
     cluster.send_signal("decode-1", Signal::SIGTERM);
-    wait_until("the scheduler knows of the drain", || {
-        (fetch_admin_page(&cluster, "scheduler-0", "/status").contains(r#""condition":"draining""#))
-            .then_some(())
+    let wait_for_drain = || {
+        wait_until("the scheduler knows of the drain", || {
+            let status = fetch_admin_page(&cluster, "scheduler-0", "/status");
+            status.contains(r#""condition":"draining""#).then_some(())
+        });
+    };
+    wait_for_drain();
+    let _scheduler = restarts_scheduler.then(|| {
+        kill_node(&cluster, "scheduler-0");
+        let scheduler = restart_node(&cluster, "scheduler-0");
+        wait_until("the scheduler is healthy", || {
+            is_node_healthy(&cluster, "scheduler-0").then_some(())
+        });
+        wait_for_drain();
+        scheduler
+    });
+    let _first_prefill = (prefill_count > 2).then(|| {
+        let worker = switch_version(&cluster, "prefill-3", &[]);
+        wait_until("the first new worker is healthy", || {
+            is_node_healthy(&cluster, "prefill-3").then_some(())
+        });
+        worker
     });
     let prefill = switch_version(&cluster, "prefill-1", &[]);
     // A prefill worker without the delay is healthy once the gateways have loaded its version.

@@ -376,6 +376,46 @@ fn token_ids_reach_only_the_vocabulary_of_tokenize() {
 }
 
 #[test]
+fn a_returning_version_does_not_change_the_vocabulary() {
+    let (cluster, client) = start_two_pairs();
+    let _workers = start_new_workers(&cluster, &[&format!("model.version={NEW_VERSION}")]);
+    let tokenize = || {
+        let body = json!({"prompt": format_word(7)}).to_string();
+        let reply = client.send("POST", "/tokenize", body).ok()?;
+        (reply.status == 200).then(|| reply.read_json(200)["tokens"].take())
+    };
+    let old_names = ["prefill-0", "decode-0"];
+    old_names
+        .iter()
+        .for_each(|name| stop_worker(&cluster, name));
+    wait_until("the name has the new vocabulary", || {
+        tokenize().filter(|tokens| *tokens == json!([7]))
+    });
+    let _old_workers = old_names.map(|name| restart_node(&cluster, name));
+    wait_until("the old version has returned", || {
+        let model = client.get("/v1/models/kvfleet-sim").read_json(200);
+        (!model["kvfleet_versions"][1].is_null()).then_some(())
+    });
+    assert_eq!(tokenize(), Some(json!([7])));
+}
+
+#[test]
+#[should_panic(expected = "token ids are refused")]
+fn known_issue_token_ids_are_served_while_the_oldest_version_has_one_role() {
+    let (cluster, client) = start_two_pairs();
+    let _workers = start_new_workers(&cluster, &[&format!("model.version={NEW_VERSION}")]);
+    stop_worker(&cluster, "prefill-0");
+    let get_status = |prompt: Value| {
+        let body = add_limits(json!({"prompt": prompt})).to_string();
+        client.send("POST", COMPLETIONS, body).unwrap().status
+    };
+    wait_until("text is served", || {
+        (get_status(json!("Hello")) == 200).then_some(())
+    });
+    assert_eq!(get_status(json!([7])), 200, "token ids are refused");
+}
+
+#[test]
 fn a_label_keeps_its_first_template_at_every_gateway_until_it_is_released() {
     let flags = "--prefill 3 --decode 2 --schedulers 1 --set gateway.drain_delay=0s";
     let cluster = TestCluster::start(&Vec::from_iter(flags.split(' ')));

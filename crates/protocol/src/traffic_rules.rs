@@ -70,6 +70,9 @@ pub struct TrafficRules {
     /// sets. It has the revision of the label's binding, so that a release covers it.
     #[serde(default)]
     prompt_formats: BTreeMap<DeploymentId, LabelBinding<u64>>,
+    /// Lower bounds of [`Self::get_version_rank`], for the labels that have had no workers.
+    #[serde(default)]
+    min_ranks: BTreeMap<String, u64>,
 }
 
 /// Returns whether `target` has changed.
@@ -123,6 +126,19 @@ impl TrafficRules {
         Some(self.bindings.get(label)?.owner?.0.0 & !PROVISIONAL_FLAG)
     }
 
+    /// Orders the versions of a model by the start of their present periods with workers.
+    pub fn get_version_rank(&self, label: &str) -> Option<u64> {
+        let min_rank = self.min_ranks.get(label).copied().unwrap_or(0);
+        Some(self.get_binding_time(label)?.max(min_rank))
+    }
+
+    /// Makes the rank of `label` greater than `rank`.
+    pub fn raise_version_rank(&mut self, label: &str, rank: u64) {
+        if self.get_version_rank(label) <= Some(rank) {
+            (self.min_ranks).insert(label.to_owned(), rank.saturating_add(1));
+        }
+    }
+
     pub fn iter_bound_labels(&self) -> impl Iterator<Item = &String> {
         (self.bindings.iter()).filter_map(|(label, binding)| binding.owner.map(|_| label))
     }
@@ -156,10 +172,19 @@ impl TrafficRules {
     ) {
         if self.get_prompt_format(label, id).is_none() {
             let binding = LabelBinding {
-                revision: self.get_binding_revision(label),
+                revision: (self.prompt_formats.get(&id))
+                    .map_or(0, |binding| binding.revision)
+                    .max(self.get_binding_revision(label)),
                 owner: Some((Reverse(unix_milliseconds | PROVISIONAL_FLAG), digest)),
             };
             self.prompt_formats.insert(id, binding);
+        }
+    }
+
+    /// The label keeps its weights and settings.
+    pub fn release_prompt_format(&mut self, id: DeploymentId) {
+        if let Some(binding) = self.prompt_formats.get_mut(&id) {
+            (binding.revision, binding.owner) = (binding.revision.saturating_add(1), None);
         }
     }
 
@@ -199,5 +224,6 @@ impl TrafficRules {
         merge_registers(&mut self.shares, &other.shares)
             | merge_registers(&mut self.bindings, &other.bindings)
             | merge_registers(&mut self.prompt_formats, &other.prompt_formats)
+            | merge_registers(&mut self.min_ranks, &other.min_ranks)
     }
 }

@@ -12,6 +12,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+/// The default of `--schedulers`.
+const DEFAULT_ADDRESS: &str = "127.0.0.1:7000";
+
 /// What a listener tells a dialer about its cluster.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ClusterIdentity {
@@ -34,7 +37,7 @@ impl ClusterIdentity {
             Some((log, other_log)) if log == other_log => return true,
             Some(_) => hashes.len().max(other_hashes.len()),
             // A cluster with one scheduler may have taken over one of several addresses.
-            None if other.log.is_some() && 2 * other_hashes.len() < hashes.len() => return false,
+            None if 2 * other_hashes.len() < hashes.len() => return false,
             None => hashes.len().min(other_hashes.len()),
         };
         2 * hashes.intersection(other_hashes).count() > address_count
@@ -51,6 +54,8 @@ struct State {
     candidates: BTreeMap<u64, ClusterIdentity>,
     /// The listed address of this scheduler itself.
     own_address_hash: Option<u64>,
+    /// A reload has removed the addresses of all accepted schedulers, so `own.log` may have been lost.
+    are_schedulers_replaced: bool,
 }
 
 impl State {
@@ -61,7 +66,7 @@ impl State {
 
     /// A node without any evidence joins the cluster to which most of its addresses lead.
     fn accept_by_majority(&mut self, address_hash: u64, peer: &ClusterIdentity) -> bool {
-        if self.own.log.is_some() || !self.accepted.is_empty() {
+        if (self.own.log.is_some() && !self.are_schedulers_replaced) || !self.accepted.is_empty() {
             return false;
         }
         self.candidates.insert(address_hash, peer.clone());
@@ -107,8 +112,12 @@ impl ClusterGuard {
     pub fn set_addresses(&self, addresses: &[String]) {
         let hashes = BTreeSet::from_iter(addresses.iter().map(|address| hash_address(address)));
         let state = &mut *self.state.lock();
+        let had_schedulers = !state.accepted.is_empty();
         for identities in [&mut state.accepted, &mut state.candidates] {
             identities.retain(|hash, _| hashes.contains(hash));
+        }
+        if had_schedulers && state.accepted.is_empty() && !self.is_scheduler {
+            state.are_schedulers_replaced = true;
         }
         state
             .own_address_hash
@@ -131,7 +140,9 @@ impl ClusterGuard {
         let (address_hash, state) = (hash_address(address), &mut *self.state.lock());
         // A scheduler without a data directory needs no list, so it may have the default one.
         let is_without_list = peer.address_hashes.is_empty()
-            || (peer.log.is_none() && peer.address_hashes.len() == 1 && id.to_string() == address);
+            || (peer.log.is_none()
+                && peer.address_hashes == [hash_address(DEFAULT_ADDRESS)].into()
+                && id.to_string() == address);
         if is_without_list {
             return Ok(());
         }
@@ -198,6 +209,27 @@ mod tests {
                 assert!(!is_accepted(&guard, "a2", peer_log, addresses));
             }
         }
+    }
+
+    #[test]
+    fn a_new_cluster_with_one_scheduler_is_refused_at_one_of_three_addresses() {
+        let address = "127.0.0.1:1";
+        for is_scheduler in [false, true] {
+            let guard = create_guard(is_scheduler, Some(1), &format!("{address} a1 a2"));
+            assert!(!is_accepted(&guard, address, None, address));
+            assert!(!is_accepted(&guard, address, None, "b0"));
+            assert!(is_accepted(&guard, address, None, DEFAULT_ADDRESS));
+        }
+    }
+
+    #[test]
+    fn a_node_behind_proxies_accepts_a_new_log_after_a_reload_replaces_every_address() {
+        let guard = create_guard(false, Some(1), "p0 p1 p2");
+        assert!(is_accepted(&guard, "p0", Some(1), "a0 a1 a2"));
+        guard.set_addresses(&["q0", "q1", "q2"].map(String::from));
+        assert!(!is_accepted(&guard, "q0", Some(2), "b0 b1 b2"));
+        assert!(is_accepted(&guard, "q1", Some(2), "b0 b1 b2"));
+        assert!(!is_accepted(&guard, "q2", Some(3), "c0 c1 c2"));
     }
 
     #[test]

@@ -132,6 +132,7 @@ impl Driver {
                 _ = report_timer.tick() => {
                     self.end_report_interval();
                     self.models.handle_tick(self.clock.now(), &mut self.endpoint);
+                    self.manager.relay_traffic_rules(self.models.get_rules());
                 }
             }
             for command in commands.drain(..) {

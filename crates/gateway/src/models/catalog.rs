@@ -14,6 +14,11 @@ use crate::requests::Refusal;
 /// The models that have one name. Never empty.
 pub(crate) type Versions = SmallVec<[Arc<ServedModel>; 2]>;
 
+pub(super) fn is_label_of(label: &str, model_name: &str) -> bool {
+    (label.strip_prefix(model_name))
+        .is_some_and(|suffix| suffix.is_empty() || suffix.starts_with('@'))
+}
+
 /// A snapshot of the models. A request uses one snapshot from its first byte on.
 pub(crate) struct ModelCatalog {
     /// Never empty. The first `live_count` have connected workers.
@@ -25,8 +30,10 @@ pub(crate) struct ModelCatalog {
     pub is_loading: bool,
     /// The gateway has never been ready, so it may not know the workers of any name.
     pub(super) is_starting: bool,
-    /// The deployments in the order in which their labels were bound, which is the same at every gateway.
+    /// The deployments with workers, the oldest first. The order is the same at every gateway.
     pub(super) binding_order: Vec<DeploymentId>,
+    /// Those of `binding_order` to which this gateway has no connection, each with its `model.name`.
+    pub(super) unreachable_deployments: Vec<(DeploymentId, String)>,
     /// Labels that had workers before this gateway started, and may get them back.
     pub(super) earlier_labels: Vec<String>,
     /// The most tokens of one request that each deployment's workers can hold, where that is known.
@@ -78,11 +85,7 @@ impl ModelCatalog {
         let has_name = |model: &&Arc<ServedModel>| model.config.model.has_served_name(name);
         let (live_models, departed_models) = self.models.split_at(self.live_count);
         let mut versions: Versions = live_models.iter().filter(has_name).cloned().collect();
-        versions.sort_by_key(|model| {
-            self.binding_order
-                .iter()
-                .position(|&id| id == model.deployment)
-        });
+        versions.sort_by_key(|model| self.find_order_index(model.deployment));
         if versions.is_empty() {
             versions.extend(departed_models.iter().rfind(has_name).cloned());
         }
@@ -111,10 +114,34 @@ impl ModelCatalog {
         }
     }
 
+    fn find_order_index(&self, deployment: DeploymentId) -> Option<usize> {
+        self.binding_order.iter().position(|&id| id == deployment)
+    }
+
+    /// Returns the vocabulary digest of the oldest version of `name`, or `None` if this gateway has never
+    /// reached that version. `first` is the first result of [`Self::resolve_name`].
+    pub fn find_vocabulary(&self, name: Option<&str>, first: &ServedModel) -> Option<u64> {
+        let first_name = &first.config.model.name;
+        let name = name.unwrap_or(first_name);
+        for (id, model_name) in &self.unreachable_deployments {
+            if self.find_order_index(*id) >= self.find_order_index(first.deployment) {
+                break;
+            }
+            let mut models =
+                (self.models.iter().filter(|model| model.deployment == *id)).peekable();
+            if models.peek().is_none() && model_name == first.parent.as_ref().unwrap_or(first_name)
+            {
+                return None;
+            }
+            if let Some(model) = models.find(|model| model.config.model.has_served_name(name)) {
+                return Some(model.vocabulary_digest);
+            }
+        }
+        Some(first.vocabulary_digest)
+    }
+
     fn has_earlier_label(&self, name: &str) -> bool {
-        let mut suffixes =
-            (self.earlier_labels.iter()).filter_map(|label| label.strip_prefix(name));
-        suffixes.any(|suffix| suffix.is_empty() || suffix.starts_with('@'))
+        (self.earlier_labels.iter()).any(|label| is_label_of(label, name))
     }
 
     fn get_default_name(&self) -> Result<&str, ApiError> {

@@ -57,12 +57,38 @@ pub fn describe_deployment(config: &Config) -> anyhow::Result<Bytes> {
 
 /// Returns a digest of all that turns a request into a prompt. Schedulers save it, so it must not change
 /// between releases.
-fn compute_prompt_format(files: &TokenizerFiles, api: &ApiConfig) -> anyhow::Result<u64> {
+pub(super) fn compute_prompt_format(
+    files: &TokenizerFiles,
+    api: &ApiConfig,
+) -> anyhow::Result<u64> {
+    // The pattern is exhaustive, so that a new key needs a decision. It may count only if it is set.
+    let ApiConfig {
+        content_format,
+        template_variables,
+        reasoning_effort_map,
+        disabled_thinking_effort,
+        exclude_unused_tools,
+        // `files` has the effect of these.
+        tokenizer_sha256: _,
+        tokenizer_overrides: _,
+        tokenizer_config: _,
+        chat_template: _,
+        // These apply to the answer.
+        default_max_tokens: _,
+        max_tokens_limit: _,
+        skip_special_tokens: _,
+        sampling_defaults: _,
+        eos_token_ids: _,
+        primary_eos_token_id: _,
+        max_logprobs: _,
+        parsers: _,
+        engine_settings: _,
+    } = api;
     let inputs = serde_json::to_vec(&(
         (&files.tokenizer, &files.named_tokens),
         (&files.default_template, &files.tool_template),
-        (api.content_format, &api.template_variables),
-        (&api.reasoning_effort_map, api.exclude_unused_tools),
+        (content_format, template_variables, exclude_unused_tools),
+        (reasoning_effort_map, disabled_thinking_effort),
     ))?;
     Ok(u64::from_le_bytes(Sha256::digest(inputs)[..8].try_into()?))
 }
@@ -125,4 +151,21 @@ pub(super) fn load_models(
         models: list_served_models(deployment, &config, &tokenizer),
         prompt_format,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_prompt_format_covers_each_setting_that_shapes_a_prompt() {
+        let mut configs = [(); 5].map(|()| ApiConfig::default());
+        configs[1].template_variables = r#"{"a": 1}"#.to_owned();
+        configs[2].reasoning_effort_map = [("low".to_owned(), "minimal".to_owned())].into();
+        configs[3].disabled_thinking_effort = Some("low".to_owned());
+        configs[4].exclude_unused_tools = true;
+        let formats =
+            configs.map(|api| compute_prompt_format(&TokenizerFiles::default(), &api).unwrap());
+        assert_eq!(std::collections::BTreeSet::from(formats).len(), 5);
+    }
 }

@@ -17,7 +17,8 @@ use kvfleet_transport::Endpoint;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::description::{FormatMismatch, LoadedModels, load_models};
+use super::catalog::is_label_of;
+use super::description::{FormatMismatch, LoadedModels, compute_prompt_format, load_models};
 use super::{ModelCatalog, ServedModel, Tokenizers, list_served_models};
 use crate::tokenizer::TokenizerFiles;
 
@@ -95,6 +96,9 @@ pub(crate) struct ModelDiscovery {
     entries: Vec<Entry>,
     /// `config` names a model, as opposed to having the default name of one that was never served.
     has_default_name: bool,
+    /// The prompt format of `config`, until this gateway has released another one of its label. It does
+    /// so only once, because other gateways may bind that one again.
+    own_format: Option<u64>,
     is_starting: bool,
     /// The gateway has run for less than [`DEPARTED_RETENTION`].
     is_recently_started: bool,
@@ -109,7 +113,8 @@ impl ModelDiscovery {
     /// Blocks while it loads the tokenizer of `config`.
     pub fn new(config: &Config) -> anyhow::Result<Self> {
         let tokenizers = Arc::<Tokenizers>::default();
-        let tokenizer = tokenizers.get_or_build(&TokenizerFiles::from_config(config)?, config)?;
+        let files = TokenizerFiles::from_config(config)?;
+        let tokenizer = tokenizers.get_or_build(&files, config)?;
         let deployment = config.get_deployment();
         let id = deployment.get_id();
         let entries = vec![Entry {
@@ -138,6 +143,7 @@ impl ModelDiscovery {
             ),
             entries,
             has_default_name,
+            own_format: Some(compute_prompt_format(&files, &config.api)?),
             is_starting: true,
             is_recently_started: true,
             rules: TrafficRules::default(),
@@ -180,15 +186,53 @@ impl ModelDiscovery {
             NetworkEvent::Received(_, Message::TrafficRules(rules))
                 if self.rules.merge_rules(rules) =>
             {
+                self.release_stale_format();
                 self.reload_rebound_entries(now, endpoint);
             }
             _ => {}
         }
     }
 
-    /// Returns the schedulers' rules, with the prompt formats that this gateway has bound.
+    /// Returns the schedulers' rules, with this gateway's changes to prompt formats and ranks.
     pub fn get_rules(&self) -> &TrafficRules {
         &self.rules
+    }
+
+    /// The label of `config` follows `config`, so a format from before a change of it would match no worker.
+    fn release_stale_format(&mut self) {
+        let entry = &self.entries[0];
+        if let Some(bound_format) = entry.get_bound_format(&self.rules)
+            && (self.own_format.take_if(|format| *format != bound_format)).is_some()
+        {
+            self.rules.release_prompt_format(entry.id);
+        }
+    }
+
+    /// Ranks each label without workers after its model's versions with workers, so that its return does
+    /// not change the model's vocabulary.
+    fn rank_departed_labels(&mut self) {
+        // Without the schedulers' list, a label may only be unreachable.
+        if self.is_starting || self.states.is_empty() {
+            return;
+        }
+        let deployments = list_running_deployments(&self.entries, &self.states);
+        let labels = Vec::from_iter(deployments.iter().map(ToString::to_string));
+        let bound_labels = self.rules.iter_bound_labels();
+        let departed_labels = Vec::from_iter(
+            bound_labels
+                .filter(|label| !labels.contains(label))
+                .cloned(),
+        );
+        for (deployment, label) in deployments.iter().zip(&labels) {
+            let Some(rank) = self.rules.get_version_rank(label) else {
+                continue;
+            };
+            for departed_label in &departed_labels {
+                if is_label_of(departed_label, &deployment.name) {
+                    self.rules.raise_version_rank(departed_label, rank);
+                }
+            }
+        }
     }
 
     /// A label may have been released, or another gateway may have bound it first.
@@ -411,7 +455,8 @@ impl ModelDiscovery {
         }
     }
 
-    fn publish_catalog(&self) {
+    fn publish_catalog(&mut self) {
+        self.rank_departed_labels();
         let mut catalog = build_catalog(
             &self.entries,
             &self.states,
@@ -426,6 +471,21 @@ impl ModelDiscovery {
     }
 }
 
+/// Returns the deployments that have a worker connected to this gateway, or both roles at a scheduler.
+fn list_running_deployments<'a>(
+    entries: &'a [Entry],
+    states: &'a [DeploymentState],
+) -> Vec<&'a Deployment> {
+    let live_entries = entries.iter().filter(|entry| !entry.workers.is_empty());
+    let mut deployments = Vec::from_iter(live_entries.map(|entry| &entry.deployment));
+    // Schedulers list a deployment for a while after its workers have left.
+    let ready_states = states.iter().filter(|state| state.is_ready);
+    deployments.extend(ready_states.map(|state| &state.deployment));
+    deployments.sort_by_cached_key(|deployment| deployment.get_id());
+    deployments.dedup_by_key(|deployment| deployment.get_id());
+    deployments
+}
+
 fn build_catalog(
     entries: &[Entry],
     states: &[DeploymentState],
@@ -435,13 +495,20 @@ fn build_catalog(
 ) -> ModelCatalog {
     let (live_entries, departed_entries): (Vec<_>, Vec<_>) =
         entries.iter().partition(|entry| !entry.workers.is_empty());
-    let mut ordered_entries = live_entries.clone();
-    ordered_entries.sort_by_cached_key(|entry| {
-        let binding_time = rules.get_binding_time(&entry.deployment.to_string());
-        (binding_time.unwrap_or(u64::MAX), entry.id)
+    let mut deployments = list_running_deployments(entries, states);
+    deployments.sort_by_cached_key(|deployment| {
+        let rank = rules.get_version_rank(&deployment.to_string());
+        (rank.unwrap_or(u64::MAX), deployment.get_id())
     });
     ModelCatalog {
-        binding_order: ordered_entries.iter().map(|entry| entry.id).collect(),
+        binding_order: deployments
+            .iter()
+            .map(|deployment| deployment.get_id())
+            .collect(),
+        unreachable_deployments: (deployments.iter())
+            .map(|deployment| (deployment.get_id(), deployment.name.clone()))
+            .filter(|(id, _)| live_entries.iter().all(|entry| entry.id != *id))
+            .collect(),
         earlier_labels: Vec::new(),
         models: (live_entries.iter().chain(&departed_entries))
             .flat_map(|entry| entry.models.iter().cloned())
@@ -460,5 +527,60 @@ fn build_catalog(
                     State::Downloading { .. } | State::Loading { .. }
                 )
         }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use super::*;
+
+    #[test]
+    fn an_unreachable_oldest_version_keeps_the_vocabulary_of_its_name() {
+        let config = Config::default();
+        let mut discovery = ModelDiscovery::new(&config).unwrap();
+        let worker = SocketAddr::from(([127, 0, 0, 1], 1)).into();
+        discovery.entries[0].workers.push(worker);
+        let old = Deployment {
+            version: Some("old".to_owned()),
+            ..config.get_deployment()
+        };
+        for (deployment, time) in [(&old, 1), (&config.get_deployment(), 2)] {
+            (discovery.rules).bind_label(&deployment.to_string(), deployment.get_id(), time);
+        }
+        let mut find_vocabulary = |states: &[DeploymentState]| {
+            discovery.set_deployment_states(&states.into());
+            let catalog = discovery.catalog.borrow();
+            catalog.find_vocabulary(None, &catalog.resolve_name(None).unwrap()[0])
+        };
+        let state = DeploymentState {
+            deployment: old,
+            is_ready: true,
+            share: 0.5,
+            max_context_tokens: 0,
+            decode_memories: Vec::new(),
+        };
+        assert_eq!(find_vocabulary(&[state]), None);
+        assert!(find_vocabulary(&[]).is_some());
+    }
+
+    #[test]
+    fn a_gateway_releases_another_format_of_its_own_label_once() {
+        let config = Config::default();
+        let mut discovery = ModelDiscovery::new(&config).unwrap();
+        let (label, id) = (config.get_deployment().to_string(), discovery.entries[0].id);
+        let own_format = discovery.own_format.unwrap();
+        let mut scheduler_rules = TrafficRules::default();
+        for expected_format in [None, Some(!own_format)] {
+            scheduler_rules.bind_prompt_format(&label, id, !own_format, 1);
+            discovery.rules.merge_rules(&scheduler_rules);
+            discovery.release_stale_format();
+            scheduler_rules.merge_rules(discovery.get_rules());
+            assert_eq!(
+                scheduler_rules.get_prompt_format(&label, id),
+                expected_format
+            );
+        }
     }
 }

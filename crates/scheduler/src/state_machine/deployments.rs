@@ -60,7 +60,7 @@ impl Scheduler {
             (control.shrink_detector).record_worker_count(now, entry.worker_count);
             for (departures, role) in control.role_departures.iter_mut().zip(ROLES) {
                 let counts = self.fleet.get_workers().get_role_counts(index, role);
-                departures.record_active_count(now, counts.active - counts.draining);
+                departures.record_counts(now, counts.active - counts.draining, counts.draining);
             }
             control.roles.handle_tick(
                 now,

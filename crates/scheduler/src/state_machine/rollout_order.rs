@@ -24,7 +24,7 @@ pub(super) struct RoleDepartures {
 }
 
 impl RoleDepartures {
-    pub fn record_active_count(&mut self, now: Timestamp, active_count: u32) {
+    pub fn record_counts(&mut self, now: Timestamp, active_count: u32, draining_count: u32) {
         let previous_count = std::mem::replace(&mut self.active_count, active_count);
         if active_count < previous_count {
             let full_count = self.shortfall.map_or(previous_count, |(count, _)| count);
@@ -32,6 +32,10 @@ impl RoleDepartures {
         }
         self.shortfall
             .take_if(|(full_count, _)| active_count >= *full_count);
+        // A scheduler that has started during a drain has seen no count fall.
+        if draining_count > 0 {
+            (self.shortfall).get_or_insert((active_count + draining_count, now));
+        }
     }
 
     fn is_replacement_expected(&self, now: Timestamp) -> bool {
@@ -39,9 +43,9 @@ impl RoleDepartures {
     }
 }
 
-/// Returns whether the worker's version lacks the other role, while another version of its model has one
-/// worker left in the worker's role and is losing workers of the other. Without that loss, the operator
-/// replaces one worker at a time, and would wait forever.
+/// Returns whether the worker's version lacks the other role, while another version of its model is losing
+/// workers of that role and could lose all of the worker's: each new worker's `/health` can release one stop.
+/// Without the first loss, the operator replaces one worker at a time, and would wait forever.
 pub(super) fn awaits_other_role(
     now: Timestamp,
     fleet: &FleetTracker,
@@ -53,6 +57,9 @@ pub(super) fn awaits_other_role(
     let other_index = usize::from(role == ROLES[0]);
     let name = &deployments[deployment].deployment.name;
     let other_counts = workers.get_role_counts(deployment, ROLES[other_index]);
+    // A worker is suspended until its first report has been applied.
+    let new_counts = workers.get_role_counts(deployment, role);
+    let new_count = new_counts.active + new_counts.suspended;
     other_counts.active == 0
         // Elastic workers of both roles are replaced in one sequence.
         && !fleet.get_session(worker).role_status.is_elastic
@@ -62,7 +69,7 @@ pub(super) fn awaits_other_role(
             .filter_map(|(_, entry)| controls.get(&entry.id))
             .map(|control| &control.role_departures)
             .any(|departures| {
-                departures[1 - other_index].active_count == 1
+                (1..=new_count).contains(&departures[1 - other_index].active_count)
                     && departures[other_index].is_replacement_expected(now)
             })
 }

@@ -21,6 +21,7 @@ use crate::http::socket::SocketActivity;
 use crate::http::thread_share::record_inline_step;
 use crate::models::Versions;
 use crate::parsing::{BodyScanner, ScannedBody};
+use crate::requests::Refusal;
 
 /// While its tenant has a backlog in the CPU pool, a longer text is refused without being decoded.
 const CONGESTED_TEXT_BYTES: usize = 1 << 10;
@@ -80,19 +81,32 @@ impl CompletionHandler {
         let age = now - *last_byte_at;
         let wait = socket.get_wait(now).min(age);
         let body = body?;
-        let mut versions = catalog.resolve_name(body.get_model_name().as_deref())?;
+        let name = body.get_model_name();
+        let mut versions = catalog.resolve_name(name.as_deref())?;
         if let Some(resumed_version) = &head.resumed_version {
             resumed_version.filter_versions(&mut versions)?;
         }
         if head.operation != Operation::Generate {
             versions.truncate(1);
         }
-        // Token ids are those of the first version, which `/tokenize` uses.
-        let vocabulary = versions[0].vocabulary_digest;
-        if (versions.iter()).any(|model| model.vocabulary_digest != vocabulary)
-            && body.may_have_token_ids()
+        // Token ids are those of the oldest version, even if this gateway cannot reach it.
+        let vocabulary = match head.resumed_version {
+            Some(_) => Some(versions[0].vocabulary_digest),
+            None => catalog.find_vocabulary(name.as_deref(), &versions[0]),
+        };
+        if (versions.iter()).any(|model| Some(model.vocabulary_digest) != vocabulary)
+            && (matches!(head.operation, Operation::Tokenize | Operation::Detokenize)
+                || body.may_have_token_ids())
         {
-            versions.retain(|model| model.vocabulary_digest == vocabulary);
+            versions.retain(|model| Some(model.vocabulary_digest) == vocabulary);
+        }
+        if versions.is_empty() {
+            let message = "the request was refused: the gateway cannot reach the version whose \
+                           vocabulary the model's token ids have";
+            return Err(ApiError {
+                message: message.into(),
+                ..Refusal::Unavailable.into()
+            });
         }
         Ok(Upload {
             body,
