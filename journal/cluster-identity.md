@@ -19,7 +19,8 @@ the listener uses no connection before the dialer has confirmed it. A scheduler 
 - most addresses of its list are in the dialer's list, or in that of a scheduler that the dialer has accepted. "Most" refers to the
   shorter list, and to the longer one if the logs differ.
 
-A node with neither kind of evidence, as behind proxies, at its start or after a reload of all its addresses, joins the cluster to which most of its addresses lead. A gateway checks the
+A node with neither kind of evidence, as behind proxies, at its start or after a reload of all its addresses, joins the cluster to which most of its addresses lead. Schedulers without a log
+count as one cluster in that vote, and if their lists differ too, [the vote stays open](bugs/ci-late-scheduler-is-refused.md) until a log exists. A gateway checks the
 workers that it dials too. The Helm chart puts the namespace in the addresses, because two releases with one name had equal lists.
 
 ## What remains

@@ -50,7 +50,7 @@ struct State {
     /// The last accepted scheduler at each listed address. Its list differs from this node's if this
     /// node reaches it through a proxy or under another name.
     accepted: BTreeMap<u64, ClusterIdentity>,
-    /// The last answer from each listed address, until a scheduler is accepted.
+    /// The last answer from each listed address that was judged by the majority.
     candidates: BTreeMap<u64, ClusterIdentity>,
     /// The listed address of this scheduler itself.
     own_address_hash: Option<u64>,
@@ -64,9 +64,19 @@ impl State {
             .any(|known| known.is_same_cluster(self.own.log, peer))
     }
 
+    /// Schedulers that share neither a log nor a list are no evidence against another such scheduler.
+    /// Refusing it would let the order of the answers decide which schedulers each node connects to.
+    fn has_evidence(&self) -> bool {
+        let Some(first) = self.accepted.values().next() else {
+            return self.own.log.is_some() && !self.are_schedulers_replaced;
+        };
+        self.own.log.is_some()
+            || (self.accepted.values()).all(|known| known.is_same_cluster(None, first))
+    }
+
     /// A node without any evidence joins the cluster to which most of its addresses lead.
     fn accept_by_majority(&mut self, address_hash: u64, peer: &ClusterIdentity) -> bool {
-        if (self.own.log.is_some() && !self.are_schedulers_replaced) || !self.accepted.is_empty() {
+        if self.has_evidence() {
             return false;
         }
         self.candidates.insert(address_hash, peer.clone());
@@ -75,7 +85,7 @@ impl State {
         let own_count = usize::from(self.own_address_hash.is_some());
         let has_majority = 2 * agreeing.len() + own_count > self.own.address_hashes.len();
         if has_majority {
-            self.accepted = agreeing;
+            self.accepted.append(&mut agreeing);
         }
         has_majority
     }
@@ -268,6 +278,32 @@ mod tests {
         assert!(!is_accepted(&guard, "p1", None, "q0 a1 q2"));
         assert!(is_accepted(&guard, "p2", None, "r0 r1 a2"));
         assert!(is_accepted(&guard, "p1", None, "q0 a1 q2"));
+    }
+
+    #[test]
+    fn schedulers_without_a_log_or_a_common_list_are_all_accepted_in_any_order() {
+        for addresses in [["a0", "a1", "a2"], ["a1", "a2", "a0"], ["a2", "a0", "a1"]] {
+            let guard = create_guard(false, None, "a0 a1 a2");
+            let accept_all =
+                || addresses.map(|address| is_accepted(&guard, address, None, address));
+            assert_eq!(accept_all(), [false, true, true]);
+            assert_eq!(accept_all(), [true; 3]);
+            assert!(!is_accepted(&guard, "a0", Some(2), "b0"));
+        }
+    }
+
+    #[test]
+    fn a_common_list_or_a_log_excludes_a_later_scheduler_without_a_log() {
+        let guard = create_guard(false, None, "p0 p1 p2");
+        assert!(!is_accepted(&guard, "p0", None, "a0 a1 a2"));
+        assert!(is_accepted(&guard, "p1", None, "a0 a1 a2"));
+        assert!(!is_accepted(&guard, "p2", None, "b0"));
+
+        let guard = create_guard(false, None, "p0 p1 p2");
+        assert!(!is_accepted(&guard, "p0", None, "a0 q1 q2"));
+        assert!(is_accepted(&guard, "p1", None, "r0 a1 r2"));
+        guard.set_log(Some(ClusterId(1)));
+        assert!(!is_accepted(&guard, "p2", None, "b0"));
     }
 
     #[test]

@@ -148,6 +148,11 @@ fn schedulers_that_list_only_themselves_create_no_logs_and_erase_no_block() {
     });
     let followers = ["prefill-0", "decode-0", "gateway-0"].map(|name| restart_node(&cluster, name));
     wait_for_health(&client);
+    for name in SCHEDULERS {
+        wait_for_status(&cluster, name, |status| {
+            status["overview"]["is_ready"] == true && status["overview"]["gateway_count"] == 1
+        });
+    }
     let error = delete_cache(&client, QUERY, 503).to_string();
     assert!(error.contains("the same list of schedulers"), "{error}");
     drop((schedulers, followers));
