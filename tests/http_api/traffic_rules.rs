@@ -41,9 +41,10 @@ fn set_share(cluster: &TestCluster, scheduler: &str, share: f64) {
     });
 }
 
+/// Returns null until a worker has connected to `scheduler`.
 fn get_fixed_share(cluster: &TestCluster, scheduler: &str) -> Value {
     let status = fetch_admin_page(cluster, scheduler, "/status");
-    serde_json::from_str::<Value>(&status).unwrap()["deployments"][0]["fixed_share"].take()
+    serde_json::from_str::<Value>(&status).unwrap()["deployments"][0]["fixed_share"].clone()
 }
 
 #[test]

@@ -214,12 +214,17 @@ def test_deletions_survive_the_removal_of_two_schedulers_in_one_upgrade(tmp_path
         wait_until(lambda: fleet.send_request("DELETE", "/v1/cache").status_code == 200)
         pods = [fleet.pods[f"kvfleet-scheduler-{index}"] for index in range(5)]
         upgraded = render_chart({})["StatefulSet", "kvfleet-scheduler"]
-        # The rolling update starts while the surplus pods still run.
-        for pod in pods[2:]:
+        # The rolling update starts while the surplus pods still run. After SIGTERM, timing decides
+        # whether one of those is the witness of the stop. SIGKILL always leaves no witness.
+        pods[2].process.kill()
+        pods[2].process.wait()
+        pods[2].process = None
+        for pod in pods[3:]:
             pod.process.terminate()
             pod.process.wait()
         for pod in reversed(pods[:3]):
-            pod.process.terminate()
+            if pod.process:
+                pod.process.terminate()
             pod.spec = upgraded["spec"]["template"]["spec"]
             fleet.start_pod(pod, {})
             fleet.wait_until_ready(pod)
