@@ -46,6 +46,17 @@ def read_processes(state_directory: Path) -> list[Process]:
     return list(manifest["processes"])
 
 
+def wait_for_cluster(
+    cluster: subprocess.Popen[bytes], state_directory: Path
+) -> list[Process]:
+    """Returns the processes that `cluster`, a `kvfleet up`, has started."""
+    while not (state_directory / "cluster.json").exists():
+        if cluster.poll() is not None:
+            raise SystemExit("kvfleet up exited before it was ready")
+        time.sleep(0.1)
+    return read_processes(state_directory)
+
+
 def is_crash_target(process: Process) -> bool:
     is_worker = process["role"] in ("prefill", "decode")
     return is_worker and int(process["name"].split("-")[1]) % 2 == 1
@@ -138,10 +149,7 @@ def main() -> None:
         command = [args.binary, "up", "--state-dir", name, *CLUSTER_FLAGS.split()]
         with subprocess.Popen(command) as cluster:
             try:
-                while not (state_directory / "cluster.json").exists():
-                    if cluster.poll() is not None:
-                        raise SystemExit("kvfleet up exited before it was ready")
-                    time.sleep(0.1)
+                wait_for_cluster(cluster, state_directory)
                 run_load(args, state_directory)
             finally:
                 cluster.terminate()
