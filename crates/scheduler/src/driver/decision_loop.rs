@@ -11,14 +11,21 @@ use super::inspector::Inspection;
 use super::log_writer::{LogWriter, close_log};
 use super::metrics::DecisionMetrics;
 use super::planner_thread::PlannerThread;
-use super::relay::{EventBatch, Relay};
+use super::relay::{EVENT_BATCH_SIZE, EventBatch, Relay};
 use crate::Scheduler;
 use crate::planner::PlannerTask;
-use crate::state_machine::Disposition;
+use crate::state_machine::{Disposition, RequestClass};
 use crate::status::Overview;
 
-/// One iteration gives the planner at most this many requests, and one batch of reports.
+/// One iteration gives the planner at most this many new requests...
 const DECISIONS_PER_BATCH: usize = 8;
+/// ...and this many resumptions. Each takes a wide search, which later new requests wait for.
+const RESUMPTIONS_PER_BATCH: usize = 2;
+/// Their share of a saturated planner.
+const RESUMPTIONS_PER_FULL_BATCH: usize = 1;
+/// The workers' events of one iteration while they are overdue. The relay's batches often have one
+/// event, so a count of batches would let a standing queue form.
+const OVERDUE_EVENTS_PER_BATCH: usize = 4 * EVENT_BATCH_SIZE;
 /// Keeps the planner busy for about a millisecond. Further requests wait in the state machine's
 /// queue, which measures their wait.
 const MAX_SUBMITTED_BATCHES: usize = 8;
@@ -30,8 +37,8 @@ const GATEWAY_EVENTS_PER_BATCH: usize = 1024;
 const TIMEOUT_SLICE: Duration = Duration::from_micros(150);
 /// While reports wait this long, their senders' silence is this process's fault.
 const BACKLOGGED_REPORT_WAIT: Duration = Duration::from_millis(50);
-/// Reports yield to requests for at most this long. Bookings keep the load view accurate meanwhile.
-const MAX_REPORT_WAIT: Duration = Duration::from_millis(100);
+/// Reports yield to new requests for at most this long. Bookings keep the load view accurate meanwhile.
+const MAX_REPORT_WAIT: Duration = Duration::from_millis(75);
 const OVERVIEW_INTERVAL: Duration = Duration::from_millis(100);
 /// A stop waits this long for a majority's answers.
 const FINAL_ROUND_TIMEOUT: Duration = Duration::from_secs(1);
@@ -124,28 +131,50 @@ impl DecisionLoop {
         self.state.submitted_count <= MAX_SUBMITTED_BATCHES / 2
     }
 
-    /// Returns whether requests or overdue reports may still be waiting.
+    /// Starts new requests first, then reports, then resumptions. Returns whether an input that the
+    /// planner has capacity for may still be waiting.
     fn start_inputs(&mut self) -> bool {
         self.receive_gateway_events();
-        let start_request = || self.scheduler.start_next_request(self.clock.now());
-        let decision_count = std::iter::from_fn(start_request)
-            .inspect(|&disposition| self.metrics.record_disposition(disposition))
-            .filter(|&disposition| disposition == Disposition::Decide)
-            .take(DECISIONS_PER_BATCH)
-            .count();
+        let is_batch_full = self.start_requests(RequestClass::New, DECISIONS_PER_BATCH);
         let now = self.clock.now();
         if self.workers.events.is_empty() {
             self.state.reports_read_until = now;
         }
         let report_wait = now - self.state.reports_read_until;
         (self.scheduler).set_input_backlogged(report_wait > BACKLOGGED_REPORT_WAIT);
-        if (report_wait > MAX_REPORT_WAIT
-            || decision_count < DECISIONS_PER_BATCH && self.has_capacity_for_reports())
-            && let Ok(events) = self.workers.events.try_recv()
-        {
-            self.handle_worker_events(events);
+        let are_reports_overdue = report_wait > MAX_REPORT_WAIT;
+        let has_spare_capacity = !is_batch_full && self.has_capacity_for_reports();
+        if are_reports_overdue {
+            self.receive_worker_events(OVERDUE_EVENTS_PER_BATCH);
+        } else if has_spare_capacity {
+            self.receive_worker_events(EVENT_BATCH_SIZE);
         }
-        decision_count == DECISIONS_PER_BATCH || report_wait > MAX_REPORT_WAIT
+        if is_batch_full || are_reports_overdue {
+            self.start_requests(RequestClass::Resumption, RESUMPTIONS_PER_FULL_BATCH);
+            return true;
+        }
+        has_spare_capacity && self.start_requests(RequestClass::Resumption, RESUMPTIONS_PER_BATCH)
+    }
+
+    /// Returns whether the planner got `max_count` requests. Refused and expired ones do not count.
+    fn start_requests(&mut self, class: RequestClass, max_count: usize) -> bool {
+        let start_request = || self.scheduler.start_next_request(self.clock.now(), class);
+        let decision_count = std::iter::from_fn(start_request)
+            .inspect(|&disposition| self.metrics.record_disposition(disposition))
+            .filter(|&disposition| disposition == Disposition::Decide)
+            .take(max_count)
+            .count();
+        decision_count == max_count
+    }
+
+    /// Handles whole batches until they have had `event_count` events, or none is left.
+    fn receive_worker_events(&mut self, mut event_count: usize) {
+        while event_count > 0
+            && let Ok(batch) = self.workers.events.try_recv()
+        {
+            event_count = event_count.saturating_sub(batch.1.len());
+            self.handle_worker_events(batch);
+        }
     }
 
     fn submit_work(&mut self) {
@@ -208,9 +237,8 @@ impl DecisionLoop {
         self.scheduler.prefetch_reports(&events);
         for event in events {
             self.scheduler.start_event(now, event);
+            (self.metrics).record_report_wait(now - self.state.reports_read_until);
         }
-        self.metrics
-            .record_report_wait(now - self.state.reports_read_until);
     }
 
     /// Returns the next timeout, or `None` if one is still due.
@@ -256,3 +284,6 @@ impl DecisionLoop {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -21,7 +21,7 @@ const DURATION_BUCKETS: [f64; 16] = [
     5e-6, 1e-5, 1.5e-5, 2e-5, 3e-5, 4e-5, 5e-5, 6e-5, 8e-5, 1e-4, 2e-4, 5e-4, 1e-3, 2e-3, 5e-3,
     2e-2,
 ];
-const WAIT_BUCKETS: [f64; 8] = [1e-3, 5e-3, 0.02, 0.05, 0.1, 0.25, 0.5, 1.0];
+const WAIT_BUCKETS: [f64; 10] = [1e-3, 5e-3, 0.02, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0];
 
 /// What the decision thread updates for each plan request.
 pub(super) struct DecisionMetrics {
@@ -69,7 +69,7 @@ impl DecisionMetrics {
         );
         registry.register(
             "report_wait_duration_seconds",
-            "Time that a batch of workers' messages waited for the decision thread",
+            "Time that a worker's message waited for the decision thread",
             metrics.report_waits.clone(),
         );
         registry.register_collector(Box::new(OverviewCollector(overview)));

@@ -15,7 +15,7 @@ use tokio::task::JoinHandle;
 use crate::index::{SharedIndex, StreamEvents};
 
 /// Reports whose cache misses overlap. A batch takes the decision thread about 30 us.
-const EVENT_BATCH_SIZE: usize = 24;
+pub(super) const EVENT_BATCH_SIZE: usize = 24;
 /// Holds the reports of 10,000 workers for longer than it takes the decision thread to notice a lag.
 const QUEUED_BATCH_COUNT: usize = 2048;
 

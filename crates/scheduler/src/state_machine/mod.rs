@@ -50,7 +50,7 @@ use deployments::DeploymentControl;
 use gateways::GatewayTable;
 use handover::HandoverRelay;
 use monitoring::Telemetry;
-pub(crate) use plan_queue::Disposition;
+pub(crate) use plan_queue::{Disposition, RequestClass};
 use plan_queue::{PlanQueue, QueuedRequest};
 use readiness::Readiness;
 use report_stream::{StreamSettings, select_report_interval};
@@ -134,7 +134,8 @@ impl Scheduler {
 
     pub fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {
         self.start_event(now, event);
-        self.start_next_request(now);
+        self.start_next_request(now, RequestClass::New);
+        self.start_next_request(now, RequestClass::Resumption);
         self.finish_input(now);
     }
 
@@ -174,9 +175,13 @@ impl Scheduler {
         }
     }
 
-    /// Takes the oldest queued plan request, if there is one, and returns what becomes of it.
-    pub(crate) fn start_next_request(&mut self, now: Timestamp) -> Option<Disposition> {
-        let (queued, mut disposition) = self.plan_queue.pop(now)?;
+    /// Takes the oldest queued plan request of `class`, if there is one, and returns what becomes of it.
+    pub(crate) fn start_next_request(
+        &mut self,
+        now: Timestamp,
+        class: RequestClass,
+    ) -> Option<Disposition> {
+        let (queued, mut disposition) = self.plan_queue.pop(now, class)?;
         let (gateway, request) = (queued.gateway, queued.request);
         // A prompt without a full block needs no transfer between the pools. An admitted request
         // goes on, so that its prefill does not compete with new requests when the partition ends.
