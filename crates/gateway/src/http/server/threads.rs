@@ -7,6 +7,8 @@ use std::io;
 use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::http::backlog::set_thread_idle;
+
 /// The polls between two checks of sockets and timers on a busy thread. One poll can parse a whole
 /// prompt, so with the default of 61 a connection would wait for milliseconds.
 const EVENT_INTERVAL: u32 = 16;
@@ -29,6 +31,8 @@ impl HttpThreads {
             let runtime = Builder::new_current_thread()
                 .global_queue_interval(1)
                 .event_interval(EVENT_INTERVAL)
+                .on_thread_park(|| set_thread_idle(true))
+                .on_thread_unpark(|| set_thread_idle(false))
                 .enable_all()
                 .build()?;
             threads.handles.push(runtime.handle().clone());
