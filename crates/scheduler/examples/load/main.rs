@@ -1,13 +1,14 @@
 //! Loads one `kvfleet scheduler` process with synthetic workers and gateways over loopback TCP.
 //!
-//! It measures plan latency while the index fills, in steady state, while 100 workers are lost at
-//! once, and while every worker resyncs. Memory and CPU figures need Linux.
+//! It measures plan latency while the index fills, in steady state, with a backlog of interrupted answers,
+//! while 100 workers are lost at once, and while every worker resyncs. Memory and CPU figures need Linux.
 //!
 //! ```sh
 //! cargo build --release
 //! cargo run --release -p kvfleet-scheduler --example load -- --workers 10000 --rate 30000
 //! ```
 
+mod backlog;
 mod documents;
 mod gateway;
 mod worker;
@@ -15,12 +16,14 @@ mod worker;
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use backlog::ResumptionMode;
 use clap::Parser;
-use gateway::{FakeGateway, PLAN_TIMEOUT, Samples};
+use gateway::{FakeGateway, PLAN_TIMEOUT, Samples, Workload};
 use kvfleet_admin::AdminClient;
 use kvfleet_model::ModelConfig;
 use kvfleet_protocol::{Location, NodeInfo, Role};
@@ -43,9 +46,9 @@ struct Args {
     kvfleet: PathBuf,
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u16).range(200..=20_000))]
     workers: u16,
-    /// Divide the workers into domains of this size, in three zones
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
-    domain_size: Option<u16>,
+    /// Divide the workers into domains of this size, in three zones. That of --workers gives a flat fleet
+    #[arg(long, default_value_t = 25, value_parser = clap::value_parser!(u16).range(1..))]
+    domain_size: u16,
     /// New requests per second. Above 3 for each worker, the workers become faster to match
     #[arg(long, default_value_t = 3000.0)]
     rate: f64,
@@ -58,7 +61,7 @@ struct Args {
     /// Blocks in the index
     #[arg(long, default_value_t = 246_000_000)]
     blocks: u64,
-    /// The time of the steady phase, and of the warm-up before it
+    /// The time of the warm-up, of the steady phase and of the backlog
     #[arg(long, default_value_t = 15)]
     seconds: u64,
     /// Of the arrival times and documents
@@ -67,7 +70,13 @@ struct Args {
     /// Store each follow-up's block as an extent of its own, the worst case for memory
     #[arg(long)]
     scatter_follow_ups: bool,
-    /// Stop after the steady phase
+    /// After the steady phase, keep this many interrupted answers waiting for a plan
+    #[arg(long, default_value_t = 0)]
+    backlog: usize,
+    /// How the gateways send the plan requests of those answers
+    #[arg(long, value_enum, default_value_t = ResumptionMode::Paced)]
+    resumptions: ResumptionMode,
+    /// Stop after the steady phase and the backlog
     #[arg(long)]
     no_faults: bool,
     /// Further flags for `kvfleet scheduler`
@@ -209,8 +218,12 @@ impl Target {
         let Samples {
             mut latencies,
             refusal_count,
+            saturation_count,
             admission_count,
             late_count,
+            resumption_count,
+            resumed_count,
+            resumption_timeout_count,
         } = std::mem::take(&mut *self.samples.lock().unwrap());
         let (after, cpu_after) = (self.read_metrics().await?, self.read_cpu_seconds()?);
         ensure!(!latencies.is_empty(), "the scheduler answered no request");
@@ -237,16 +250,21 @@ impl Target {
         };
         println!(
             "{name} ({seconds:.1} s)\n  \
-             per second: {:.0} admitted ({:.0} after {PLAN_TIMEOUT:?}), {:.0} refused, {:.0} reports, {:.0} events, {:.0} orders\n  \
-             round trip: p50 {:.2?}, p99 {:.2?}, p99.9 {:.2?}, maximum {:.2?}\n  \
+             per second: {:.0} admitted ({:.0} after {PLAN_TIMEOUT:?}), {:.0} refused ({:.0} by a saturated or unavailable scheduler), {:.0} reports, {:.0} events, {:.0} orders\n  \
+             resumptions per second: {:.0} sent, {:.0} placed, {:.0} timed out\n  \
+             round trip of new requests: p50 {:.2?}, p99 {:.2?}, p99.9 {:.2?}, maximum {:.2?}\n  \
              {}\n  {}\n  {}\n  \
              cores: {:.2} for decisions, {:.2} for the planner, {:.2} for gateways, {:.2} for the relay and index updates, {:.2} for workers; {} suspensions",
             admission_count as f64 / seconds,
             late_count as f64 / seconds,
             refusal_count as f64 / seconds,
+            saturation_count as f64 / seconds,
             get_increase("reports_total") / seconds,
             get_increase("events_total") / seconds,
             get_increase("pool_orders_total") / seconds,
+            resumption_count as f64 / seconds,
+            resumed_count as f64 / seconds,
+            resumption_timeout_count as f64 / seconds,
             get_latency(0.5),
             get_latency(0.99),
             get_latency(0.999),
@@ -280,16 +298,11 @@ impl Target {
 }
 
 /// Gives each gateway a thread, so that the workers' tasks do not add to the measured latency.
-fn spawn_gateway(gateway: FakeGateway, seed: u64, mut connection: Connection) -> Result<()> {
+fn spawn_gateway(gateway: FakeGateway) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    std::thread::spawn(move || {
-        runtime.block_on(async {
-            connection.move_to_current_runtime()?;
-            gateway.run(seed, connection).await
-        })
-    });
+    std::thread::spawn(move || runtime.block_on(gateway.run()));
     Ok(())
 }
 
@@ -299,7 +312,7 @@ async fn main() -> Result<()> {
     let (document_count, extents) = documents::distribute_documents(
         args.blocks,
         args.workers.into(),
-        args.domain_size.unwrap_or(args.workers).into(),
+        args.domain_size.into(),
         args.scatter_follow_ups,
     );
     let extent_count: usize = extents.iter().map(Vec::len).sum();
@@ -320,7 +333,8 @@ async fn main() -> Result<()> {
             Role::Decode
         };
         let mut location = Location::default();
-        if let Some(domain) = args.domain_size.map(|size| (port - 1) / size) {
+        if args.domain_size < args.workers {
+            let domain = (port - 1) / args.domain_size;
             [location.zone, location.domain] =
                 [domain % 3, domain].map(|index| index.to_string().parse().unwrap());
         }
@@ -337,20 +351,20 @@ async fn main() -> Result<()> {
         );
         tasks.push(tokio::spawn(worker.run(connection)));
     }
-    let inboxes = Arc::new(inboxes);
+    let workload = Arc::new(Workload {
+        rate: args.rate / GATEWAY_COUNT as f64,
+        document_count,
+        resumption_mode: args.resumptions,
+        backlog_size: 0.into(),
+        inboxes,
+        samples: target.samples.clone(),
+    });
     for index in 0..GATEWAY_COUNT as u16 {
         let (_, connection) = target
             .connect(Role::Gateway, u16::MAX - index, Location::default())
             .await?;
-        let rate = args.rate / GATEWAY_COUNT as f64;
-        let gateway = FakeGateway {
-            rate,
-            document_count,
-            inboxes: inboxes.clone(),
-            samples: target.samples.clone(),
-        };
         let seed = u64::from(args.seed) << 16 | u64::from(index);
-        spawn_gateway(gateway, seed, connection)?;
+        spawn_gateway(FakeGateway::new(workload.clone(), seed, connection))?;
     }
     let is_settled =
         |metrics: &Metrics| metrics["queued_events"] < 1000.0 && metrics["index_complete"] == 1.0;
@@ -387,6 +401,12 @@ async fn main() -> Result<()> {
         .await?;
     target.print_memory("memory", target.read_metrics().await?["index_blocks"])?;
 
+    if args.backlog > 0 {
+        let size = args.backlog.div_ceil(GATEWAY_COUNT);
+        workload.backlog_size.store(size, Ordering::Relaxed);
+        target.measure_phase("backlog", sleep(args.seconds)).await?;
+        workload.backlog_size.store(0, Ordering::Relaxed);
+    }
     if args.no_faults {
         return Ok(());
     }
@@ -408,8 +428,7 @@ async fn main() -> Result<()> {
 
     let block_count = target.read_metrics().await?["index_blocks"];
     let resync_workers = async {
-        inboxes
-            .values()
+        (workload.inboxes.values())
             .for_each(|inbox| inbox.lock().unwrap().should_lose_report = true);
         sleep(1).await?;
         let is_refilled =
