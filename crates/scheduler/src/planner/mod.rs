@@ -68,6 +68,9 @@ trait Policy: Send {
         explanation: &mut Explanation,
     ) -> Result<Plan, RefusalReason>;
 
+    /// Counts another scheduler's plan against the limits that hold for the whole fleet, before it is booked.
+    fn record_shared_plan(&mut self, _now: f64, _: FleetView, _: &PlanRequest, _: &Plan) {}
+
     fn forecast_prices(&self) -> Option<PriceForecast> {
         None
     }
@@ -402,6 +405,9 @@ impl Planner {
         if plan.service_tier.is_flex() {
             return self.book_flex_plan(now, located, plan, true);
         }
+        let policy = &mut self.deployments[located.deployment as usize].policy;
+        let fleet = self.fleet.get_view(located.deployment);
+        policy.record_shared_plan(now, fleet, &located.request, plan);
         let booking = self.book_plan(now, located, plan, &sources, PlanOrigin::Shared);
         self.bookings.insert(now, booking);
     }

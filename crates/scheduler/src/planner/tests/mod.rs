@@ -11,6 +11,7 @@ mod load_view;
 mod locality;
 mod placement;
 mod real_engine;
+mod resumptions;
 mod retries;
 mod shared_links;
 mod shared_prefixes;

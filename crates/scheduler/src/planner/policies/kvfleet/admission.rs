@@ -111,8 +111,6 @@ pub struct RequestDemand {
     /// The predicted length of the answer.
     pub output_tokens: f64,
     pub has_extended_budget: bool,
-    /// An answer of that length would miss its deadline even on an idle decode worker.
-    pub is_predicted_late: bool,
     /// The length of the shortest prefill queue.
     pub wait_seconds: f64,
 }
@@ -241,7 +239,7 @@ impl Admission {
             is_deferrable: has_share && relative_cost > NEGLIGIBLE_RELATIVE_COST,
             cost_class,
         };
-        self.stalled_budget.observe_fleet(context);
+        self.stalled_budget.observe_fleet(now, context.fleet);
         self.record_request(context, class, demand.cost);
         if demand.has_extended_budget && has_share && self.would_displace_others(context, class) {
             return Err(RefusalReason::PrefillOverload);
@@ -416,48 +414,6 @@ impl Admission {
         for (index, seconds) in cost.into_iter().enumerate() {
             self.totals.offered.as_flattened_mut()[index] += seconds;
             self.totals.admitted.as_flattened_mut()[index] += seconds * f64::from(is_admitted);
-        }
-    }
-
-    /// Defers a stalled request that would delay new ones, unless the budget covers it.
-    pub fn check_stalled_request(
-        &mut self,
-        context: &PlanContext,
-        demand: &RequestDemand,
-    ) -> Result<(), RefusalReason> {
-        self.stalled_budget.observe_fleet(context);
-        let is_long = demand.cost[Resource::PrefillTime as usize] > context.delays.hop_seconds;
-        // Workers have rejected its last plan, and each further one is less likely to end in time.
-        let is_futile = demand.is_predicted_late
-            && (self.stalled_budget).has_recent_plan(context.request.attempt.request);
-        match is_long
-            && (is_futile
-                || !self
-                    .stalled_budget
-                    .check_exemption(context, demand.output_tokens))
-            && self
-                .stalled_budget
-                .is_contended(context, demand.wait_seconds)
-            && !self.stalled_budget.has_balance(context.now)
-        {
-            true => {
-                self.stalled_budget.record_deferral(context.now);
-                Err(RefusalReason::PrefillOverload)
-            }
-            false => Ok(()),
-        }
-    }
-
-    pub fn record_stalled_request(&mut self, context: &PlanContext, demand: &RequestDemand) {
-        if (self.stalled_budget).record_plan(context.now, context.request.attempt.request)
-            && self
-                .stalled_budget
-                .is_contended(context, demand.wait_seconds)
-        {
-            let worker_count = context.fleet.count_workers(Role::Prefill);
-            let pool_seconds = demand.cost[Resource::PrefillTime as usize] / worker_count;
-            self.stalled_budget
-                .charge_seconds(context.now, pool_seconds);
         }
     }
 

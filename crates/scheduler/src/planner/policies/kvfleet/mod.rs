@@ -17,6 +17,7 @@ mod pipeline;
 mod prefill;
 mod reception;
 mod recomputation;
+mod resumption;
 mod retry_forecast;
 mod routes;
 mod split;
@@ -24,7 +25,7 @@ mod stalled;
 mod weights;
 
 use kvfleet_config::{Config, SplitMode};
-use kvfleet_protocol::{Plan, RefusalReason, RequestId, Role, TenantId};
+use kvfleet_protocol::{Plan, PlanRequest, RefusalReason, RequestId, Role, TenantId};
 
 use crate::planner::context::PlanContext;
 use crate::planner::load::FleetView;
@@ -461,25 +462,19 @@ impl Policy for KvfleetPolicy {
         if context.is_flex {
             return self.plan_flex_request(context, rng, explanation);
         }
-        let search = match context.is_stalled() {
-            true => Search::Wide,
-            false if context.is_backlogged => Search::Minimal,
+        if context.is_stalled() {
+            return self.plan_stalled_request(context, rng, explanation);
+        }
+        let search = match context.is_backlogged {
+            true => Search::Minimal,
             false => Search::Narrow,
         };
         let (request, mut options) = (context.request, self.find_options(context, search)?);
         explanation.cached_blocks = count_routed_blocks(&options.routes);
         explanation.first_token_budget_seconds = options.budget.target_seconds as f32;
-        if !search.is_wide() {
-            options.remove_remote_candidates(context);
-        }
+        options.remove_remote_candidates(context);
         let unsplit = options.place_unsplit(context, &self.router);
         let demand = options.measure_demand(context, unsplit.get_last_segment());
-        if context.is_stalled() {
-            self.admission.check_stalled_request(context, &demand)?;
-            let plan = self.place_request(context, &mut options, unsplit, rng, explanation)?;
-            (self.admission).record_stalled_request(context, &demand);
-            return Ok(plan);
-        }
         // A request that a worker rejected has been counted, and has passed before.
         if !request.busy_workers.is_empty() || request.is_credited && request.attempt.number > 1 {
             self.admission.replace_estimated_cost(request, &demand);
@@ -502,6 +497,20 @@ impl Policy for KvfleetPolicy {
         };
         (self.admission).record_outcome(context, &demand, precedence, result.is_ok());
         result
+    }
+
+    fn record_shared_plan(
+        &mut self,
+        now: f64,
+        fleet: FleetView,
+        request: &PlanRequest,
+        plan: &Plan,
+    ) {
+        if request.is_resumed()
+            && let Some(earliest) = fleet.prefill_ranking.iter().next()
+        {
+            self.charge_stalled_plan(now, fleet, earliest, request, plan);
+        }
     }
 
     fn forecast_prices(&self) -> Option<PriceForecast> {

@@ -154,8 +154,6 @@ impl Options {
                 .ingress
                 .convert_to_seconds(context.count_bytes(candidate.missing_blocks))
         });
-        let decode_seconds =
-            self.work.step_count * context.predict_idle_step_seconds(self.decode[0].worker);
         RequestDemand {
             cost: [
                 weighted_tokens * fleet.count_workers(Role::Prefill)
@@ -170,8 +168,6 @@ impl Options {
             cached_tokens: f64::from(cached_blocks) * f64::from(context.block_tokens),
             output_tokens: self.work.step_count,
             has_extended_budget: self.budget.is_extended,
-            is_predicted_late: unsplit.ready_time - context.now + decode_seconds
-                > context.request.deadline_after.as_secs_f64(),
             wait_seconds: self.prefill.get_wait_seconds(context),
         }
     }

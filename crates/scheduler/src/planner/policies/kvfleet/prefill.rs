@@ -53,6 +53,13 @@ fn skip_stragglers(
     })
 }
 
+/// Returns [`Candidates::earliest`] without a search.
+pub fn find_earliest_worker(context: &PlanContext, slow_link_seconds: f64) -> Option<WorkerIndex> {
+    let iter_ranked = || context.iter_least_loaded(Role::Prefill);
+    (skip_stragglers(context, iter_ranked(), slow_link_seconds).next())
+        .or_else(|| iter_ranked().next())
+}
+
 /// Returns `count` workers that are free first in the domain of `location`, and half as many in its zone.
 fn iter_near_workers(
     context: &PlanContext,

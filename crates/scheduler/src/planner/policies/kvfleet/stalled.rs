@@ -1,13 +1,14 @@
 //! Divides a busy prefill pool between new requests and stalled ones, which have lost their workers.
 //! See journal/recovery-backlog.md.
 
-use kvfleet_protocol::{RequestId, Role};
+use kvfleet_protocol::{RefusalReason, RequestId, Role};
 use rustc_hash::FxHashMap;
 
 use super::decode::NEAR_DEADLINE_TARGETS;
 use crate::WorkerIndex;
 use crate::average::DecayingRate;
 use crate::planner::context::PlanContext;
+use crate::planner::load::FleetView;
 
 /// While new requests wait for prefill, stalled ones get at most this share of it.
 const BURST_SHARE: f64 = 0.55;
@@ -24,6 +25,18 @@ const CONTENDED_MEMORY_SHARE: f64 = 0.6;
 /// An urgent request is exempt from the bucket for this many first-token targets. A longer time would
 /// let a very large backlog keep new requests out long after the fault.
 const EXEMPTION_TARGETS: f64 = 4.0;
+
+/// What a stalled request would use, as far as that is known without a search.
+pub struct StalledDemand {
+    /// On a worker of the mean speed.
+    pub compute_seconds: f64,
+    /// The length of the shortest prefill queue.
+    pub wait_seconds: f64,
+    /// The predicted rest of the answer.
+    pub output_tokens: f64,
+    /// That rest would miss the deadline even on an idle decode worker.
+    pub is_predicted_late: bool,
+}
 
 /// A token bucket of the prefill time that stalled requests take from new ones.
 #[derive(Debug)]
@@ -71,15 +84,35 @@ impl StalledBudget {
         }
     }
 
-    pub fn observe_fleet(&mut self, context: &PlanContext) {
-        let worker_count =
-            context.fleet.count_workers(Role::Prefill) + context.fleet.count_workers(Role::Decode);
+    pub fn observe_fleet(&mut self, now: f64, fleet: FleetView) {
+        let worker_count = fleet.count_workers(Role::Prefill) + fleet.count_workers(Role::Decode);
         let (peak_count, peak_time) = self.peak_workers;
         self.is_degraded = worker_count < peak_count
-            && context.now - peak_time < 2.0 * NEAR_DEADLINE_TARGETS * self.first_token_target;
+            && now - peak_time < 2.0 * NEAR_DEADLINE_TARGETS * self.first_token_target;
         if !self.is_degraded {
-            self.peak_workers = (worker_count, context.now);
+            self.peak_workers = (worker_count, now);
         }
+    }
+
+    /// Defers a stalled request that would delay new ones, unless the bucket covers it.
+    pub fn check_request(
+        &mut self,
+        context: &PlanContext,
+        demand: &StalledDemand,
+    ) -> Result<(), RefusalReason> {
+        let (now, request) = (context.now, context.request.attempt.request);
+        self.observe_fleet(now, context.fleet);
+        // Workers have rejected its last plan, and each further one is less likely to end in time.
+        let is_futile = demand.is_predicted_late && self.plan_times.contains_key(&request);
+        if demand.compute_seconds > context.delays.hop_seconds
+            && (is_futile || !self.check_exemption(context, demand.output_tokens))
+            && self.is_contended(now, context.fleet, demand.wait_seconds)
+            && !self.has_balance(now)
+        {
+            self.backlog_end_time = now + self.first_token_target;
+            return Err(RefusalReason::PrefillOverload);
+        }
+        Ok(())
     }
 
     /// Records that a new request was refused while every prefill worker had a queue.
@@ -87,17 +120,13 @@ impl StalledBudget {
         self.contention_end_time = now + self.first_token_target;
     }
 
-    pub fn record_deferral(&mut self, now: f64) {
-        self.backlog_end_time = now + self.first_token_target;
-    }
-
     pub fn has_backlog(&self, now: f64) -> bool {
         now < self.backlog_end_time
     }
 
     /// Returns whether the bucket applies. Otherwise stalled requests only use idle time.
-    pub fn is_contended(&self, context: &PlanContext, wait_seconds: f64) -> bool {
-        let (now, totals) = (context.now, &context.fleet.totals);
+    pub fn is_contended(&self, now: f64, fleet: FleetView, wait_seconds: f64) -> bool {
+        let totals = &fleet.totals;
         let is_backlog_filling_decode = self.is_backlog_large(now)
             && totals.decode_committed_tokens
                 > totals.decode_capacity_tokens * CONTENDED_MEMORY_SHARE;
@@ -154,10 +183,6 @@ impl StalledBudget {
         self.urgent_requests.remove(&request);
         (self.plan_times.insert(request, now))
             .is_none_or(|time| now - time >= self.first_token_target)
-    }
-
-    pub fn has_recent_plan(&self, request: RequestId) -> bool {
-        self.plan_times.contains_key(&request)
     }
 
     pub fn has_balance(&self, now: f64) -> bool {

@@ -1,0 +1,60 @@
+//! Interrupted answers on a busy prefill pool.
+
+use super::*;
+
+fn create_resumption(harness: &mut Harness, document: u64, prompt_tokens: u32) -> PlanRequest {
+    PlanRequest {
+        is_admitted: true,
+        ..harness.create_request(document, prompt_tokens)
+    }
+}
+
+/// Returns a harness in which each prefill worker has a short queue.
+fn create_busy_harness() -> Harness {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 20, 100);
+    for document in 0..40 {
+        harness.plan_document(document, 10_000).unwrap();
+    }
+    harness
+}
+
+/// Returns the plans of cold resumptions up to the first deferral.
+fn exhaust_budget(harness: &mut Harness) -> Vec<(PlanRequest, Arc<Plan>)> {
+    Vec::from_iter((1000..).map_while(|document| {
+        let request = create_resumption(harness, document, 60_000);
+        harness.plan(&request).ok().map(|plan| (request, plan))
+    }))
+}
+
+#[test]
+fn a_deferral_by_the_budget_makes_no_search() {
+    let mut harness = create_busy_harness();
+    assert!(!exhaust_budget(&mut harness).is_empty());
+    let request = create_resumption(&mut harness, 100, 60_000);
+    let decision = harness.decide_request(&request);
+    assert_eq!(decision.result, Err(RefusalReason::PrefillOverload));
+    // Every search computes a budget.
+    assert_eq!(decision.explanation.first_token_budget_seconds, 0.0);
+    let cached_request = create_resumption(&mut harness, 1000, 60_000);
+    assert!(harness.plan(&cached_request).is_ok());
+}
+
+#[test]
+fn a_resumption_that_cannot_meet_its_deadline_fails_instead_of_a_deferral() {
+    let mut harness = create_busy_harness();
+    let (mut request, _) = exhaust_budget(&mut harness).remove(0);
+    request.chain = harness.create_request(100, 60_000).chain;
+    request.deadline_after = Duration::from_millis(10);
+    assert_eq!(harness.plan(&request), Err(RefusalReason::DeadlineTooShort));
+}
+
+#[test]
+fn shared_plans_are_charged_to_the_budget() {
+    let mut standby = create_busy_harness();
+    for (request, plan) in exhaust_budget(&mut create_busy_harness()) {
+        standby.share_plan(&request, &plan);
+    }
+    standby.request_count = 10_000;
+    let request = create_resumption(&mut standby, 100, 60_000);
+    assert_eq!(standby.plan(&request), Err(RefusalReason::PrefillOverload));
+}
