@@ -81,7 +81,9 @@ impl DeletionService {
     pub(crate) fn lacks_deletion(&self, worker: NodeId, scope: CacheScope) -> bool {
         let (view, empty_version) = (self.get_log_view(), LogVersion::default());
         let version = (self.followers.get_state(worker))
-            .filter(|state| state.cluster.is_none() || state.cluster == view.cluster)
+            .filter(|state| {
+                !self.replica.has_disk() || state.cluster.is_none() || state.cluster == view.cluster
+            })
             .map_or(&empty_version, |state| &state.bounds.end);
         view.log.has_record_after(version, scope)
     }

@@ -390,6 +390,18 @@ impl Follower {
         entry.is_some_and(|entry| entry.departed_process == Some(self.process_hash))
     }
 
+    /// A scheduler without a disk knows nothing of what a durable log has accepted.
+    pub fn is_verifiable(&self, replica: &Replica) -> bool {
+        replica.has_disk() || (self.state.as_ref()).is_none_or(|state| state.cluster.is_none())
+    }
+
+    /// Returns the stage of a follower that is not verifiable. The scheduler still needs its records,
+    /// because workers refuse a put whose scope has another epoch than their logs.
+    pub fn continue_unverified_pull(&self, replica: &Replica) -> Option<Verification> {
+        (self.is_ahead_of(None, replica.storage.get_log().get_version()))
+            .then_some(Verification::Pulling)
+    }
+
     /// Returns the stage that follows a completed read.
     pub fn continue_verification(&self, replica: &mut Replica) -> Verification {
         let storage = &mut replica.storage;

@@ -12,7 +12,7 @@ use kvfleet_protocol::{
 
 use super::follower::{Follower, Verification};
 use super::replica::Replica;
-use super::storage::LogStorage;
+use super::storage::{LogStorage, compute_loss_key};
 
 /// The pause between two pushes to all followers is this long for each, which bounds the messages
 /// that a stream of deletions costs.
@@ -106,7 +106,8 @@ impl Followers {
     }
 
     /// Yields a connected worker's name for each of its lost directories that the roster has no entry
-    /// for, as after the loss of the log. Names compare where the worker could not read an id.
+    /// for, as after the loss of the log. Where the worker could not read an id, an absent member of
+    /// its name stands for the directory, or an entry of [`iter_declaration_ids`].
     pub fn iter_unlisted_directories<'a>(
         &'a self,
         state: &'a ClusterState,
@@ -132,11 +133,11 @@ impl Followers {
             }));
             for (id, entry) in &state.roster {
                 if let Some(counts) = lost_counts.get_mut(&entry.name)
+                    && entry.is_member()
                     && !known_ids.contains(id)
                 {
-                    // A member may be an earlier start, and keeps deletions pending. Any other entry
-                    // is that of a directory which was declared erased, or has moved.
-                    let count = match entry.is_member() && counts.with_id > 0 {
+                    // It may be an earlier start, and keeps deletions pending.
+                    let count = match counts.with_id > 0 {
                         true => &mut counts.with_id,
                         false => &mut counts.without_id,
                     };
@@ -145,7 +146,11 @@ impl Followers {
             }
         }
         (lost_counts.into_iter()).flat_map(|(name, counts)| {
-            std::iter::repeat_n(name, counts.with_id + counts.without_id)
+            let declared_ids = iter_declaration_ids(name, state).take(counts.without_id);
+            let declared_count = declared_ids
+                .filter(|id| state.roster.contains_key(id))
+                .count();
+            std::iter::repeat_n(name, counts.with_id + counts.without_id - declared_count)
         })
     }
 
@@ -185,8 +190,6 @@ impl Followers {
         }
         let previous = follower.state.take();
         state.requests_batch |= previous.as_ref().is_some_and(|state| state.requests_batch);
-        // A scheduler without a disk knows nothing of what a durable log has accepted.
-        let can_verify = replica.has_disk() || state.cluster.is_none();
         let (log, cluster_state) = (replica.storage.get_log(), replica.storage.get_state());
         let has_unverified_log = previous.as_ref().is_some_and(|previous| {
             // A worker that changes to this cluster may have had its log on a minority of its drives.
@@ -204,8 +207,11 @@ impl Followers {
         let joined_name =
             (previous.is_none() && follower.has_no_directory()).then(|| follower.name.clone());
         follower.update_roster(&mut replica.storage);
-        if !can_verify {
-            self.set_verification(sender, None);
+        if !follower.is_verifiable(replica) {
+            let verification = follower.continue_unverified_pull(replica);
+            if verification != follower.verification {
+                self.set_verification(sender, verification);
+            }
         } else if previous.is_none() || has_unverified_log {
             self.start_verification(sender, replica);
         } else if !follower.is_verified || follower.is_behind {
@@ -251,6 +257,10 @@ impl Followers {
     pub fn handle_records(&mut self, sender: NodeId, batch: &LogBatch, replica: &mut Replica) {
         if self.pulled_ids.contains(&sender) {
             replica.storage.merge_segments(&batch.segments);
+            if !replica.has_disk() {
+                // No verification follows, whose round would accept the records.
+                replica.request_round();
+            }
             self.next_pull_at = Timestamp::ZERO;
         }
     }
@@ -309,12 +319,15 @@ impl Followers {
             let follower = self.followers.get(&id);
             let follower =
                 follower.filter(|entry| entry.verification == Some(Verification::Pulling));
-            let Some(verification) = follower.map(|entry| entry.continue_verification(replica))
-            else {
-                continue;
+            let verification = match follower {
+                None => continue,
+                Some(entry) if entry.is_verifiable(replica) => {
+                    Some(entry.continue_verification(replica))
+                }
+                Some(entry) => entry.continue_unverified_pull(replica),
             };
-            self.set_verification(id, Some(verification));
-            if verification == Verification::Pulling {
+            self.set_verification(id, verification);
+            if verification == Some(Verification::Pulling) {
                 self.next_pull_at = now + PULL_TIMEOUT;
                 let bounds = replica.storage.get_log().get_bounds().clone();
                 outputs.push_back(DeletionMessage::Pull(bounds).into_command(id));
@@ -457,6 +470,18 @@ impl Followers {
             .into_iter()
             .for_each(|id| storage.remove_from_roster(id));
     }
+}
+
+/// Yields the ids of the entries which say that an operator has erased lost directories of the worker
+/// `name`. They change with each possible rollback of the roster, after which a directory without an
+/// id may be one that has joined since the declaration. All schedulers compute the same ids.
+pub(super) fn iter_declaration_ids(
+    name: &str,
+    state: &ClusterState,
+) -> impl Iterator<Item = WorkerId> + use<> {
+    let rollback_keys = Vec::from_iter(state.losses.keys().chain(state.restarts.keys()));
+    let prefix = format!("{name} lost directory {}", compute_loss_key(rollback_keys));
+    (0..).map(move |index| WorkerId::from_name(&format!("{prefix} {index}")))
 }
 
 /// Adds the roster of release 0.2.0 that the worker `name` brings, which has only names. A worker

@@ -178,7 +178,10 @@ impl DeletionService {
             (self.followers).save_start_revisions(&mut self.replica.storage);
             (self.followers).reverify_workers_with_lost_records(&mut self.replica);
         }
-        self.replica.storage.truncate_log(now);
+        // Without a disk the records are those of the followers, whose epochs a truncation would not change.
+        if self.replica.has_disk() {
+            self.replica.storage.truncate_log(now);
+        }
         self.replica.handle_tick();
         self.followers.handle_tick(&mut self.replica);
         self.advance(now);

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::DeletionService;
 use super::follower::{Follower, Verification};
+use super::followers::iter_declaration_ids;
 use super::requests::check_roster;
 
 /// Whether a worker must confirm deletions, as one scheduler sees it.
@@ -269,11 +270,12 @@ impl DeletionService {
             .iter_unlisted_directories(storage.get_state()))
         .filter(|name| &***name == worker_name)
         .count();
-        // Schedulers that get the same command choose the same ids.
-        let unused_ids = (0..)
-            .map(|index| WorkerId::from_name(&format!("{worker_name} lost directory {index}")))
-            .filter(|id| !storage.get_state().roster.contains_key(id));
-        for id in Vec::from_iter(unused_ids.take(unlisted_count)) {
+        // Also for the directories with an id, which the worker's next start may be unable to read.
+        let lost_count: u32 = (self.followers.iter_members(storage.get_state()))
+            .filter(|(_, follower)| &*follower.name == worker_name)
+            .filter_map(|(_, follower)| Some(follower.get_worker_state()?.lost_directory_count))
+            .sum();
+        for id in iter_declaration_ids(worker_name, storage.get_state()).take(lost_count as usize) {
             storage.merge_roster_entry(id, RosterEntry::new(worker_name.into(), 1));
         }
         let mut ids = self.followers.list_absent_members(storage.get_state());

@@ -99,7 +99,7 @@ impl Schedulers {
     }
 }
 
-/// A known issue: see README.md. These are also the messages of a restart after a crash.
+/// A known issue for a volume's snapshot: see README.md. These are also the messages of a restart after a crash.
 #[test]
 #[should_panic(expected = "the deletion is complete without the original worker")]
 fn a_deletion_waits_for_an_original_with_an_unreported_write() {

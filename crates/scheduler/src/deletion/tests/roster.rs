@@ -459,6 +459,45 @@ fn the_entry_of_an_erased_drive_does_not_stand_for_another_lost_drive() {
 }
 
 #[test]
+fn a_declaration_covers_a_drive_without_an_id_only_until_the_schedulers_may_be_restored() {
+    let (mut schedulers, name) = (Schedulers::start_confirmed(3), WORKER.to_string());
+    let mut state = schedulers.join_worker(&[0, 1, 2], DIRECTORY);
+    let worker = state.worker.as_mut().unwrap();
+    worker.lost_directory_count = 1;
+    worker.lost_starts = vec![kvfleet_protocol::DirectoryStart {
+        id: WorkerId(77),
+        revision: 0,
+    }];
+    let mut state = schedulers.verify_worker(&[0, 1, 2], state);
+    schedulers.services[0].forget_worker(&name);
+    schedulers.run_ticks();
+
+    // The worker restarts and cannot open that drive, and a minority of the schedulers restarts.
+    state.worker.as_mut().unwrap().lost_starts.clear();
+    schedulers.restart_scheduler(0, schedulers.disks[0].clone());
+    (1..3).for_each(|peer| schedulers.connect_pair(0, peer));
+    schedulers.run_ticks();
+    let state = schedulers.verify_worker(&[0, 1, 2], state);
+    assert_eq!(schedulers.services[0].get_status().absent_workers, [""; 0]);
+
+    // These disks may be backups from before another drive joined at the same path.
+    for node in 0..3 {
+        schedulers.restart_scheduler(node, schedulers.disks[node].clone());
+    }
+    (0..3).for_each(|node| schedulers.connect_pair(node, (node + 1) % 3));
+    schedulers.run_ticks();
+    schedulers.verify_worker(&[0, 1, 2], state);
+    for expected_names in [&[name.as_str()][..], &[]] {
+        schedulers.services[0].confirm_roster();
+        schedulers.run_ticks();
+        let status = schedulers.services[0].get_status();
+        assert_eq!(status.absent_workers, expected_names);
+        assert_eq!(status.is_roster_unconfirmed, !expected_names.is_empty());
+        schedulers.services[0].forget_worker(&name);
+    }
+}
+
+#[test]
 fn a_minority_of_drives_from_another_log_makes_the_roster_unconfirmed() {
     let mut schedulers = Schedulers::start_confirmed(3);
     let mut state = schedulers.join_worker(&[0, 1, 2], DIRECTORY);
