@@ -57,7 +57,9 @@ Workers without directories can share an id and a generation, so their removal i
 A tester (a model) found the reverse: such a worker, decommissioned and left idle, was verified again after a scheduler's restart, got the generation of its replacement
 and removed that entry, which gave a false 200. It now keeps its own generation, unless an operator is waiting for its removal.
 
-## Open: an original with unrecorded writes
+## Open for snapshots: an original with unrecorded writes
+
+A copy of the files is now recognized: see `bugs/copy-replaces-killed-original.md`. What follows holds for a snapshot of a volume or a machine.
 
 Compare two runs. In the first, a directory is copied, its worker writes one more block and is killed, paused or cut off, and the copy starts.
 In the second, a worker writes a block, a backup is taken that never runs, a power loss undoes the unsynced write, and the worker restarts.
@@ -70,7 +72,8 @@ The unrecorded writes are also the lesser part. The leftover has all older block
 | Option | Effect and cost |
 | --- | --- |
 | A majority write for each SSD write | Not exact, although first thought so: the copy can still be made just before the write. It reduces 6 s to the writes in flight, for a round trip and a majority's syncs on each. |
-| Bind the id to the machine or the inode | Not exact: a snapshot of the machine or volume keeps them. |
+| Bind the id to the machine or the inode | Not exact: a snapshot of the machine or volume keeps them. **Built later for the inode**, together with the last option, which then applies only to copies. |
+| Bind the id to the device's number or serial, or to the boot | Not built. The number and the boot change when a crashed machine restarts or its volume is attached elsewhere, so those would need an operator. A serial would tell some snapshots apart, but not a cloned machine, and differs for each kind of device. No such device was available for a test. |
 | A worker discards its unrecorded writes once it is cut off or restarts | Not exact: a killed original runs no code, and one that restarts gets the deletion anyway. |
 | The 200 waits out a lease, at whose end a worker erases | Not exact: a killed or paused process erases nothing. An outage of the schedulers would erase the whole pool. |
 | Encrypt writes, and save their key once a majority has recorded them | Not exact: the copy can be made just before the key is saved. |

@@ -52,6 +52,8 @@ A file lease on one directory's log made an erasure hang. Hits went on, the othe
 The worker then confirmed nothing for another 30 s, because an erasure is followed by a pause of its own length. A loss now resets that.
 A write that never returns keeps its blocks pinned in DRAM, which kept deletions pending until `bugs/hung-ssd-job-blocks-deletions.md`.
 
+A drain cannot wait 30 s, so it loses the drives that are still busy at its end (`bugs/review-deletions-stalled-drive-hides-healthy-original.md`).
+
 ## Start and scrub with 3.3 million blocks
 
 `benchmarks/drives.py start`, with blocks of 512 bytes, in the dev profile on 3 shared cores, three runs:

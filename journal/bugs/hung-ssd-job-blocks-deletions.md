@@ -13,5 +13,4 @@ like one whose writes hang.
 **Tests.** `a_write_that_never_returns_delays_no_deletion_once_its_drive_is_lost` and
 `a_lasting_pin_keeps_only_its_dram_and_delays_no_later_deletion`.
 
-**Cost.** The buffer of a hung write stays in DRAM until the kernel returns it, also after the 200 that follows
-`--absent` for its drive.
+**Cost.** The buffer of a hung write stayed in DRAM, until `hung-write-keeps-deleted-bytes.md`.

@@ -4,6 +4,7 @@ mod drives;
 mod members;
 mod rollbacks;
 mod roster;
+mod stalls;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -548,4 +549,63 @@ fn a_clock_that_is_two_days_behind_and_then_corrected_expires_no_block() {
     let client = restart_cluster(&mut cluster, "--prefill 1 --decode 1 --schedulers 1");
     assert_eq!(list_hits(&client), [DOCUMENT_BLOCKS; 2]);
     assert_eq!(complete_document(&client, 2, None), DOCUMENT_BLOCKS);
+}
+
+#[test]
+fn puts_succeed_after_a_deletion_once_the_scheduler_restarts_without_its_directory() {
+    let (cluster, client) = start_with_documents("--schedulers 1");
+    let connect_client = || crate::retention::connect_pool_client(&cluster);
+    let earlier_client = connect_client();
+    let salt = kvfleet_client::PoolSalt::new(SALT);
+    let deleted_scope = earlier_client.open_scope(salt).unwrap();
+    for query in ["", QUERY] {
+        delete_cache(&client, query, 200);
+    }
+    kill_node(&cluster, "scheduler-0");
+    let _scheduler = restart_node_with(&cluster, "scheduler-0", |argv| {
+        remove_flag(argv, "--data-dir")
+    });
+    for salt in [None, Some(salt)] {
+        wait_until("a put succeeds and its value is read", || {
+            let scope = salt
+                .map(|salt| earlier_client.open_scope(salt))
+                .transpose()
+                .ok()?;
+            let scoped_client = scope.map(|scope| earlier_client.with_scope(scope));
+            let writer = scoped_client.as_ref().unwrap_or(&earlier_client);
+            writer.put(&["key"], 0, &[[7; 5000]]).ok()?;
+            (writer.get(&["key"], 0, &mut [[0; 5000]]).ok()? == [Some(5000)]).then_some(())
+        });
+    }
+    // This client has no recent put, so only the scheduler can name the holder.
+    let later_client = connect_client();
+    wait_until("another client finds the value", || {
+        (later_client.lookup(&["key"]).ok()? == 1).then_some(())
+    });
+    assert!(matches!(
+        (later_client.with_scope(deleted_scope)).put(&["old"], 0, &[[7; 5000]]),
+        Err(kvfleet_client::PoolError::NotStored { .. })
+    ));
+    complete_document(&client, 0, SALT);
+    wait_for_hit(&client, 1);
+}
+
+#[test]
+fn a_deletion_waits_for_a_killed_worker_whose_copy_has_its_last_revision() {
+    let (cluster, client) = start_with_documents("--schedulers 1");
+    let directory = get_directory(&cluster, "decode-0");
+    let original = directory.with_extension("original");
+    kill_node(&cluster, "decode-0");
+    std::fs::rename(&directory, &original).unwrap();
+    copy_directory(&original, &directory);
+    let _worker = restart_node(&cluster, "decode-0");
+    wait_for_status(&cluster, "scheduler-0", |status| {
+        status["deletions"]["roster"] == json!(["decode-0", "decode-0", "prefill-0"])
+    });
+    assert_eq!(
+        delete_cache(&client, "", 202)["unconfirmed_workers"],
+        json!(["decode-0"])
+    );
+    require_success(&cluster, &["decommission", "decode-0", "--absent"]);
+    delete_cache(&client, "", 200);
 }

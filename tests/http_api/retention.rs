@@ -9,7 +9,7 @@ use crate::client::*;
 use crate::common::{TestCluster, wait_until};
 use crate::documents::*;
 
-fn connect_pool_client(cluster: &TestCluster) -> PoolClient {
+pub fn connect_pool_client(cluster: &TestCluster) -> PoolClient {
     let address = cluster.get_process("scheduler-0")["address"]
         .as_str()
         .unwrap();

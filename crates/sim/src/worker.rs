@@ -212,7 +212,7 @@ impl<E: PayloadMode> Shard<E> {
                     self.send_reply(node, end, reply);
                 }
             }
-            BlockCommand::SetSendLimit(..) => {}
+            BlockCommand::SetSendLimit(..) | BlockCommand::AbortSsdWrites => {}
             BlockCommand::SendFlowMessage(peer, message) => {
                 self.send_packet(node, to_node_index(peer), Packet::Flow(message))
             }

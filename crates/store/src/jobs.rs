@@ -95,9 +95,21 @@ impl<P> SsdWrite<P> {
         &mut self.payloads
     }
 
-    /// Frees the converted payloads of an executed job.
-    pub fn drop_payloads(&mut self) {
-        self.payloads.clear();
+    pub fn get_payloads(&self) -> &[P] {
+        &self.payloads
+    }
+
+    /// Returns what a disk needs, for a thread that may never return it. The pin stays in this job,
+    /// which goes back to the store.
+    pub fn detach_payloads(&mut self) -> Self {
+        Self {
+            keys: self.keys.clone(),
+            payloads: std::mem::take(&mut self.payloads),
+            wear_history: self.wear_history.take(),
+            extent_range: self.extent_range.clone(),
+            pin: Pin::default(),
+            ..*self
+        }
     }
 
     pub fn get_blocks(&self) -> BlockRange {

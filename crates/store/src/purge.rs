@@ -32,6 +32,8 @@ const ERASURE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How long a round waits for pins. Rounds are serial, so this is what one tenant's request can add
 /// to another's deletion. A request that has not read its blocks from SSD by then computes them.
 const PIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// At the end of a drain, an erasure job that has run for this long counts as stalled.
+const FINAL_ERASURE_TIMEOUT: Duration = Duration::from_millis(500);
 
 struct DeletionRound {
     bounds: LogBounds,
@@ -128,6 +130,13 @@ impl PurgeState {
 
     pub fn is_erasing(&self) -> bool {
         self.erasure.is_some()
+    }
+
+    pub fn is_erasure_stalled(&self, now: Timestamp, drive: DriveIndex) -> bool {
+        self.erasure.as_ref().is_some_and(|erasure| {
+            erasure.unfinished_drives.contains(&drive)
+                && now - erasure.started_at >= FINAL_ERASURE_TIMEOUT
+        })
     }
 
     /// Has the next erasure save the owner of the extent.
@@ -251,7 +260,10 @@ impl PurgeState {
         }
         let round = self.round.as_ref();
         let round = round.filter(|round| round.awaited_ids.is_empty());
-        if now < self.erasure_allowed_at || (round.is_some() && drives.is_writing()) {
+        // After a successful erasure, the pause is only for demotions.
+        let is_paused = now < self.erasure_allowed_at
+            && (self.has_last_erasure_failed || !self.start_revision.has_ended_demotions);
+        if is_paused || (round.is_some() && drives.is_writing()) {
             return None;
         }
         let is_due = round.is_some()

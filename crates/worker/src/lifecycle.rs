@@ -14,6 +14,8 @@ const MIN_DRAIN_TIME: Duration = Duration::from_millis(100);
 const FINAL_FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 /// After that, the disks get this long for their last writes and the revision that follows them.
 const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The end of that time, which the other drives get once the stalled ones are lost.
+const FINAL_REVISION_TIME: Duration = Duration::from_millis(750);
 /// Work may take this many times its expected time, plus `worker.engine_timeout`, before the
 /// engine counts as hung.
 const ENGINE_SLOWDOWN_LIMIT: u32 = 4;
@@ -113,6 +115,18 @@ impl Lifecycle {
     /// Returns whether the remaining requests must move to other workers.
     pub fn is_request_return_due(&self, now: Timestamp) -> bool {
         matches!(self.drain, DrainState::Draining { started_at } | DrainState::Decommissioning { started_at } if now >= started_at + self.get_drain_timeout())
+    }
+
+    /// Returns whether the drain waits only for the disks.
+    pub fn is_write_abort_due(&self) -> bool {
+        self.is_draining() && self.final_write_deadline.is_some()
+    }
+
+    /// Returns whether the drain must stop waiting for the drives that are still busy.
+    pub fn is_drive_loss_due(&self, now: Timestamp) -> bool {
+        self.is_draining()
+            && (self.final_write_deadline)
+                .is_some_and(|deadline| now + FINAL_REVISION_TIME >= deadline)
     }
 
     /// Returns true once, when the process may exit. `is_idle` says that nothing would be lost, and

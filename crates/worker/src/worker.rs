@@ -687,6 +687,12 @@ impl<E: Engine> Worker<E> {
             }
             self.return_requests(now);
         }
+        if self.lifecycle.is_write_abort_due() {
+            self.blocks.abort_ssd_writes();
+        }
+        if self.lifecycle.is_drive_loss_due(now) {
+            self.blocks.get_store_mut().lose_stalled_drives(now);
+        }
         if (self.lifecycle).check_drain(
             now,
             || !self.requests.has_attempts() && self.blocks.is_idle(),

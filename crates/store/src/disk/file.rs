@@ -81,6 +81,7 @@ pub struct FileDisk {
     start_file: Mutex<StartFile>,
     wear_file: Mutex<WearFile>,
     is_log_out_of_space: AtomicBool,
+    are_writes_aborted: AtomicBool,
     /// See [`Self::take_metadata_bytes`].
     metadata_bytes: AtomicU64,
     /// [`LogIdentity::first_sequence_number`].
@@ -140,6 +141,7 @@ impl FileDisk {
             start_file: start_file.into(),
             wear_file: Mutex::default(),
             is_log_out_of_space: false.into(),
+            are_writes_aborted: false.into(),
             metadata_bytes: 0.into(),
             first_sequence_number,
             next_sequence_number: next_sequence_number.max(first_sequence_number).into(),
@@ -195,7 +197,16 @@ impl FileDisk {
             self.count_metadata_write(wear_file.write_history(&self.directory, history)?);
         }
         let sequence_number = self.next_sequence_number.fetch_add(1, Ordering::Relaxed);
-        (self.get_or_open_files(job.slot_bytes)?).write(job, sequence_number)
+        (self.get_or_open_files(job.slot_bytes)?).write(
+            job,
+            sequence_number,
+            &self.are_writes_aborted,
+        )
+    }
+
+    /// Makes every running and later write fail before its next system call, and erase what it has written.
+    pub fn abort_writes(&self) {
+        self.are_writes_aborted.store(true, Ordering::Relaxed);
     }
 
     pub fn erase(&self, job: &SsdErasure) -> io::Result<()> {
@@ -231,11 +242,12 @@ impl FileDisk {
             .save_revision(&self.directory_lock, start)
     }
 
-    /// Spares the next start its scrub. The store must [be consistent](crate::Store::is_disk_consistent),
+    /// Spares the next start its scrub, and lets a copy replace this one. The store must [be consistent](crate::Store::is_disk_consistent),
     /// and no job may follow.
     pub fn close(&self) -> io::Result<()> {
         self.sync_slot_files()?;
-        clean_stop::write_marker(&self.directory)
+        clean_stop::write_marker(&self.directory)?;
+        (self.start_file.lock().expect("no holder panics")).remove_open_marker(&self.directory_lock)
     }
 
     /// Returns the bytes that the store must evict to restore the reserve of the volume, after

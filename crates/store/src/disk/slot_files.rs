@@ -5,7 +5,7 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::ops::{Deref, Range};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, RwLock};
 use std::time::Duration;
 
@@ -190,7 +190,12 @@ impl SlotFiles {
     }
 
     /// Fails if the job would take a part of the volume's reserve.
-    pub fn write(&self, job: &SsdWrite<Block>, sequence_number: u64) -> io::Result<()> {
+    pub fn write(
+        &self,
+        job: &SsdWrite<Block>,
+        sequence_number: u64,
+        is_aborted: &AtomicBool,
+    ) -> io::Result<()> {
         let slots = job.first_slot..job.first_slot + job.keys.len() as u32;
         let allocatable_bytes =
             VolumeSpace::from(fstatvfs(&self.data_file)?).get_allocatable_bytes();
@@ -203,7 +208,7 @@ impl SlotFiles {
         }
         self.preallocate_slots(slots.end, allocatable_bytes);
         // A partial write would keep the volume's last bytes, which the other files need.
-        (self.write_slots(job, sequence_number)).inspect_err(|_| _ = self.erase(&slots))
+        (self.write_slots(job, sequence_number, is_aborted)).inspect_err(|_| _ = self.erase(&slots))
     }
 
     /// Returns the most space that the volume must allocate for `job`.
@@ -222,7 +227,12 @@ impl SlotFiles {
             .saturating_sub(preallocated_bytes)
     }
 
-    fn write_slots(&self, job: &SsdWrite<Block>, sequence_number: u64) -> io::Result<()> {
+    fn write_slots(
+        &self,
+        job: &SsdWrite<Block>,
+        sequence_number: u64,
+        is_aborted: &AtomicBool,
+    ) -> io::Result<()> {
         // Padding overwrites the end of a longer value, which no later erasure would reach.
         let get_padding_bytes = |block: &Block| self.slot_bytes - block.bytes.len();
         let padding = vec![
@@ -234,6 +244,12 @@ impl SlotFiles {
                 .unwrap_or(0)
         ];
         for (blocks, offset) in self.split_batches(&job.payloads, job.first_slot) {
+            if is_aborted.load(Ordering::Relaxed) {
+                return Err(io::Error::new(
+                    io::ErrorKind::Interrupted,
+                    "the write has outlasted worker.drain_timeout",
+                ));
+            }
             let slices: Vec<_> = (blocks.iter())
                 .flat_map(|block| [&block.bytes, &padding[..get_padding_bytes(block)]])
                 .filter(|bytes| !bytes.is_empty())

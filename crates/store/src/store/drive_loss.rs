@@ -36,6 +36,20 @@ impl<P: Payload> Store<P> {
         }
     }
 
+    /// For the end of a drain, when every write should have ended. All working drives share each
+    /// revision and erasure, so a stalled one would cost the others their last revision and their clean
+    /// stop. Does nothing if all are stalled.
+    pub fn lose_stalled_drives(&mut self, now: Timestamp) {
+        let stalled_drives =
+            Vec::from_iter(self.drives.iter_working().filter_map(|(index, drive)| {
+                (drive.write_count > 0 || self.purge.is_erasure_stalled(now, index))
+                    .then_some(index)
+            }));
+        if stalled_drives.len() < self.count_working_drives() as usize {
+            (stalled_drives.into_iter()).for_each(|drive| self.lose_drive(drive));
+        }
+    }
+
     /// Returns what a lost drive should try to save once its jobs have ended, so that no earlier copy
     /// replaces it on the roster. A running erasure may have the revision after the announced one.
     /// An exit waits for [`Self::finish_final_start`].

@@ -391,7 +391,17 @@ impl<P: Payload> Store<P> {
         Some((drive, byte_count))
     }
 
+    /// Returns whether only the job, whose drive is lost, keeps deleted blocks in DRAM.
+    /// [`Self::finish_demotion`] then drops them at once, so its driver may overwrite their payloads.
+    pub fn is_write_abandoned(&self, job: &SsdWrite<P>) -> bool {
+        let ExtentRange { id, blocks } = job.extent_range.clone();
+        self.is_drive_lost(job.drive)
+            && self.purge.is_overdue(id)
+            && (self.table.get(id).iter_spans_in(blocks)).all(|(_, span)| span.pin_count == 1)
+    }
+
     pub fn finish_demotion(&mut self, now: Timestamp, job: SsdWrite<P>, is_written: bool) {
+        let is_abandoned = self.is_write_abandoned(&job);
         self.purge.record_write_end();
         self.drives.all[job.drive].write_count -= 1;
         let is_overdue = self.purge.is_overdue(job.extent_range.id);
@@ -405,7 +415,14 @@ impl<P: Payload> Store<P> {
             self.purge.record_revealed_owner(job.extent_range.id);
         }
         self.unpin_without_use(job.pin);
-        if !is_written {
+        let id = job.extent_range.id;
+        if is_abandoned && self.table.extents.contains(id as usize) {
+            self.update_spans(&self.table.get_whole_range(id), Span::remove_unless_pinned);
+        }
+        if !is_written && self.purge.start_revision.has_ended_demotions {
+            // No write follows, so the other free slots need no quarantine.
+            self.purge.request_erasure();
+        } else if !is_written {
             self.drives.all[job.drive].write_retry_at = now + WRITE_RETRY_DELAY;
             self.quarantine_free_slots(now, job.drive);
         }

@@ -115,10 +115,8 @@ fn a_returning_drive_loses_deleted_blocks_whenever_the_record_is_truncated() {
     }
 }
 
-/// Known issue: all drives share one revision, which is announced only once each has saved it.
-#[test]
-#[should_panic(expected = "a copy would replace the healthy drive")]
-fn a_drain_announces_the_revision_of_a_healthy_drive_beside_a_stalled_one() {
+/// Returns a worker with two drives, whose blocks are newer than its revision.
+fn start_with_unannounced_writes() -> Worker {
     let mut disks = vec![MemoryDisk::default(); 2];
     for (id, disk) in (1..).zip(&mut disks) {
         disk.record_start(kvfleet_protocol::WorkerId(id));
@@ -126,16 +124,61 @@ fn a_drain_announces_the_revision_of_a_healthy_drive_beside_a_stalled_one() {
     let mut worker = Worker::start(disks);
     worker.save_log(1, &DeletionLog::default());
     worker.write_chain(5);
+    worker
+}
+
+#[test]
+fn a_drain_announces_the_revision_of_a_healthy_drive_beside_a_stalled_one() {
+    let mut worker = start_with_unannounced_writes();
     let earlier_revision = worker.store.get_start_revision();
     worker.store.request_final_revision();
     worker.store.end_demotions();
-    let [healthy_job, _stalled_job] =
+    let [healthy_job, stalled_job] =
         [(); 2].map(|()| worker.store.begin_erasure(worker.now).unwrap());
+    let later = worker.now + Duration::from_secs(1);
+    worker.store.lose_stalled_drives(later);
+    assert_eq!(worker.store.count_working_drives(), 2, "both are stalled");
     worker.store.finish_erasure(worker.now, healthy_job, true);
+    worker.store.lose_stalled_drives(worker.now);
+    assert_eq!(
+        worker.store.count_working_drives(),
+        2,
+        "the job has just begun"
+    );
+
+    worker.store.lose_stalled_drives(later);
+    assert!(worker.store.begin_erasure(later).is_none());
+    assert!(worker.store.is_drive_lost(stalled_job.get_drive()));
     assert!(
         worker.store.get_start_revision() > earlier_revision,
         "a copy would replace the healthy drive"
     );
+    assert!(worker.store.is_disk_consistent());
+}
+
+#[test]
+fn a_stalled_write_before_a_deletion_does_not_cost_a_healthy_drive_its_last_revision() {
+    let (mut worker, mut log) = (start_with_unannounced_writes(), DeletionLog::default());
+    let earlier_revision = worker.store.get_start_revision();
+    let (chain, owner) = (extend_chain(&[], 6, 1), log.get_owner(create_scope(6)));
+    insert_owned_chain(
+        &mut worker.store,
+        worker.now,
+        &chain,
+        Retention::Home,
+        owner,
+    );
+    let _stalled_job = worker.store.begin_demotion(worker.now, 1, true).unwrap();
+    worker.store.request_final_revision();
+    worker.store.end_demotions();
+    log.append(1, create_scope(7));
+    worker.save_log(1, &log);
+    assert_eq!(worker.store.get_start_revision(), earlier_revision);
+
+    worker.store.lose_stalled_drives(worker.now);
+    worker.save_log(1, &log);
+    assert!(worker.store.get_start_revision() > earlier_revision);
+    assert!(worker.store.is_disk_consistent());
 }
 
 #[test]
@@ -192,9 +235,19 @@ fn a_write_that_never_returns_delays_no_deletion_once_its_drive_is_lost() {
     log.append(1, create_scope(1));
     (0..3).for_each(|_| worker.save_log(1, &log));
     assert_ne!(worker.store.get_confirmed_version(), log.get_version());
+    assert!(!worker.store.is_write_abandoned(&hung_write));
     worker.store.lose_drive(hung_write.get_drive());
     worker.save_log(1, &log);
     assert_eq!(worker.store.get_confirmed_version(), log.get_version());
+
+    // Its payload may be overwritten only while no request has it, and none can get it afterwards.
+    let mut pin = kvfleet_store::Pin::default();
+    worker.store.pin(worker.now, &chain, 0..4, &mut pin);
+    assert!(!worker.store.is_write_abandoned(&hung_write));
+    worker.store.unpin(worker.now, pin);
+    assert!(worker.store.is_write_abandoned(&hung_write));
+    worker.store.finish_demotion(worker.now, hung_write, false);
+    assert!(worker.store.get_blocks(&chain, 0..1).is_empty());
 }
 
 #[test]

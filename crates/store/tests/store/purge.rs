@@ -254,6 +254,85 @@ fn a_directory_drops_only_the_starts_that_a_verified_one_has_replaced() {
         [false, true].map(|is_verified| (0..40).fold(Vec::new(), |_, _| start_worker(is_verified)));
     assert_eq!((unverified.len(), unverified[0].id), (41, first_id));
     assert_eq!(verified.len(), 33);
+    let names = fs::read_dir(directory.path())
+        .unwrap()
+        .map(|entry| entry.unwrap().file_name());
+    assert_eq!(
+        names
+            .filter(|name| name.to_string_lossy().contains(".open-"))
+            .count(),
+        33
+    );
+}
+
+#[test]
+fn a_copy_replaces_only_a_start_that_has_stopped_cleanly_and_a_restart_replaces_any() {
+    let options = create_options(20, 20);
+    for is_closed in [false, true] {
+        let root = tempdir().unwrap();
+        let [original, copy, moved] =
+            ["original", "copy", "moved"].map(|name| root.path().join(name));
+        let mut tiers = Tiers::open(&original, options);
+        tiers.write_chain(&extend_chain(&[], 1, 2));
+        tiers.purge();
+        let start = kvfleet_store::list_starts(&original).unwrap()[0];
+        if is_closed {
+            tiers.disk.close().unwrap();
+        }
+        drop(tiers);
+        let status = std::process::Command::new("cp")
+            .arg("-a")
+            .args([&original, &copy])
+            .status();
+        assert!(status.unwrap().success());
+        fs::rename(&original, &moved).unwrap();
+        let is_replaced_by = |directory| {
+            let mut tiers = Tiers::open(directory, options);
+            tiers.purge();
+            tiers.disk.close().unwrap();
+            tiers
+                .store
+                .iter_directory_starts()
+                .any(|starts| starts.contains(&start))
+        };
+        assert!(is_replaced_by(&moved));
+        assert_eq!(
+            [&copy, &copy].map(|path| is_replaced_by(path)),
+            [is_closed; 2]
+        );
+    }
+}
+
+#[test]
+fn an_aborted_write_leaves_no_block_and_is_no_failure_of_the_drive() {
+    let (directory, options) = (tempdir().unwrap(), create_options(20, 20));
+    let mut tiers = Tiers::open(directory.path(), options);
+    let (now, chain) = (convert_seconds(1000), extend_chain(&[], 1, 2));
+    insert_owned_chain(
+        &mut tiers.store,
+        now,
+        &chain,
+        Retention::Home,
+        kvfleet_protocol::BlockOwner::default(),
+    );
+    let job = tiers.store.begin_demotion(now, 2, true).unwrap();
+    tiers.store.end_demotions();
+    tiers.disk.abort_writes();
+    assert!(!kvfleet_store::is_drive_failure(
+        &tiers.disk.write(&job).unwrap_err()
+    ));
+    tiers.store.finish_demotion(now, job, false);
+    assert!(!tiers.store.is_disk_consistent());
+    tiers.purge();
+    assert!(tiers.store.is_disk_consistent());
+    drop(tiers);
+    assert_eq!(
+        Tiers::open(directory.path(), options)
+            .store
+            .list_owners()
+            .count(),
+        0
+    );
 }
 
 #[test]

@@ -40,6 +40,9 @@ pub enum BlockCommand<P> {
     ReadSsd(SsdReadJob),
     /// The driver executes the job on its disk and calls `handle_ssd_write`.
     WriteSsd(SsdWrite<P>),
+    /// The driver ends the unfinished writes early, as failed ones. No write follows. A driver that
+    /// cannot do that may ignore it.
+    AbortSsdWrites,
     /// The driver executes the job on its disk and calls `handle_ssd_erasure`.
     EraseSsd(Box<SsdErasure>),
 }

@@ -433,6 +433,10 @@ impl<P: Payload> BlockManager<P> {
         self.storage.start_drain(now);
     }
 
+    pub fn abort_ssd_writes(&mut self) {
+        self.storage.abort_writes();
+    }
+
     /// Returns whether no reader and no SSD write would lose by an exit.
     pub fn is_idle(&self) -> bool {
         self.outbound.count_streams() == 0 && self.storage.is_idle()

@@ -54,6 +54,7 @@ pub(super) struct Storage<P: Payload> {
     is_closed: bool,
     /// It writes every home copy to SSD.
     is_draining: bool,
+    has_aborted_writes: bool,
     /// It begins no demotion, because a request waits for the DRAM that SSD writes pin.
     pub is_demotion_paused: bool,
 }
@@ -83,6 +84,7 @@ impl<P: Payload> Storage<P> {
             commands: VecDeque::new(),
             is_closed: false,
             is_draining: false,
+            has_aborted_writes: false,
             is_demotion_paused: false,
         }
     }
@@ -331,6 +333,13 @@ impl<P: Payload> Storage<P> {
         (self.is_closed, self.is_draining) = (true, true);
         self.store.request_final_revision();
         self.queue_demotions(now);
+    }
+
+    /// For the end of a drain. A write that began before the drain can take any time on a slow drive.
+    pub fn abort_writes(&mut self) {
+        if self.has_outstanding_writes() && !std::mem::replace(&mut self.has_aborted_writes, true) {
+            self.commands.push_back(BlockCommand::AbortSsdWrites);
+        }
     }
 
     /// Returns whether no write and no erasure would be lost by an exit.

@@ -316,7 +316,7 @@ impl<E: ProcessEngine> Node<E> {
     }
 }
 
-/// Checks the drive and reports its writes of metadata, until it is lost.
+/// Checks the drive and reports its writes of metadata, until it is lost and its writes have ended.
 pub(super) async fn monitor_drive(node: Arc<Node<impl ProcessEngine>>, index: DriveIndex) {
     let (drive, mut check) = (&node.drives[index], None);
     while let Some(byte_count) = drive.get_disk().map(|disk| disk.take_metadata_bytes()) {
@@ -338,23 +338,38 @@ pub(super) async fn monitor_drive(node: Arc<Node<impl ProcessEngine>>, index: Dr
         }
         tokio::time::sleep(CHECK_INTERVAL).await;
     }
+    // A request can pin the blocks of a hung write beyond the last erasure.
+    while drive.modifications.count.load(Relaxed) > 0 {
+        node.erase_abandoned_writes();
+        tokio::time::sleep(CHECK_INTERVAL).await;
+    }
 }
 
 /// `node` must be closed, so that it executes no further job.
 pub(super) async fn close_drives(node: &Arc<Node<impl ProcessEngine>>) {
-    if node.inspect_worker(|worker, _| worker.get_store().is_disk_consistent()) {
-        let jobs = (0..node.drives.len()).map(|index| {
-            node.spawn_ssd_job(index, |_, disk| {
-            if let Some(Err(error)) = disk.map(FileDisk::close) {
-                tracing::warn!(%error, "cannot close the SSD tier, so the next start scrubs it");
-            }
-        })
+    let mut jobs = Vec::new();
+    let open_drives =
+        (node.drives.iter().enumerate()).filter(|(_, drive)| drive.get_disk().is_some());
+    for (index, drive) in open_drives {
+        // A drive that the drain has lost is still open.
+        let is_consistent = node.inspect_worker(|worker, _| {
+            worker.get_store().is_disk_consistent() && !worker.get_store().is_drive_lost(index)
         });
-        _ = tokio::time::timeout(CLOSE_TIMEOUT, join_all(jobs)).await;
-    } else if node.drives.iter().any(|drive| drive.get_disk().is_some()) {
-        tracing::warn!(
-            "the SSD tier has an unfinished write, erasure or scrub, so the next start scrubs it"
-        );
+        if is_consistent {
+            jobs.push(node.spawn_ssd_job(index, close_disk));
+        } else {
+            tracing::warn!(
+                directory = %drive.directory.display(),
+                "the SSD tier has an unfinished write, erasure or scrub, so the next start scrubs it"
+            );
+        }
+    }
+    _ = tokio::time::timeout(CLOSE_TIMEOUT, join_all(jobs)).await;
+}
+
+fn close_disk(_: &Arc<Node<impl ProcessEngine>>, disk: Option<&FileDisk>) {
+    if let Some(Err(error)) = disk.map(FileDisk::close) {
+        tracing::warn!(%error, "cannot close the SSD tier, so the next start scrubs it");
     }
 }
 

@@ -102,6 +102,14 @@ impl<I> EmulatedDevices<I> {
         type QueueTransfer = fn(&mut FifoDevice, Timestamp, Duration) -> Timestamp;
         let (byte_count, queue, queue_transfer): (_, _, QueueTransfer) = match &command {
             BlockCommand::EraseSsd(_) | BlockCommand::AbortOutbound(_) => return Some(command),
+            BlockCommand::AbortSsdWrites => {
+                let writes = self
+                    .ssds
+                    .iter_mut()
+                    .flat_map(|[_, writes]| &mut writes.items);
+                writes.for_each(|(ends_at, _)| *ends_at = now);
+                return Some(command);
+            }
             // A stream ends together with its last reply, after which its connection may be reused.
             BlockCommand::FinishOutbound(id) => {
                 let items = &mut self.egress.items;

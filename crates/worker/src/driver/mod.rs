@@ -20,6 +20,7 @@ mod outbound;
 mod role_file;
 mod saved_state;
 mod shared_fetches;
+mod ssd_writes;
 mod stall;
 mod timer;
 pub mod vllm;

@@ -33,6 +33,7 @@ use super::engine::{EngineResources, JobRunner, ProcessEngine};
 use super::executors::Executors;
 use super::fetch_traces::FetchTraces;
 use super::options::DriverOptions;
+use super::ssd_writes::UnfinishedWrites;
 use super::timer::Timer;
 use super::{inbound, outbound, role_file, shared_fetches};
 use crate::ticks::PAUSE_THRESHOLD;
@@ -44,6 +45,7 @@ pub(super) struct Node<E: ProcessEngine> {
     /// Has each role that the worker takes, for the role file.
     roles: watch::Sender<Role>,
     pub drives: Vec<Drive>,
+    pub ssd_writes: UnfinishedWrites,
     large_copy_lock: Mutex<()>,
 
     description: Bytes,
@@ -175,6 +177,7 @@ impl<E: ProcessEngine> Node<E> {
                 clock,
                 roles,
                 drives,
+                ssd_writes: UnfinishedWrites::default(),
                 large_copy_lock: Mutex::default(),
 
                 description,
@@ -421,22 +424,9 @@ impl<E: ProcessEngine> Node<E> {
                 }
             }
             BlockCommand::ReadSsd(job) => self.run_ssd_read(core, job),
-            BlockCommand::WriteSsd(mut job) => {
-                _ = self.spawn_ssd_job(job.get_drive(), move |node, disk| {
-                    let _guard = node.lock_large_copy(job.get_byte_count());
-                    // The SSD tier holds plaintext, so that no key is ever saved.
-                    for block in job.get_payloads_mut() {
-                        *block = node.memory.decrypt_block(block);
-                    }
-                    let is_written = disk.is_some_and(|disk| {
-                        node.modify_drive(job.get_drive(), || disk.write(&job))
-                    });
-                    job.drop_payloads();
-                    node.complete_ssd_job(move |worker, now| {
-                        worker.handle_ssd_write(now, job, is_written)
-                    });
-                })
-            }
+            BlockCommand::WriteSsd(job) => self.spawn_ssd_write(job),
+            BlockCommand::AbortSsdWrites => (self.drives.iter().filter_map(Drive::get_disk))
+                .for_each(|disk| disk.abort_writes()),
             BlockCommand::EraseSsd(job) => {
                 self.spawn_ssd_job(job.get_drive(), |node, disk| node.run_erasure(disk, *job));
             }
@@ -450,6 +440,7 @@ impl<E: ProcessEngine> Node<E> {
             None => self.drives.is_empty(),
         };
         if job.confirms_deletions() {
+            self.erase_abandoned_writes();
             self.memory.wipe_free_memory();
         }
         self.complete_ssd_job(move |worker, now| worker.handle_ssd_erasure(now, job, is_executed));
@@ -457,7 +448,7 @@ impl<E: ProcessEngine> Node<E> {
 
     /// Returns a guard for the uncharged plaintext copy of an encrypted value that exceeds the
     /// usual SSD job, so that only one exists at a time.
-    fn lock_large_copy(&self, byte_count: u64) -> Option<MutexGuard<'_, ()>> {
+    pub fn lock_large_copy(&self, byte_count: u64) -> Option<MutexGuard<'_, ()>> {
         (self.memory.encrypts_blocks() && byte_count > MAX_JOB_BYTES.max(self.block_bytes))
             .then(|| self.large_copy_lock.lock())
     }

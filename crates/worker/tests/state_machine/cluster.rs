@@ -28,6 +28,7 @@ enum Input {
     Arrival(Duration, Box<Input>),
     SsdRead(SsdReadJob),
     SsdWrite(SsdWrite<Block>),
+    AbortedSsdWrite(SsdWrite<Block>),
 }
 
 struct Stream {
@@ -473,6 +474,7 @@ impl Cluster {
                 let blocks = disk.read(&job.read);
                 worker.handle_ssd_read(now, job, blocks);
             }
+            Input::AbortedSsdWrite(job) => worker.handle_ssd_write(now, job, false),
             Input::SsdWrite(job) => {
                 let is_written = disk.write(&job).is_ok();
                 worker.handle_ssd_write(now, job, is_written);
@@ -587,6 +589,24 @@ impl Cluster {
                 });
                 let at = self.nodes[index].ssd_writes.queue_ssd_access(now, duration);
                 self.queue_input(index, at, Input::SsdWrite(job));
+            }
+            BlockCommand::AbortSsdWrites => {
+                let inputs = std::mem::take(&mut node.inbox);
+                // A system call cannot be interrupted.
+                let scale = self.config.hardware.get_scale(&self.config.model);
+                let batch_bytes = (kvfleet_store::MAX_JOB_BYTES as f64 * scale) as u64;
+                let aborted_at = now
+                    + self.compute_device_time(batch_bytes, |profile| {
+                        profile.ssd_write_bytes_per_second
+                    });
+                for (at, input) in inputs {
+                    match input {
+                        Input::SsdWrite(job) if at > aborted_at => {
+                            self.queue_input(index, aborted_at, Input::AbortedSsdWrite(job))
+                        }
+                        input => self.queue_input(index, at, input),
+                    }
+                }
             }
             BlockCommand::EraseSsd(job) => {
                 node.disk.erase(&job);

@@ -171,9 +171,7 @@ fn a_drain_that_times_out_ends_its_writes_and_saves_a_revision_after_them() {
     assert!(store.is_disk_consistent());
 }
 
-/// Known issue: a drain limits only the size of the writes that begin after one slow write has ended.
 #[test]
-#[should_panic(expected = "the next start must scrub")]
 fn a_drain_of_a_very_slow_drive_ends_in_a_clean_stop() {
     let cluster = drain_after_long_prompts("20MB");
     let store = cluster.nodes[0].worker.get_store();
