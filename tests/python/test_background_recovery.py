@@ -167,19 +167,38 @@ def test_no_stream_joins_two_generations_of_an_answer(tmp_path: Path) -> None:
             assert rest == events[index + 1 :]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=ResponseFailedError,
-    reason="the events of a lost answer cannot be replaced",
-)
-def test_a_response_completes_after_part_of_another_answer_was_stored(
+def test_a_response_completes_after_its_gateway_and_worker_are_lost_in_its_save(
     tmp_path: Path,
 ) -> None:
+    with start_gateways(tmp_path, "--decode", "2") as (clients, signal_node):
+        stream = create_response(clients[0], stream=True)
+        events = list(itertools.islice(stream, 10))
+        response_id = events[0].response.id
+        turn_path = get_object_path(tmp_path, response_id, "turn")
+        turn_path.mkdir()
+        # As on a real engine, the events of a restarted answer differ.
+        get_object_path(tmp_path, response_id, "generation-1").write_text("1")
+        wait_until(get_object_path(tmp_path, response_id, "events").exists)
+        signal_node("gateway-0", signal.SIGKILL)
+        kill_busy_decode_worker(tmp_path, signal_node)
+        turn_path.rmdir()
+        response = wait_for_outcome(clients[1], response_id)
+        assert response.status == "incomplete"
+        assert list(clients[2].retrieve(response_id, stream=True))[:10] == events
+        items = [{"role": "user", "content": DOCUMENT}, *response.output]
+        items.append({"role": "user", "content": "Why?"})
+        expected = ask_question(clients[1], items, store=False).output_text
+        assert ask_question(clients[2], "Why?", response).output_text == expected
+
+
+def test_a_response_without_its_input_gets_an_outcome(tmp_path: Path) -> None:
     with start_gateways(tmp_path) as (clients, _):
-        response_id = create_response(clients[0], token_count=100).id
-        get_object_path(tmp_path, response_id, "events").write_text("another answer")
-        if wait_for_outcome(clients[1], response_id).status == "failed":
-            raise ResponseFailedError
+        response_id = create_response(clients[0]).id
+        # A full store leaves this state, if the gateway is killed before it cleans up.
+        get_object_path(tmp_path, response_id, "input").unlink()
+        assert wait_for_outcome(clients[1], response_id).status == "failed"
+        metric = "kvfleet_gateway_active_requests"
+        wait_until(lambda: read_metric(tmp_path, "gateway-0", metric) == 0)
 
 
 @pytest.mark.xfail(

@@ -1,16 +1,14 @@
-"""Open bugs of rate limits, usage records and stored responses."""
+"""Open bugs of rate limits and usage records."""
 
 import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 
 import openai
 from event_streams import EventStream
 from known_issues import check_promise, expect_failure
 from tenant_clients import connect_clients, wait_until
-from test_background_recovery import get_object_path
 from test_openai import BINARY, MODEL, start_cluster
 from test_openai import pytestmark as deprecation_filter
 from test_usage_records import read_usage
@@ -26,21 +24,6 @@ def check_output_limit(token_count: int) -> None:
         token_count <= 1.5 * OUTPUT_LIMIT,
         f"{token_count} tokens arrived with a limit of {OUTPUT_LIMIT}",
     )
-
-
-def test_a_damaged_stored_response_is_not_returned(tmp_path: Path) -> None:
-    with start_cluster(tmp_path) as cluster:
-        responses = cluster.client.with_options(max_retries=20).responses
-        stored = responses.create(
-            model=MODEL, input="Hello", max_output_tokens=4, metadata={"sum": "=1000"}
-        )
-        path = get_object_path(tmp_path, stored.id, "response")
-        content = path.read_bytes()
-        assert b"=1000" in content
-        path.write_bytes(content.replace(b"=1000", b"=9000"))
-        with suppress(openai.InternalServerError):
-            metadata = cluster.client.responses.retrieve(stored.id).metadata
-            check_promise(metadata == stored.metadata, f"`GET` returned {metadata}")
 
 
 def test_resumed_choices_stay_within_the_output_limit(tmp_path: Path) -> None:

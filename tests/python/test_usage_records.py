@@ -192,12 +192,17 @@ def test_an_answer_ends_after_its_record_is_written(tmp_path, stream):
     assert any(row["outcome"] == "completed" for row in read_usage(directory))
 
 
-def test_a_background_answer_has_a_record_before_it_is_stored(tmp_path):
+@pytest.mark.parametrize("background", [True, False])
+def test_a_streamed_response_has_a_record_before_it_is_stored(tmp_path, background):
     directory = tmp_path / "usage"
     with start_cluster(tmp_path, f"--set=gateway.usage_log={directory}") as cluster:
         client = cluster.client.with_options(max_retries=20).responses
         *_, end = client.create(
-            model=MODEL, input="a", max_output_tokens=9, background=True, stream=True
+            model=MODEL,
+            input="a",
+            max_output_tokens=9,
+            background=background,
+            stream=True,
         )
     (path,) = directory.iterdir()
     first, last = map(json.loads, path.read_text().splitlines()[-2:])

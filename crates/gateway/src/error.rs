@@ -11,6 +11,8 @@ use crate::requests::{Failure, Refusal};
 
 /// Error messages quote client input, so their length is bounded.
 const MAX_MESSAGE_BYTES: usize = 400;
+const UNKNOWN_OUTCOME_MESSAGE: &str = "the response store did not confirm an outcome in time, so it is \
+                                       unknown; `GET /v1/responses/ID` returns it";
 pub(crate) const CONTEXT_LENGTH_CODE: &str = "context_length_exceeded";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,6 +111,18 @@ impl ApiError {
 
     pub fn is_failure(&self, failure: Failure) -> bool {
         self.code == failure.as_str()
+    }
+
+    /// The error of a request that ends before the store has an outcome of its response.
+    pub fn report_unknown_outcome() -> Self {
+        Self {
+            message: UNKNOWN_OUTCOME_MESSAGE.into(),
+            ..Failure::StoreFailed.into()
+        }
+    }
+
+    pub fn is_unknown_outcome(&self) -> bool {
+        self.message == UNKNOWN_OUTCOME_MESSAGE
     }
 
     pub fn refuse_for_cpu() -> Self {

@@ -30,7 +30,7 @@ pub struct UsageRecord {
 }
 
 impl UsageRecord {
-    /// Of the record that precedes the save of a background response. Any other of its request replaces it.
+    /// Of the record that precedes the save of a streamed or background response. Any other of its request replaces it.
     pub const UNSAVED_REASON: &str = "gateway_lost";
 
     pub fn is_completed(&self) -> bool {

@@ -185,7 +185,9 @@ impl AnswerFormat for ResponsesFormat {
     /// OpenAI's client raises only for an event with the key `error`. Others wait for `response.failed`.
     fn write_error(&mut self, error: &ApiError, output: &mut Vec<u8>) {
         self.write_failure(error, output);
-        self.write_response_event(FAILED, &self.build_unfinished_response(Some(error)), output);
+        if !error.is_unknown_outcome() {
+            self.write_response_event(FAILED, &self.build_unfinished_response(Some(error)), output);
+        }
     }
 
     fn count_retained_bytes(&self) -> usize {

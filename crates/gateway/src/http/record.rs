@@ -141,11 +141,13 @@ impl RequestRecord {
         self.write_usage_record()
     }
 
-    /// Precedes the save of a background response, which any gateway can serve from then on. The record stands
-    /// only if the gateway is killed before it has written the outcome.
-    pub async fn record_unsaved_answer(&mut self) {
-        self.reason = UsageRecord::UNSAVED_REASON;
-        self.write_usage_record().await;
+    /// Precedes the save of a response whose id the client has, since any gateway can serve it from then on. The
+    /// record stands only if the gateway is killed before it has written the outcome.
+    pub fn record_unsaved_answer(&mut self) -> impl Future<Output = ()> + use<> {
+        let reason = std::mem::replace(&mut self.reason, UsageRecord::UNSAVED_REASON);
+        let writing = self.write_usage_record();
+        self.reason = reason;
+        writing
     }
 
     fn write_usage_record(&self) -> impl Future<Output = ()> + use<> {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::PutPayload;
 
+use super::checksum::{VerifiedObject, append_checksums};
 use super::records::{
     EVENTS, INPUT, Outcome, PENDING, PROMPT, RESPONSE, Records, TURN, get_path, log_cleanup_error,
 };
@@ -42,8 +43,10 @@ impl Records {
         futures::try_join!(
             self.objects
                 .put(&input_path, encode_turn(input, &[], id.expires_at)?),
-            self.objects.put(&pending_path, record.into()),
-            self.objects.put(&prompt_path, prompt.into())
+            self.objects
+                .put(&pending_path, append_checksums(id, record, &[])),
+            self.objects
+                .put(&prompt_path, append_checksums(id, prompt, &[]))
         )?;
         Ok(())
     }
@@ -66,7 +69,10 @@ impl Records {
         if is_pending().await? {
             for (kind, content) in [(PROMPT, prompt), (PENDING, record)] {
                 self.objects
-                    .put(&get_path(tenant, id, kind), content.into())
+                    .put(
+                        &get_path(tenant, id, kind),
+                        append_checksums(id, content, &[]),
+                    )
                     .await?;
             }
             // Whoever writes an outcome after this check deletes the record after that write.
@@ -99,7 +105,10 @@ impl Records {
         Ok(match self.read_outcome(tenant, id, now).await? {
             Outcome::Removed => ResponseState::Absent,
             Outcome::Stored(response) => ResponseState::Final(response),
-            Outcome::Missing => record.map_or(ResponseState::Absent, ResponseState::Pending),
+            Outcome::Missing => match record {
+                Some(record) => ResponseState::Pending(VerifiedObject::decode(id, record)?.content),
+                None => ResponseState::Absent,
+            },
         })
     }
 
@@ -117,10 +126,6 @@ impl Records {
         }))
     }
 
-    pub async fn read_events(&self, tenant: &str, id: ResponseId) -> Result<Option<Bytes>> {
-        self.read_object(&get_path(tenant, id, EVENTS)).await
-    }
-
     /// Stores the failed or cancelled `response` unless there is an outcome. Returns the one outcome, or
     /// `None` after a deletion. `events` is empty unless the caller has those of a failed response.
     pub async fn abort_response(
@@ -132,10 +137,18 @@ impl Records {
     ) -> Result<Option<Bytes>> {
         let events_path = get_path(tenant, id, EVENTS);
         let has_events = !events.is_empty()
-            && (self.create_object(&events_path, events.into()).await?).is_none();
-        let path = get_path(tenant, id, RESPONSE);
-        if let Some(outcome) = self.create_object(&path, response.clone().into()).await? {
-            return Ok(Some(outcome).filter(|outcome| !outcome.is_empty()));
+            && (self
+                .create_object(&events_path, events.clone().into())
+                .await?)
+                .is_none();
+        let object = append_checksums(id, response.clone(), if has_events { &events } else { &[] });
+        match self
+            .create_object(&get_path(tenant, id, RESPONSE), object)
+            .await?
+        {
+            Some(other) if other.is_empty() => return Ok(None),
+            Some(other) => return Ok(Some(VerifiedObject::decode(id, other)?.content)),
+            None => {}
         }
         // A gateway that has completed the answer writes these first.
         let clean_up = async {
@@ -215,7 +228,8 @@ impl ResponseStore {
         id: ResponseId,
     ) -> Result<Option<Bytes>, ApiError> {
         self.run_task(STORE_TIMEOUT, move |records| async move {
-            records.read_object(&get_path(&tenant, id, PROMPT)).await
+            let object = records.read_object(&get_path(&tenant, id, PROMPT)).await?;
+            (object.map(|object| Ok(VerifiedObject::decode(id, object)?.content))).transpose()
         })
         .await
     }

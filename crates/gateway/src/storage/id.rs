@@ -1,6 +1,7 @@
 //! The id of a stored response.
 
 use std::fmt;
+use std::time::Duration;
 
 use kvfleet_protocol::{BlockKey, LeaseKind, LeaseTerms, StreamKey};
 use sha2::{Digest, Sha256};
@@ -11,6 +12,15 @@ use crate::requests::CachedPrefix;
 /// The bits of [`ResponseId::secret`] that are a checksum of the tenant and the other fields.
 const CHECKSUM_MASK: u128 = u32::MAX as u128;
 const BACKGROUND_FLAG: u128 = CHECKSUM_MASK + 1;
+/// The bits between [`BACKGROUND_FLAG`] and the stream's secret are the deadline in milliseconds since the Unix
+/// epoch, modulo [`DEADLINE_MODULUS`]. Release 0.5.0 has random ones.
+const DEADLINE_SHIFT: u32 = 33;
+const DEADLINE_MODULUS: u64 = 1 << (64 - DEADLINE_SHIFT);
+
+/// Returns a [`ResponseId::secret`] that is not yet bound to a tenant.
+pub(super) fn compose_secret(stream_secret: u64, deadline_ms: u64) -> u128 {
+    u128::from(stream_secret) << 64 | u128::from((deadline_ms % DEADLINE_MODULUS) << DEADLINE_SHIFT)
+}
 
 /// Returns the key of the lease of one choice. `secret` is random for each request.
 pub(crate) fn derive_stream_key(tenant: &str, secret: u64, choice_index: u32) -> StreamKey {
@@ -28,7 +38,7 @@ pub(crate) fn derive_stream_key(tenant: &str, secret: u64, choice_index: u32) ->
 pub(crate) struct ResponseId {
     /// Random, and inherited by every follow-up.
     pub(super) conversation: u64,
-    /// Random, except for [`CHECKSUM_MASK`] and [`BACKGROUND_FLAG`]. Its high half is the stream's secret.
+    /// The stream's random secret in its high half, then [`DEADLINE_SHIFT`], [`BACKGROUND_FLAG`] and [`CHECKSUM_MASK`].
     pub(super) secret: u128,
     /// Its deadline plus the retention, in seconds since the Unix epoch. A turn has the exact time.
     pub(super) expires_at: u64,
@@ -66,6 +76,14 @@ impl ResponseId {
 
     pub fn is_background(self) -> bool {
         self.secret & BACKGROUND_FLAG != 0
+    }
+
+    /// Returns `None` after the deadline. The result is wrong for an id of release 0.5.0, and can be from 17 days
+    /// after the deadline, so it may only shorten a wait.
+    pub fn get_time_to_deadline(self, now_ms: u64) -> Option<Duration> {
+        let deadline_ms = self.secret as u64 >> DEADLINE_SHIFT;
+        let remaining_ms = deadline_ms.wrapping_sub(now_ms) % DEADLINE_MODULUS;
+        (remaining_ms <= crate::http::MAX_TIMEOUT_MS).then(|| Duration::from_millis(remaining_ms))
     }
 
     pub fn derive_stream_key(self, tenant: &str) -> StreamKey {

@@ -2,7 +2,10 @@
 //! kept in an object store that all gateways share. See `journal/stored-responses.md`.
 
 mod background;
+mod checksum;
 mod claims;
+mod commit;
+mod events;
 mod expiry;
 mod files;
 mod id;
@@ -28,6 +31,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) use self::background::ResponseState;
 pub(crate) use self::claims::ClaimHolder;
+use self::id::compose_secret;
 pub(crate) use self::id::{ResponseId, derive_stream_key};
 use self::objects::Objects;
 use self::owners::{OWNER_DIRECTORY, Owners};
@@ -103,12 +107,12 @@ impl ResponseStore {
         byte_count: usize,
         deadline: Instant,
     ) -> ResponseId {
+        let deadline_ms = to_unix_milliseconds(deadline);
         ResponseId {
             conversation: (input.ancestors.first())
                 .map_or_else(rand::random, |parent| parent.conversation),
-            secret: u128::from(stream_secret) << 64 | u128::from(rand::random::<u64>()),
-            expires_at: to_unix_milliseconds(deadline).div_ceil(1000)
-                + self.records.retention_seconds,
+            secret: compose_secret(stream_secret, deadline_ms),
+            expires_at: deadline_ms.div_ceil(1000) + self.records.retention_seconds,
             prompt_tokens,
             first_key: first_key.map_or(0, |key| u128::from_le_bytes(key.0)),
             deployment_tag: deployment.to_tag(),
@@ -137,21 +141,32 @@ impl ResponseStore {
         started_at.elapsed() > STALL_THRESHOLD
     }
 
-    /// Returns the JSON of the response once it is durable, and fails by `deadline`.
-    pub fn save_response(
+    /// Returns the JSON of the background response once it is durable. After a failure of the store, it must
+    /// be repeated.
+    pub async fn save_response(
         &self,
         tenant: String,
         id: ResponseId,
-        (input, output): (Arc<StoredInput>, StoredOutput),
-        deadline: Instant,
-    ) -> impl Future<Output = Result<Bytes, ApiError>> + use<> {
-        let max_wait = STORE_TIMEOUT.min(deadline - Instant::now());
-        let saving = self.run_task(max_wait, move |records| async move {
+        (input, output): (StoredInput, StoredOutput),
+    ) -> Result<Bytes, ApiError> {
+        let saving = self.run_task(STORE_TIMEOUT, move |records| async move {
             records
                 .write_response(&tenant, id, &input, output, get_unix_time())
                 .await
         });
-        async move { saving.await?.ok_or(Failure::Revoked.into()) }
+        saving.await?.ok_or(Failure::Revoked.into())
+    }
+
+    /// See [`Records::finish_interrupted_save`].
+    pub async fn finish_interrupted_save(
+        &self,
+        tenant: String,
+        id: ResponseId,
+    ) -> Result<Option<Bytes>, ApiError> {
+        self.run_task(STORE_TIMEOUT, move |records| async move {
+            (records.finish_interrupted_save(&tenant, id, get_unix_time())).await
+        })
+        .await
     }
 
     /// Returns `None` unless the response and all its ancestors exist.

@@ -3,8 +3,8 @@
 //! | Path | Content |
 //! | --- | --- |
 //! | `conversations/NAME/ID.turn` | A [`Turn`] |
-//! | `conversations/NAME/ID.response` | The body of `GET /v1/responses/ID` |
-//! | `conversations/NAME/ID.events` | The events of a completed or failed background response, without the last |
+//! | `conversations/NAME/ID.response` | The body of `GET /v1/responses/ID`, and the checksums of it and of its events |
+//! | `conversations/NAME/ID.events` | The events of a completed or failed background response, without the last. Those of a completed one follow a comment line with its `ID.response`. |
 //! | `conversations/NAME/ID.pending`, `ID.input`, `ID.prompt` | The options, the input and the tokenized prompt of a background response, until its outcome. Another response can have the input too. |
 //! | `conversations/NAME/ID.expiry` | The expiry of a background response whose save was repeated after its turn was written |
 //! | `conversations/NAME/ID.claim-N` | The kind and the owner of the [`crate::requests::Claim`] that took fencing token N |
@@ -14,7 +14,8 @@
 //! | `expiry/HOUR/NAME` | Nothing. See `expiry`. |
 //!
 //! `NAME` is a hash of the tenant and [`ResponseId::conversation`]. A turn, a response and its events are
-//! created only if absent, and the response last, so its creation commits the one outcome.
+//! created only if absent, and the response last, so its creation commits the one outcome. The events come
+//! first, and any gateway can complete the save from them.
 //!
 //! A deletion replaces the objects by tombstones, which are empty. The first one commits it: that of the response
 //! if there is no outcome yet, and otherwise that of the turn, which all later turns need. So every reader checks both.
@@ -29,6 +30,7 @@ use serde::Deserialize;
 use sha2::{Digest, Sha256};
 
 use super::ResponseId;
+use super::checksum::{VerifiedObject, append_checksums};
 use super::objects::{ObjectPath, Objects};
 use super::turn::{Turn, encode_turn};
 use crate::json::parse_with_literals;
@@ -135,7 +137,8 @@ pub(super) struct Records {
 }
 
 impl Records {
-    /// Returns the JSON that is stored, or `None` if the response was deleted or has another outcome.
+    /// Returns the JSON that is stored, or `None` if the response was deleted, or has another outcome or the
+    /// events of another answer. It can be repeated.
     pub async fn write_response(
         &self,
         tenant: &str,
@@ -144,51 +147,55 @@ impl Records {
         output: StoredOutput,
         now: u64,
     ) -> Result<Option<Bytes>> {
-        ensure!(
-            now <= id.expires_at + LATE_WRITE_SECONDS,
-            "the response expired while its answer was generated"
-        );
-        // A background response's input has kept its conversation from expiring.
-        if !id.is_background() {
-            self.open_conversation(tenant, id, input, now).await?;
-        }
-        let expires_at = self.get_expiry(id, now);
-        let turn = encode_turn(input, &output.items, expires_at)?;
-        let [turn_path, events_path, response_path] =
-            [TURN, EVENTS, RESPONSE].map(|kind| get_path(tenant, id, kind));
-        let create_turn = async {
-            // A gateway that wrote the same answer earlier has given it another expiry.
-            match self.create_object(&turn_path, turn.clone()).await? {
-                Some(other) if other.is_empty() => Ok(false),
-                Some(other)
-                    if Turn::decode(other.clone())?.items == Turn::decode(turn.into())?.items =>
-                {
-                    let path = get_path(tenant, id, EXPIRY);
-                    (self.objects.put(&path, expires_at.to_string().into()).await).map(|()| true)
-                }
-                Some(_) => Ok(false),
-                None => anyhow::Ok(true),
-            }
-        };
-        let create_events = async {
-            let creating = self.create_object(&events_path, output.events.into());
-            Ok(!id.is_background() || creating.await?.is_none())
-        };
-        if futures::try_join!(create_turn, create_events)? != (true, true) {
+        check_write_time(id, now)?;
+        let object = append_checksums(id, output.response.clone(), &output.events);
+        if id.is_background() && !(self.create_events(tenant, id, &object, output.events)).await?
+            || !(self.write_turn(tenant, id, input, &output.items, now)).await?
+        {
             return Ok(None);
         }
-        // That gateway may have given it another `completed_at`, too.
-        let creating = self.create_object(&response_path, output.response.clone().into());
-        let response = match creating.await? {
-            Some(other) if other.is_empty() || !ResponseStatus::parse(&other)?.is_complete() => {
-                return Ok(None);
-            }
-            other => other.unwrap_or(output.response),
+        let response = match (self.create_object(&get_path(tenant, id, RESPONSE), object)).await? {
+            None => output.response,
+            Some(other) if other.is_empty() => return Ok(None),
+            // A gateway that wrote the same answer earlier may have given it another `completed_at`.
+            Some(other) => VerifiedObject::decode(id, other)?.content,
         };
+        if !ResponseStatus::parse(&response)?.is_complete() {
+            return Ok(None);
+        }
         if id.is_background() {
             log_cleanup_error(self.delete_pending(tenant, id).await);
         }
         Ok(Some(response))
+    }
+
+    /// Returns false if the response was deleted, or has the turn of another answer.
+    pub async fn write_turn(
+        &self,
+        tenant: &str,
+        id: ResponseId,
+        input: &StoredInput,
+        output_items: &[serde_json::Value],
+        now: u64,
+    ) -> Result<bool> {
+        check_write_time(id, now)?;
+        // A background response's input has kept its conversation from expiring.
+        if !id.is_background() {
+            self.open_conversation(tenant, id, input, now).await?;
+        }
+        let (path, expires_at) = (get_path(tenant, id, TURN), self.get_expiry(id, now));
+        let turn = encode_turn(input, output_items, expires_at)?;
+        match self.create_object(&path, turn.clone()).await? {
+            Some(other) if other.is_empty() => Ok(false),
+            // A gateway that wrote the same answer earlier has given it another expiry.
+            Some(other)
+                if Turn::decode(other.clone())?.items == Turn::decode(turn.into())?.items =>
+            {
+                let path = get_path(tenant, id, EXPIRY);
+                (self.objects.put(&path, expires_at.to_string().into()).await).map(|()| true)
+            }
+            other => Ok(other.is_none()),
+        }
     }
 
     /// Returns the expiry of a response whose outcome comes at `now`.
@@ -246,10 +253,10 @@ impl Records {
         if now > id.expires_at {
             return Ok(Outcome::Removed);
         }
-        let response = match self.read_content(&get_path(tenant, id, RESPONSE)).await? {
+        let response = match self.read_settled_response(tenant, id).await? {
             None => return Ok(Outcome::Missing),
             Some(response) if response.is_empty() => return Ok(Outcome::Removed),
-            Some(response) => response,
+            Some(response) => VerifiedObject::decode(id, response)?.content,
         };
         if !ResponseStatus::parse(&response)?.is_complete() {
             return Ok(Outcome::Stored(response));
@@ -288,9 +295,12 @@ impl Records {
             return Ok(None);
         }
         let check_outcome = async {
-            match self.read_object(&get_path(tenant, id, RESPONSE)).await? {
-                Some(response) => Ok(ResponseStatus::parse(&response)?.is_complete()),
-                None => Ok(false),
+            match self.read_settled_response(tenant, id).await? {
+                Some(object) if !object.is_empty() => {
+                    let response = VerifiedObject::decode(id, object)?.content;
+                    Ok(ResponseStatus::parse(&response)?.is_complete())
+                }
+                _ => Ok(false),
             }
         };
         let (is_complete, history) =
@@ -405,6 +415,14 @@ impl Records {
     pub async fn read_content(&self, path: &ObjectPath) -> Result<Option<Bytes>> {
         self.objects.read_content(path).await
     }
+}
+
+fn check_write_time(id: ResponseId, now: u64) -> Result<()> {
+    ensure!(
+        now <= id.expires_at + LATE_WRITE_SECONDS,
+        "the response expired while its answer was generated"
+    );
+    Ok(())
 }
 
 /// The outcome is committed before its cleanup, and a deletion or expiry removes what that leaves.

@@ -8,7 +8,8 @@ use serde_json::json;
 
 use super::expiry::{BATCH_MARKERS, REMOVAL_DELAY_SECONDS, remove_expired};
 use super::records::{
-    LATE_WRITE_SECONDS, MAX_LISTED_ANCESTORS, Outcome, RESPONSE, TOMBSTONE_SECONDS, TURN, get_path,
+    EVENTS, LATE_WRITE_SECONDS, MAX_LISTED_ANCESTORS, Outcome, PENDING, RESPONSE,
+    TOMBSTONE_SECONDS, TURN, get_path,
 };
 use super::*;
 use crate::requests::Claim;
@@ -629,4 +630,147 @@ async fn the_retention_counts_from_the_save_that_commits() {
     remove_expired(&records, 4 * DAY).await.unwrap();
     assert!(is_stored(&records, id, 4 * DAY).await);
     assert!(!is_stored(&records, id, 4 * DAY + 1).await);
+}
+
+#[tokio::test]
+async fn a_commit_cannot_take_effect_after_a_reader_has_missed_it() {
+    let (records, input) = (
+        create_bucket_records(Duration::ZERO),
+        create_background_response().1,
+    );
+    let [read_id, continued_id, unread_id] = [1, 2, 3].map(|index| create_id(index, DAY));
+    // Before its turn is written, no commit of a response is in flight.
+    assert!(!is_stored(&records, unread_id, 0).await);
+    for id in [read_id, continued_id, unread_id] {
+        (records.write_turn("tenant", id, &input, &[], 0).await).unwrap();
+    }
+    let (state, history) = tokio::join!(
+        records.read_state("tenant", read_id, 0),
+        read_history(&records, continued_id, 0)
+    );
+    assert!(state.unwrap() == ResponseState::Absent && history.is_none());
+    for (id, expected) in [(read_id, false), (continued_id, false), (unread_id, true)] {
+        let committing = records.commit_or_fence("tenant", id, COMPLETED.into(), STORE_TIMEOUT);
+        assert_eq!(committing.await.unwrap(), expected);
+        assert_eq!(is_stored(&records, id, 0).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_writer_reports_the_winner_of_its_commit_and_its_fence() {
+    let ((records, _directory), input) = (create_records(), create_background_response().1);
+    for conversation in 0..20 {
+        let id = create_id(conversation, DAY);
+        (records.write_turn("tenant", id, &input, &[], 0).await).unwrap();
+        let committing = records.commit_or_fence("tenant", id, COMPLETED.into(), Duration::ZERO);
+        assert_eq!(committing.await.unwrap(), is_stored(&records, id, 0).await);
+    }
+}
+
+#[tokio::test]
+async fn a_changed_or_shortened_object_never_changes_a_response_or_its_events() {
+    let (records, (id, input, output)) = (
+        create_bucket_records(Duration::ZERO),
+        create_background_response(),
+    );
+    let read_all = async || {
+        let state = records.read_state("tenant", id, 0).await?;
+        anyhow::Ok((state, records.read_events("tenant", id).await?))
+    };
+    let check_damage = async |kind| {
+        let (path, expected) = (get_path("tenant", id, kind), read_all().await.unwrap());
+        let intact = records.read_object(&path).await.unwrap().unwrap();
+        let changes = (0..intact.len()).flat_map(|index| {
+            [intact[index] ^ 1, b' ', b'\t', b'}']
+                .map(|byte| Bytes::from([&intact[..index], &[byte], &intact[index + 1..]].concat()))
+        });
+        for damaged in changes.chain((1..intact.len()).map(|length| intact.slice(..length))) {
+            (records.objects.put(&path, damaged.clone().into()).await).unwrap();
+            match read_all().await {
+                // Its reader parses it.
+                Ok((ResponseState::Pending(record), _))
+                    if serde_json::from_slice::<serde_json::Value>(&record).is_err() => {}
+                Ok(actual) => assert_eq!(actual, expected, "{damaged:?}"),
+                Err(_) => {}
+            }
+        }
+        records.objects.put(&path, intact.into()).await.unwrap();
+    };
+    let writing = records.write_pending("tenant", id, &input, r#"{"a":1}"#.into(), "1".into());
+    writing.await.unwrap();
+    check_damage(PENDING).await;
+    (records
+        .write_response("tenant", id, &input, output, 0)
+        .await)
+        .unwrap();
+    assert_eq!(read_all().await.unwrap().1.unwrap(), "events");
+    check_damage(RESPONSE).await;
+    check_damage(EVENTS).await;
+}
+
+#[tokio::test]
+async fn a_response_without_checksums_is_read_and_one_with_them_is_still_json() {
+    let ((records, directory), (id, input, output)) =
+        (create_records(), create_background_response());
+    (records
+        .write_response("tenant", id, &input, output, 0)
+        .await)
+        .unwrap();
+    let object = std::fs::read(get_file(&directory, id, RESPONSE)).unwrap();
+    assert!(ResponseStatus::parse(&object).is_ok() && !object.contains(&b'\n'));
+    for (kind, content) in [(RESPONSE, COMPLETED), (EVENTS, "event: a\n\n")] {
+        std::fs::write(get_file(&directory, id, kind), content).unwrap();
+    }
+    assert!(is_stored(&records, id, 0).await);
+    let events = records.read_events("tenant", id).await.unwrap();
+    assert_eq!(events.unwrap(), "event: a\n\n");
+}
+
+#[tokio::test]
+async fn an_interrupted_save_is_completed_with_its_own_answer() {
+    let ((records, directory), (id, input, other_output)) =
+        (create_records(), create_background_response());
+    let writing = records.write_pending("tenant", id, &input, "{}".into(), "1".into());
+    writing.await.unwrap();
+    let response = Bytes::from(r#"{"status":"completed","output":["first"]}"#);
+    let output = StoredOutput {
+        items: vec![json!("first")],
+        response: response.clone(),
+        events: "first events".into(),
+    };
+    let save = async |output| {
+        records
+            .write_response("tenant", id, &input, output, 0)
+            .await
+    };
+    std::fs::create_dir(get_file(&directory, id, TURN)).unwrap();
+    save(output).await.unwrap_err();
+    std::fs::remove_dir(get_file(&directory, id, TURN)).unwrap();
+
+    assert_eq!(save(other_output).await.unwrap(), None);
+    let finishing = records.finish_interrupted_save("tenant", id, 0);
+    assert_eq!(finishing.await.unwrap(), Some(response));
+    let history = read_history(&records, id, 0).await.unwrap();
+    assert_eq!(history.turns, [r#"[1,"first"]"#]);
+    let events = records.read_events("tenant", id).await.unwrap();
+    assert_eq!(events.unwrap(), "first events");
+}
+
+#[test]
+fn an_id_has_its_deadline_to_the_millisecond() {
+    for deadline_ms in [1 << 40, (1 << 40) - 1, 1_800_000_000_123] {
+        let id = ResponseId {
+            secret: compose_secret(u64::MAX, deadline_ms),
+            ..create_id(1, DAY)
+        }
+        .bind_to_tenant("tenant", true);
+        for remaining_ms in [0, 1, crate::http::MAX_TIMEOUT_MS] {
+            let expected = Some(Duration::from_millis(remaining_ms));
+            assert_eq!(
+                id.get_time_to_deadline(deadline_ms - remaining_ms),
+                expected
+            );
+        }
+        assert_eq!(id.get_time_to_deadline(deadline_ms + 1), None);
+    }
 }

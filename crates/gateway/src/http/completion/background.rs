@@ -35,7 +35,7 @@ const STORE_BACKOFF: Backoff = Backoff {
     max: Duration::from_secs(2),
 };
 /// How long an error may wait for the store beyond the failure time. It is half of the least delivery margin.
-const NOTICE_MARGIN: Duration = Duration::from_millis(12);
+pub(super) const NOTICE_MARGIN: Duration = Duration::from_millis(12);
 /// The time that a gateway has to commit an outcome that it has begun to write.
 const COMMIT_WAIT: Duration = Duration::from_secs(2);
 /// A response without progress looks for another outcome at this interval while it has a reader.
@@ -197,7 +197,7 @@ impl AnswerSaver {
             store, tenant, id, ..
         } = &*self.unsaved;
         let confirming = || store.confirm_claim(tenant.clone(), *id, fencing_token);
-        let generation = retry_store(confirming).await?;
+        let generation = self.notify_reader_if_late(retry_store(confirming)).await?;
         (self.log).send_modify(|log| Arc::make_mut(&mut log.template).generation = generation);
         Ok(())
     }
@@ -255,8 +255,19 @@ impl AnswerSaver {
         };
         let pending = PendingResponse::serialize_record(&template, &self.unsaved);
         self.log.send_modify(|log| log.template = template.into());
-        retry_store(|| store.replace_pending(tenant.clone(), *id, pending.clone(), prompt.clone()))
-            .await
+        let replace =
+            || store.replace_pending(tenant.clone(), *id, pending.clone(), prompt.clone());
+        self.notify_reader_if_late(retry_store(replace)).await
+    }
+
+    /// Ends the reader's stream if the store keeps `call` waiting beyond the deadline.
+    async fn notify_reader_if_late<T>(&self, call: impl Future<Output = T>) -> T {
+        let mut call = pin!(call);
+        if let Ok(result) = timeout_at(self.get_notice_time(None).into(), &mut call).await {
+            return result;
+        }
+        (self.log).send_modify(|log| log.end = Some(Err(ApiError::report_unknown_outcome())));
+        call.await
     }
 
     /// Stores the answer or else its `failure`, and tells the reader. Returns whether that is the outcome.
@@ -282,7 +293,9 @@ impl AnswerSaver {
         let result = match result {
             Ok(result) => result,
             Err(_) => {
-                let error = failure.clone().unwrap_or(Failure::StoreFailed.into());
+                let error = failure
+                    .clone()
+                    .unwrap_or_else(ApiError::report_unknown_outcome);
                 self.log.send_modify(|log| log.end = Some(Err(error)));
                 saving.await
             }
@@ -320,15 +333,16 @@ impl AnswerSaver {
         failure: Option<&ApiError>,
         fencing_token: u32,
     ) -> Result<(StoredOutcome, Result<Usage, ApiError>), ApiError> {
+        let input_due_at = Instant::now() + STORE_TIMEOUT;
         let error = match failure {
             Some(error) if error.is_failure(Failure::Revoked) => {
                 return Err(self.explain_other_outcome().await);
             }
             Some(error) if leaves_outcome_open(error) => return Err(error.clone()),
             Some(error) => error.clone(),
-            None => match retry_store(|| self.save_answer()).await? {
+            None => match retry_store(|| self.save_answer(input_due_at)).await? {
                 Some((outcome, usage)) => return Ok((outcome, Ok(usage))),
-                // An earlier gateway has written part of another generation, which cannot be replaced.
+                // The input is missing, or the events are damaged or those of an earlier gateway's failure.
                 None => Failure::RetriesExhausted.into(),
             },
         };
@@ -345,8 +359,13 @@ impl AnswerSaver {
         Ok((outcome, Err(error)))
     }
 
-    /// Returns `None` if the response has no outcome, and the turn or the events of another answer.
-    async fn save_answer(&self) -> Result<Option<(StoredOutcome, Usage)>, ApiError> {
+    /// Returns `None` if the response has no outcome, and can never have this answer. The first gateway's write
+    /// of the input has ended by `input_due_at`.
+    async fn save_answer(
+        &self,
+        input_due_at: Instant,
+    ) -> Result<Option<(StoredOutcome, Usage)>, ApiError> {
+        let is_input_overdue = Instant::now() > input_due_at;
         let UnsavedResponse {
             store, tenant, id, ..
         } = &*self.unsaved;
@@ -359,15 +378,20 @@ impl AnswerSaver {
         let has_input = input.is_some();
         let mut saved = Err(Failure::Revoked.into());
         if let Some(input) = input {
-            let content = (input.into(), writer.build_stored_output(events.clone()));
-            let deadline = Instant::now() + STORE_TIMEOUT;
-            saved = (store.save_response(tenant.clone(), *id, content, deadline)).await;
+            let content = (input, writer.build_stored_output(events.clone()));
+            saved = store.save_response(tenant.clone(), *id, content).await;
         }
         let response = match saved {
             Err(error) if error.is_failure(Failure::Revoked) => {
                 match store.load_state(tenant.clone(), *id).await? {
-                    ResponseState::Pending(_) if has_input => return Ok(None),
-                    // The first gateway is still writing the input.
+                    ResponseState::Pending(_) if has_input => {
+                        return match store.finish_interrupted_save(tenant.clone(), *id).await? {
+                            Some(_) => Err(Failure::Superseded.into()),
+                            None => Ok(None),
+                        };
+                    }
+                    ResponseState::Pending(_) if is_input_overdue => return Ok(None),
+                    // The first gateway may still be writing the input.
                     ResponseState::Pending(_) => return Err(Failure::StoreFailed.into()),
                     // An earlier call or another gateway has stored this answer.
                     ResponseState::Final(response)

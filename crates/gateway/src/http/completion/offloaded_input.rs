@@ -94,6 +94,6 @@ impl OffloadedInput {
             ancestors: self.header.ancestors.clone(),
             ..self.header
         };
-        (store.save_response(tenant.clone(), *id, (input.into(), output), deadline)).await
+        (store.commit_response(tenant.clone(), *id, (input.into(), output), deadline)).await
     }
 }

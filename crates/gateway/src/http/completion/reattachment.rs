@@ -12,6 +12,7 @@ use kvfleet_protocol::{
     AttachCondition, LeaseQuery, LeaseTerms, RequestId, StreamFence, StreamPosition,
 };
 use smallvec::smallvec;
+use tokio::time::timeout;
 
 use super::RequestHead;
 use super::choices::{ChoiceSubmitter, Choices};
@@ -133,12 +134,22 @@ impl ChoiceSubmitter<'_> {
                 .filter_map(|index| self.create_lease_terms(options, origin.secret, digest, index))
                 .collect(),
         };
-        for _ in 0..MAX_LOOKUP_COUNT {
-            if stream.continue_choices(choices).await? {
-                return Ok((model, request, last_id.clone()));
+        let continuing = async {
+            for _ in 0..MAX_LOOKUP_COUNT {
+                if stream.continue_choices(choices).await? {
+                    return Ok(());
+                }
+            }
+            Err(ApiError::from(Refusal::Unavailable))
+        };
+        match stream.get_remaining_time() {
+            // A worker may still have the finished answer, or this gateway's wall clock may be fast.
+            Duration::ZERO => continuing.await?,
+            max_wait => {
+                (timeout(max_wait, continuing).await).map_err(|_| Failure::DeadlineExceeded)??
             }
         }
-        Err(Refusal::Unavailable.into())
+        Ok((model, request, last_id.clone()))
     }
 }
 

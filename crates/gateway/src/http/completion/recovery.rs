@@ -91,6 +91,9 @@ impl StoredResponse<'_> {
         if self.probe_lease(false).await != LeasePresence::Absent {
             return Ok(false);
         }
+        if (store.finish_interrupted_save(tenant.clone(), id).await?).is_some() {
+            return Ok(true);
+        }
         if pending.get_remaining_time().is_zero() {
             let error = Failure::DeadlineExceeded.into();
             return (self.abort_response(&pending, Some(&error)).await).map(|_| true);

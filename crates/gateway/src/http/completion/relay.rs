@@ -23,7 +23,7 @@ const MAX_CHUNK_TOKENS: usize = 32;
 
 /// A background response as far as this gateway has it.
 pub(super) struct AnswerLog {
-    /// It no longer changes once a later field is set.
+    /// It no longer changes once `tokens`, `completion` or `failure` is set.
     pub template: Arc<AnswerTemplate>,
     pub tokens: Vec<u32>,
     pub completion: Option<Completion>,
@@ -129,8 +129,15 @@ impl EventSender {
             writer.is_behind(&log.tokens, log.completion) || log.failure.is_some()
         };
         (self.wait_for_log(&mut log, |log| has_next_event(&writer, log))).await?;
-        let (mut writer, _) = create_writer(&log);
         let mut next_number = START_EVENT_COUNT;
+        let early_end = {
+            let log = log.borrow();
+            log.end.clone().filter(|_| !has_next_event(&writer, &log))
+        };
+        if let Some(Err(error)) = early_end {
+            return self.send_open_error(&error, next_number).await;
+        }
+        let (mut writer, _) = create_writer(&log);
         if has_next_event(&writer, &log.borrow())
             && let Err(error) = check_generation(self.first_number, writer.get_next_number())
         {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use kvfleet_protocol::{OutputLimits, Prompt};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::choices::ChoiceSubmitter;
 use super::offloaded_input::OffloadedInput;
@@ -33,7 +34,8 @@ pub(super) struct UnsavedResponse {
 }
 
 impl UnsavedResponse {
-    /// `writer` must have all its tokens.
+    /// `writer` must have all its tokens. The save does not wait for the future to be polled, and so for a
+    /// client that reads slowly.
     pub fn save(
         mut self: Box<Self>,
         writer: &AnswerWriter,
@@ -41,16 +43,17 @@ impl UnsavedResponse {
         let output = writer
             .build_stored_output()
             .expect("only the Responses API has a stored input");
-        if let Some(input) = self.offloaded_input.take() {
-            return async move { input.save_response(&self, output).await }.boxed();
-        }
-        (self.store)
-            .save_response(
-                self.tenant.clone(),
-                self.id,
-                (self.get_input(), output),
-                self.deadline,
-            )
+        let task = AbortOnDropHandle::new(tokio::spawn(async move {
+            if let Some(input) = self.offloaded_input.take() {
+                return input.save_response(&self, output).await;
+            }
+            let (tenant, content) = (self.tenant.clone(), (self.get_input(), output));
+            (self
+                .store
+                .commit_response(tenant, self.id, content, self.deadline))
+            .await
+        }));
+        (task.map(|result| result.unwrap_or_else(|_| Err(ApiError::report_unknown_outcome()))))
             .boxed()
     }
 

@@ -12,10 +12,10 @@ use kvfleet_protocol::{
 };
 use memchr::memmem;
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::background::parse_status;
+use super::background::{NOTICE_MARGIN, parse_status};
 use super::pending::PendingResponse;
 use super::relay::{EVENT_END, EventSender, RESTARTED_EVENT_END, create_relay, replace_event_ends};
 use super::stream::build_relay_response;
@@ -24,6 +24,7 @@ use crate::answer::{
     START_EVENT_COUNT, abort_stored_response, charge_output, check_generation, create_stored_error,
     parse_sequence_number, write_final_event, write_numbered_error,
 };
+use crate::clock::to_unix_milliseconds;
 use crate::error::ApiError;
 use crate::http::record::RequestRecord;
 use crate::http::response::{JsonResponse, build_json_response};
@@ -147,6 +148,13 @@ impl StoredResponse<'_> {
         self.build_charged_response(outcome, charge)
     }
 
+    /// Returns the time that remains for the status line of a resumption, or `None` after the deadline. It needs
+    /// no store, which may be what delays the resumption.
+    pub fn get_resumption_timeout(&self) -> Option<Duration> {
+        let now_ms = to_unix_milliseconds(Instant::now() - NOTICE_MARGIN);
+        self.id.get_time_to_deadline(now_ms)
+    }
+
     /// Streams the events from the sequence number `first_number` on. Waits while the answer has no token
     /// and another gateway has it, or while it has no lease, unless the client disconnects.
     pub async fn resume_stream(
@@ -163,7 +171,9 @@ impl StoredResponse<'_> {
         let (sender, receiver) = create_relay(first_number);
         let (mut reader, mut search_count, mut is_flex) = (Some(sender), 0, false);
         while let Some(sender) = &reader {
-            let pending = match self.load_state().await? {
+            let max_wait = self.get_resumption_timeout().unwrap_or(OUTCOME_WAIT);
+            let state = timeout(max_wait, self.load_state()).await;
+            let pending = match state.map_err(|_| ApiError::report_unknown_outcome())?? {
                 CurrentState::Pending(pending) => *pending,
                 CurrentState::Final(response) => {
                     is_flex = has_flex_tier(&response);
@@ -188,7 +198,15 @@ impl StoredResponse<'_> {
             };
             match result {
                 Err(error) if error.is_failure(Failure::StreamLost) => {
-                    sleep(READER_BACKOFF.compute_delay(search_count, rand::random())).await;
+                    let delay = READER_BACKOFF.compute_delay(search_count, rand::random());
+                    match self.get_resumption_timeout() {
+                        Some(max_wait) if max_wait < READER_BACKOFF.min + NOTICE_MARGIN => {
+                            return Err(Failure::DeadlineExceeded.into());
+                        }
+                        // The searches become more frequent, so that the last one is just before the deadline.
+                        Some(max_wait) => sleep(delay.min(max_wait / 2)).await,
+                        None => sleep(delay).await,
+                    }
                     search_count += 1;
                 }
                 result => result?,
@@ -283,6 +301,10 @@ impl StoredResponse<'_> {
         };
         if !pending.get_remaining_time().is_zero() || self.may_be_running(&pending).await? {
             return Ok(CurrentState::Pending(Box::new(pending)));
+        }
+        let finishing = (self.store).finish_interrupted_save(self.tenant.clone(), self.id);
+        if let Some(response) = finishing.await? {
+            return Ok(CurrentState::Final(response));
         }
         let error = Failure::DeadlineExceeded.into();
         self.abort_response(&pending, Some(&error))

@@ -48,9 +48,9 @@ struct AnswerStream {
     /// Swapped with the driver's buffer, so that neither side allocates for each chunk.
     tokens: Vec<u32>,
     unsaved: Option<Box<UnsavedResponse>>,
-    /// Replaces `unsaved` after the last token.
+    /// Replaces `unsaved` after the last token and the first `recording`.
     saving: Option<BoxFuture<'static, Result<Bytes, ApiError>>>,
-    /// Follows `saving`, and precedes the last event.
+    /// A usage record precedes `saving`, and another the last event.
     recording: Option<BoxFuture<'static, ()>>,
     /// The last tokens, which wait for `recording`, since a client may stop reading after them.
     held_output: Vec<u8>,
@@ -174,7 +174,13 @@ impl AnswerStream {
                 self.held_output = output;
                 return Poll::Pending;
             }
-            self.writer.write_end(&mut output);
+            match self.unsaved.take() {
+                Some(unsaved) => {
+                    (self.recording, self.saving) = (None, Some(unsaved.save(&self.writer)));
+                    context.waker().wake_by_ref();
+                }
+                None => self.writer.write_end(&mut output),
+            }
         }
         if output.is_empty() {
             return Poll::Pending;
@@ -211,8 +217,10 @@ impl AnswerStream {
         if !self.writer.usage.is_final() {
             return Ok(());
         }
-        if let Some(unsaved) = self.unsaved.take() {
-            self.saving = Some(unsaved.save(&self.writer));
+        if self.unsaved.is_some() {
+            self.record.streamed_tokens = Some(self.writer.usage.completion_tokens);
+            self.recording = Some(Box::pin(self.record.record_unsaved_answer()));
+            return Ok(());
         }
         if let Some(saving) = &mut self.saving
             && saving.as_mut().poll(context)?.is_pending()

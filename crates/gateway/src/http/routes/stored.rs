@@ -10,7 +10,7 @@ use http_body_util::Either;
 use kvfleet_protocol::LeaseKind;
 use serde::Deserialize;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::{Router, require_full_access};
@@ -33,6 +33,11 @@ struct ReadParameters {
     starting_after: Option<i64>,
 }
 
+fn parse_read_parameters(uri: &Uri) -> Result<ReadParameters, ApiError> {
+    (Query::try_from_uri(uri).map(|Query(parameters)| parameters))
+        .map_err(|error| ApiError::reject_value(error.body_text()))
+}
+
 impl Router {
     pub(super) async fn serve_stored_response(
         self: &Arc<Self>,
@@ -46,6 +51,10 @@ impl Router {
         }
         let counted = self.status.active_requests.create_guard();
         let permit = self.acquire_request_permit(connection, &tenant)?;
+        let is_resumption = head.method == Method::GET
+            && parse_read_parameters(&head.uri).is_ok_and(|parameters| parameters.stream);
+        let stored = self.completions.find_stored_response(&tenant, id)?;
+        let max_wait = stored.get_resumption_timeout().filter(|_| is_resumption);
         let (router, id, head) = (
             self.clone(),
             id.to_owned(),
@@ -60,7 +69,9 @@ impl Router {
                 .run_stored_operation(&tenant, &id, head, &disconnection)
                 .await
         });
-        serving.await.map_err(|_| Failure::StoreFailed)?
+        (timeout(max_wait.unwrap_or(Duration::MAX), serving).await)
+            .map_err(|_| ApiError::report_unknown_outcome())?
+            .map_err(|_| Failure::StoreFailed)?
     }
 
     async fn run_stored_operation(
@@ -75,11 +86,10 @@ impl Router {
             Method::DELETE => stored.delete_response().await,
             Method::POST => stored.cancel_response().await,
             _ => {
-                let Query(ReadParameters {
+                let ReadParameters {
                     stream,
                     starting_after,
-                }) = Query::try_from_uri(&uri)
-                    .map_err(|error| ApiError::reject_value(error.body_text()))?;
+                } = parse_read_parameters(&uri)?;
                 if stream {
                     let first_number = starting_after
                         .and_then(|number| u64::try_from(number).ok())
