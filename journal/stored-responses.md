@@ -35,9 +35,31 @@ Release 0.5.0 wrote the turn and the response at once, and each reader checked o
 | Temporary files | Create, check for a tombstone, then write | `O_TMPFILE` leaves no name, but NFS lacks it. |
 | Tenants' shares | One waiter for each tenant in the queue of permits | A fixed share would idle the store for a lone tenant. |
 
-If the last write times out and lands later, the stream has said `store_failed` and every later reader finds the response.
-No order of writes removes that case, and a tombstone after the failure would race the same write. A tester showed it with a delay of 13 s
-(`review-store-failed-response-appears-later`), and the manual now says so. `ID.response` has no checksum, since it is the body that 0.5.0 serves.
+## A commit whose result is unknown
+
+If the last write times out, the gateway cannot know whether it will land. No protocol lets it say "failed" correctly in that case: an
+execution in which the write has landed and only its reply is lost looks the same to the gateway, and looks like a confirmed save to every reader.
+A time limit inside the object, checked against the store's own timestamp, fails on the same pair of executions. So the stream must be able to say "unknown".
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Telling the client | An `error` event without `response.failed`, as a background stream already had | A new error code is unknown to clients' retry rules. A broken connection is no outcome. |
+| Keeping that case rare | The turn and the commit are separate calls, so a failure before the commit is a known one. After an error, or three quarters of its time, the writer races its commit with a create-only tombstone. | Erasing a response that has landed late: a reader may have seen it. |
+| Making a 404 final | A reader that finds a turn and no response waits 1 s, and then creates the same tombstone. | Only the writer's tombstone: it may be dead, or cut off while the reader is not. A retryable error until the writer settles it never ends after a kill. Without the wait, a client that polls its own stream would fail it. |
+
+A read during a restore can write that tombstone too, if the turn is restored over 1 s before the response. It erases nothing, and the restore overwrites it.
+
+## Checksums
+
+Release 0.5.0 serves `ID.response` and `ID.events` as they are, also during a rolling upgrade.
+
+| Option | Result |
+| --- | --- |
+| A header, as in a turn | 0.5.0 would send it to clients. |
+| A further JSON field | 0.5.0 would show it, and a read would differ from the stream's last event. |
+| In the turn's header | A failed or cancelled response has no turn, and a repeated save has another `completed_at`. |
+| A separate object | It is not atomic with the commit, and its loss looks like a response of 0.5.0. |
+| 128 spaces and tabs after the JSON (chosen) | Valid JSON and a valid line of an event. The response also has its events' checksum, so events that are cut between two events fail too. |
 
 ## Measurements
 

@@ -25,7 +25,6 @@ The tests are strict expected failures in `tests/python/test_known_issues_*.py`.
 | `operations-usage-memory-grows-with-answers` | Operations | Every answer's record stays in one map, also for totals. | `test_the_memory_of_usage_totals_does_not_grow_with_the_answers` |
 | `clients-messages-stream-loses-cache-usage` | Clients | `message_start` has no cache usage. | `test_a_streamed_message_reports_the_lifetime_of_its_writes` |
 | `suspects-bench-false-wrong-tokens` | Suspected bugs | The check uses the block size of the drawn deployment, not of the one that answered. | `test_bench_verifies_two_versions_with_different_block_sizes` |
-| A remark in `review-store-damaged-turn`, on 0.6.0 | The response store | `ID.response` has no checksum. | `test_a_damaged_stored_response_is_not_returned` |
 
 ## From the history checker, on 0.6.0
 
@@ -34,10 +33,4 @@ broken deletion. None has a test yet.
 
 | Bug | Seeds and faults | Smallest trigger | Likely cause |
 | --- | --- | --- | --- |
-| A response that failed with `store_failed` is stored later. | 9202, 9206, 9208 and 9521 of `--s3 --targets gateways --faults pause-store,cut-store,kill,pause` | Cut the link to S3 during the save of a stream without `background`. | The write lands after the gateway's timeout. A tombstone cannot fence it while the store is unreachable, so it would have to be repeated, and a reader could still come first. |
-| A resumption gets its error after the deadline. | 9201, 9204 and 9523 of the same; 9300 with choices | Pause S3, and resume a background stream 1 s before its deadline. Or pause all workers, and resume a completion 150 ms before it. | Neither `resume_stream` nor the 350 ms of the lease probe is bounded by the deadline. |
-| An idle gateway keeps one active request and 305 body bytes. | 9514 of `--targets gateways --faults kill,pause,full-store --tmpfs 64m`, once | Unknown. The gateway had taken over a background stream while the store was full, and another gateway then cancelled it. | Unknown. It may be a save that is still being repeated. |
 | A stream with `max_tokens: 0` gets `stream_lost` with `x-regenerate: false`, as in 0.5.0. | 9301 and 9304 with choices | No fault. | A prewarm has no decode attempt, and so no lease. |
-
-A lead without a script: a gateway whose background responses waited for a lost decode worker had not exited 60 s after
-SIGTERM. It probably waits for their deadlines.

@@ -11,4 +11,7 @@ vocabulary, token ids, `/tokenize` and `/detokenize` get 503.
 
 **Test.** `an_unreachable_oldest_version_keeps_the_vocabulary_of_its_name`.
 
-**Cost.** Those 503s, also for a moment after the oldest version stops. An unreachable version with one role is not covered.
+**Cost.** Those 503s, also for a moment after the oldest version stops.
+
+**A remainder.** An unreachable version with one role still counted as departed, and its new rank then reached every gateway. Schedulers now
+report whether a version has any active worker, and the same test covers that. A scheduler of 0.5.0 does not report it.

@@ -17,5 +17,4 @@ before that, with the outcome that a kill would give it. `kvfleet usage` skips t
 `test_usage_reads_a_file_that_a_power_loss_has_left`.
 
 **Cost.** Two thread switches and a write before an answer's last byte, only with a usage log. A background response has
-two lines. A kill just after the save of a streamed response without `background` still leaves no record, and its client
-saw a broken stream.
+two lines, and so has [a streamed one](responses-kill-after-save-loses-usage.md).

@@ -13,4 +13,9 @@ the first one's vocabulary. The script and its control exit 0.
 **Test.** `token_ids_reach_only_the_vocabulary_of_tokenize`.
 
 **Cost.** Such requests have only the old version's capacity until its last worker leaves. While vocabularies differ, the structure of a
-body without a prompt of ids is parsed once more. Ids that a client keeps beyond that departure still reach the new vocabulary.
+body without a prompt of ids is parsed once more.
+
+**What cannot be fixed.** Ids that a client keeps beyond that departure still reach the new vocabulary. Such a request has the same bytes as one
+whose ids come from the new tokenizer, which a client may run itself, so a gateway must answer both or refuse both. Refusing both for a time only
+delays the wrong answer, and refusing them for good makes the name unusable with ids. Ids that name their vocabulary are no longer the model's ids.
+The expected failure is `known_issue_token_ids_that_outlast_their_version_are_refused`.

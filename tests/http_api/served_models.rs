@@ -400,6 +400,31 @@ fn a_returning_version_does_not_change_the_vocabulary() {
 }
 
 #[test]
+#[should_panic(expected = "kept ids were answered")]
+fn known_issue_token_ids_that_outlast_their_version_are_refused() {
+    let (cluster, client) = start_two_pairs();
+    let _workers = start_new_workers(&cluster, &[&format!("model.version={NEW_VERSION}")]);
+    let tokenize = || {
+        let body = json!({"prompt": format_word(7)}).to_string();
+        let reply = client.send("POST", "/tokenize", body).ok()?;
+        (reply.status == 200).then(|| reply.read_json(200)["tokens"].take())
+    };
+    let old_ids = wait_until("the name has the old vocabulary", tokenize);
+    for name in ["prefill-0", "decode-0"] {
+        stop_worker(&cluster, name);
+    }
+    wait_until("the name has the new vocabulary", || {
+        tokenize().filter(|ids| *ids != old_ids)
+    });
+    let body = add_limits(json!({"prompt": old_ids})).to_string();
+    let status = wait_until("the request is not refused", || {
+        let status = client.send("POST", COMPLETIONS, &body).ok()?.status;
+        (![429, 503].contains(&status)).then_some(status)
+    });
+    assert_ne!(status, 200, "kept ids were answered");
+}
+
+#[test]
 #[should_panic(expected = "token ids are refused")]
 fn known_issue_token_ids_are_served_while_the_oldest_version_has_one_role() {
     let (cluster, client) = start_two_pairs();

@@ -12,9 +12,11 @@ from contextlib import ExitStack, closing, contextmanager, nullcontext
 from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 import openai
 import pytest
+from event_streams import pause_processes
 from openai.resources.responses import Responses
 from test_background_responses import (
     create_response,
@@ -38,10 +40,6 @@ FAST_DECODE = (
 )
 # It holds the answer of `occupy_decode_worker`, or one with `DOCUMENT`.
 SMALL_DECODE_MEMORY = ("--set", "hardware.decode_memory_tokens=24000")
-
-
-class ResponseFailedError(Exception):
-    pass
 
 
 def wait_until(condition: Callable[[], object]) -> None:
@@ -201,23 +199,54 @@ def test_a_response_without_its_input_gets_an_outcome(tmp_path: Path) -> None:
         wait_until(lambda: read_metric(tmp_path, "gateway-0", metric) == 0)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=ResponseFailedError,
-    reason="a stored prompt belongs to one version",
-)
-def test_a_lost_response_completes_on_another_version(tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_gateway_lost", [True, False])
+def test_a_response_completes_on_another_version(
+    tmp_path: Path, is_gateway_lost: bool
+) -> None:
     flags = ("--gateways=2", "--set=model.version=v1")
     with start_cluster(tmp_path, *flags) as cluster, ExitStack() as stack:
-        response_id = create_response(cluster.client.responses, 100, 9000).id
-        for name in ("gateway-0", "prefill-0", "decode-0"):
+        first_client = cluster.client.with_options(max_retries=20).responses
+        parent = ask_question(first_client, "Hello")
+        options = {"previous_response_id": parent.id, "instructions": "Be exact. " * 99}
+        stream = create_response(first_client, stream=True, **options)
+        response_id = read_first_token(stream).id
+        for name in ["prefill-0", "decode-0"] + ["gateway-0"] * is_gateway_lost:
             os.kill(cluster.process_ids[name], signal.SIGKILL)
         for role in ("prefill", "decode"):
             worker = stack.enter_context(start_new_version(cluster, role, tmp_path))
             stack.callback(worker.kill)
         url = json.loads((tmp_path / "cluster.json").read_text())["gateway_urls"][1]
-        if wait_for_outcome(connect_client(url), response_id).status == "failed":
-            raise ResponseFailedError
+        client = connect_client(url)._client.with_options(max_retries=20).responses
+        response = wait_for_outcome(client, response_id)
+        expected = wait_for_outcome(client, create_response(client, **options).id)
+        assert response.status == "incomplete"
+        assert response.output_text == expected.output_text
+        assert response.usage.input_tokens == expected.usage.input_tokens
+        with pytest.raises(openai.APIError, match="generated again"):
+            connect_client(url).retrieve(response_id, stream=True, starting_after=4)
+        with client.with_streaming_response.retrieve(
+            response_id, stream=True
+        ) as replay:
+            assert replay.headers.get("x-model-version") != "v1"
+
+
+def test_a_draining_gateway_leaves_a_response_without_workers_to_another(
+    tmp_path: Path,
+) -> None:
+    with start_gateways(tmp_path) as (clients, signal_node):
+        stream = create_response(clients[0], stream=True)
+        response_id = read_first_token(stream).id
+        stream.close()
+        url = urlsplit(find_node(tmp_path, "gateway-0")["admin_url"])
+
+        def has_exited() -> bool:
+            with socket.socket() as probe:
+                return probe.connect_ex((url.hostname, url.port)) != 0
+
+        with pause_processes(find_node(tmp_path, "decode-0")["pid"]):
+            signal_node("gateway-0", signal.SIGTERM)
+            wait_until(has_exited)
+        assert wait_for_outcome(clients[1], response_id).usage.output_tokens == 150
 
 
 def test_a_waiting_flex_response_outlives_its_gateway_and_its_closed_readers(

@@ -136,7 +136,7 @@ def test_a_deleted_response_leaves_the_queue(cluster: Cluster) -> None:
 
 
 def start_new_version(
-    cluster: Cluster, role: str, directory: Path
+    cluster: Cluster, role: str, directory: Path, *flags: str
 ) -> subprocess.Popen[bytes]:
     argv = next(
         node["argv"] for node in cluster.processes if node["name"] == f"{role}-0"
@@ -148,7 +148,7 @@ def start_new_version(
             *(f"--schedulers={schedulers}", f"--data-dir={directory / role}"),
             *("--listen=127.0.0.1:0", "--admin-listen=127.0.0.1:0"),
             *("--set=model.version=v2", "--set=model.block_tokens=256"),
-            *("--dram-capacity=64GB", "--ssd-capacity=128GB"),
+            *("--dram-capacity=64GB", "--ssd-capacity=128GB", *flags),
         ]
     )
 
@@ -190,6 +190,45 @@ def test_waiting_requests_move_to_a_new_version(tmp_path: Path) -> None:
         expected_text = client.responses.create(**response_request).output_text
         assert events.result()[-1].response.output_text == expected_text
         assert client.responses.retrieve(response.id).output_text == expected_text
+
+
+def test_waiting_token_ids_do_not_move_to_another_vocabulary(tmp_path: Path) -> None:
+    vocabulary = {str(index): index for index in range(50_000)} | {"word": 50_000}
+    model = {"type": "WordLevel", "vocab": vocabulary, "unk_token": "0"}
+    tokenizer = {"version": "1.0", "added_tokens": [], "model": model}
+    tokenizer["pre_tokenizer"] = {"type": "WhitespaceSplit"}
+    (tmp_path / "tokenizer.json").write_text(json.dumps(tokenizer))
+    with (
+        ThreadPoolExecutor(2) as senders,
+        start_cluster(tmp_path, MEMORY_FLAG, "--set=model.version=v1") as cluster,
+        ExitStack() as stack,
+    ):
+        client = cluster.client.with_options(max_retries=0, timeout=60)
+        other = stack.enter_context(open_stream(cluster, 1, 9_000, IGNORE_EOS))
+        next(other)
+        text = " ".join(map(str, range(3_000)))
+        without_ids, with_ids = (
+            senders.submit(
+                client.completions.create,
+                model=MODEL,
+                prompt=text,
+                max_tokens=8,
+                n=2,
+                extra_body=FLEX | {"stop_token_ids": ids},
+            )
+            for ids in ([], [7])
+        )
+        with pytest.raises(TimeoutError):
+            with_ids.result(timeout=1)
+        for role in ("prefill", "decode"):
+            flag = f"--tokenizer={tmp_path / 'tokenizer.json'}"
+            worker = start_new_version(cluster, role, tmp_path, flag)
+            stack.enter_context(worker)
+            stack.callback(worker.kill)
+            os.kill(cluster.process_ids[f"{role}-0"], signal.SIGKILL)
+        assert without_ids.result().system_fingerprint == "v2"
+        with pytest.raises(openai.InternalServerError, match="workers were lost"):
+            with_ids.result()
 
 
 def test_a_response_cancelled_at_another_gateway_ends_when_its_version_stops(

@@ -38,6 +38,9 @@ pub struct DeploymentState {
     pub deployment: Deployment,
     /// It has an active worker of each role.
     pub is_ready: bool,
+    /// It has an active worker of any role. Release 0.5.0 omits it.
+    #[serde(default)]
+    pub has_workers: bool,
     /// Its share of the new sessions of its model, from 0 to 1.
     pub share: f32,
     /// The most tokens of one request that a worker of each role can hold, or 0 if unknown.

@@ -116,6 +116,10 @@ impl BackgroundWriter {
     }
 }
 
+pub(crate) fn get_generation(sequence_number: u64) -> u64 {
+    sequence_number >> GENERATION_SHIFT
+}
+
 /// Fails if a client that has the events below `first_number` has some of another generation than `number`.
 pub(crate) fn check_generation(first_number: u64, number: u64) -> Result<(), ApiError> {
     if first_number <= START_EVENT_COUNT || (first_number ^ number) >> GENERATION_SHIFT == 0 {

@@ -26,7 +26,8 @@ use serde_json::Value;
 use smallvec::SmallVec;
 
 pub(crate) use self::background::{
-    AnswerTemplate, BackgroundWriter, START_EVENT_COUNT, check_generation, parse_sequence_number,
+    AnswerTemplate, BackgroundWriter, START_EVENT_COUNT, check_generation, get_generation,
+    parse_sequence_number,
 };
 use self::choices::ChoicesFormat;
 pub(crate) use self::deltas::DeltaQueue;

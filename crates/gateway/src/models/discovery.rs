@@ -471,7 +471,7 @@ impl ModelDiscovery {
     }
 }
 
-/// Returns the deployments that have a worker connected to this gateway, or both roles at a scheduler.
+/// Returns the deployments that have a worker connected to this gateway or to its scheduler.
 fn list_running_deployments<'a>(
     entries: &'a [Entry],
     states: &'a [DeploymentState],
@@ -479,8 +479,8 @@ fn list_running_deployments<'a>(
     let live_entries = entries.iter().filter(|entry| !entry.workers.is_empty());
     let mut deployments = Vec::from_iter(live_entries.map(|entry| &entry.deployment));
     // Schedulers list a deployment for a while after its workers have left.
-    let ready_states = states.iter().filter(|state| state.is_ready);
-    deployments.extend(ready_states.map(|state| &state.deployment));
+    let running_states = (states.iter()).filter(|state| state.is_ready || state.has_workers);
+    deployments.extend(running_states.map(|state| &state.deployment));
     deployments.sort_by_cached_key(|deployment| deployment.get_id());
     deployments.dedup_by_key(|deployment| deployment.get_id());
     deployments
@@ -557,11 +557,22 @@ mod tests {
         let state = DeploymentState {
             deployment: old,
             is_ready: true,
+            has_workers: true,
             share: 0.5,
             max_context_tokens: 0,
             decode_memories: Vec::new(),
         };
+        let with_one_role = DeploymentState {
+            is_ready: false,
+            ..state.clone()
+        };
+        let departed = DeploymentState {
+            has_workers: false,
+            ..with_one_role.clone()
+        };
         assert_eq!(find_vocabulary(&[state]), None);
+        assert_eq!(find_vocabulary(&[with_one_role]), None);
+        assert!(find_vocabulary(&[departed]).is_some());
         assert!(find_vocabulary(&[]).is_some());
     }
 

@@ -36,6 +36,8 @@ pub(crate) struct GatewayStatus {
     pub connections: GuardCount,
     /// Completion requests between their headers and the end of their response.
     pub active_requests: GuardCount,
+    /// Those of `active_requests` that a drain leaves to other gateways.
+    pub waiting_responses: GuardCount,
     /// What is charged to `gateway.body_memory_limit`.
     pub body_bytes: Arc<AtomicI64>,
     shutdown: CancellationToken,

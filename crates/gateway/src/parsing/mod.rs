@@ -152,9 +152,10 @@ impl ParsedRequest {
                     mut fields,
                     conversation,
                     echoed_fields,
-                    storage,
+                    mut storage,
                 },
         } = self;
+        let request_fields = storage.request_fields.take();
         let maps = (fields.messages.iter_mut().flatten())
             .chain(&mut fields.chat_template_kwargs)
             .chain(
@@ -223,6 +224,11 @@ impl ParsedRequest {
                 serialize_with_literals(&echoed_fields).into();
         }
         body.strings.check_unused_strings()?;
+        if let Some(mut request_fields) = request_fields {
+            body.strings.restore_strings(&mut request_fields)?;
+            Arc::make_mut(&mut options).request_fields =
+                Some(serialize_with_literals(&request_fields).into());
+        }
         if options.is_engine_formatted {
             format_validation::validate_format(&fields, options.api, &config.api)?;
             let format = answer_format::build_answer_format(&fields, &options)?;

@@ -107,6 +107,8 @@ pub(crate) struct RequestOptions {
     pub echoed_fields: Arc<str>,
     /// Present from then on if the response is stored.
     pub stored_input: Option<Arc<StoredInput>>,
+    /// The body of a background response without its `input`, for as long as `stored_input`.
+    pub request_fields: Option<Arc<str>>,
     pub previous_id: Option<ResponseId>,
     /// The role of a chat's last message, if the answer continues it instead of being the assistant's.
     pub continued_role: Option<String>,
@@ -200,6 +202,7 @@ impl RequestOptions {
             is_engine_formatted: needs_engine_format(fields, api, config)? && !is_prewarm,
             answer_format: None,
             echoed_fields: Arc::default(),
+            request_fields: None,
             stored_input: None,
             previous_id: None,
             continued_role: None,

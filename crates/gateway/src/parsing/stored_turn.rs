@@ -19,6 +19,8 @@ pub(super) struct TurnStorage {
     pub previous_id: Option<ResponseId>,
     /// The conversation up to `previous_id`, once it is loaded.
     pub history: Option<History>,
+    /// Of a background response. See [`super::RequestOptions::request_fields`].
+    pub request_fields: Option<Value>,
 }
 
 impl TurnStorage {

@@ -190,6 +190,8 @@ impl Scheduler {
             DeploymentState {
                 deployment: entry.deployment.clone(),
                 is_ready: self.is_deployment_ready(index),
+                has_workers: ([Role::Prefill, Role::Decode].into_iter())
+                    .any(|role| workers.get_role_counts(index, role).active > 0),
                 // Measured capacities vary with each report, and each change is a message to every gateway.
                 share: (shares[index as usize].fraction * 1e3).round() as f32 / 1e3,
                 max_context_tokens: workers

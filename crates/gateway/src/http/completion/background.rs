@@ -1,5 +1,6 @@
 //! Runs a background response in a task of its own, until the response has an outcome or another gateway has it.
 
+use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
@@ -12,14 +13,15 @@ use tokio::sync::{SemaphorePermit, watch};
 use tokio::time::{sleep, timeout, timeout_at};
 
 use super::choices::Choices;
-use super::memory::StoreBuffers;
 use super::pending::{PendingResponse, SavedPrompt};
 use super::relay::{
     AnswerLog, EVENT_END, EventSender, RESTARTED_EVENT_END, create_relay, replace_event_ends,
 };
 use super::resubmission::RetainedRequest;
 use super::stored::UnsavedResponse;
+use super::stored_operations::StoredResponse;
 use super::stream::build_relay_response;
+use super::version_change::get_version_wait;
 use super::{Answer, CompletionHandler, MemoryCharge, Response};
 use crate::answer::{AnswerHead, AnswerTemplate, BackgroundWriter, Usage};
 use crate::api::Api;
@@ -58,7 +60,7 @@ pub(super) struct BackgroundTask {
     pub ownership: Ownership,
     /// For the fields that the response repeats.
     pub charge: MemoryCharge,
-    pub buffers: Arc<StoreBuffers>,
+    pub handler: Arc<CompletionHandler>,
     /// Present for a flex request without a token.
     pub retained: Option<Box<RetainedRequest>>,
 }
@@ -67,7 +69,7 @@ pub(super) struct BackgroundTask {
 struct AnswerSaver {
     unsaved: Box<UnsavedResponse>,
     log: watch::Sender<AnswerLog>,
-    buffers: Arc<StoreBuffers>,
+    handler: Arc<CompletionHandler>,
 }
 
 impl BackgroundTask {
@@ -78,7 +80,7 @@ impl BackgroundTask {
             template,
             ownership,
             charge,
-            buffers,
+            handler,
             retained,
         } = self;
         record.release_connection();
@@ -97,12 +99,15 @@ impl BackgroundTask {
         let saver = AnswerSaver {
             unsaved,
             log,
-            buffers,
+            handler,
         };
         tokio::spawn(async move {
             let failure = tokio::select! {
                 result = saver.collect_tokens(&mut choices, retained, &mut record) => result.err(),
                 () = saver.wait_for_other_outcome() => Some(Failure::Revoked.into()),
+                // Its entry becomes an orphan, whose recovery restarts the response on that version.
+                () = saver.wait_for_other_version() => Some(Failure::Superseded.into()),
+                never = saver.count_while_waiting() => match never {},
             };
             let fencing_token = get_claimed_token(&choices);
             drop(choices);
@@ -147,7 +152,7 @@ async fn retry_store<T, F: Future<Output = Result<T, ApiError>>>(
 
 fn remove_input(options: &RequestOptions) -> Arc<RequestOptions> {
     let mut options = options.clone();
-    options.stored_input = None;
+    (options.stored_input, options.request_fields) = (None, None);
     options.into()
 }
 
@@ -207,17 +212,67 @@ impl AnswerSaver {
         let UnsavedResponse {
             store, tenant, id, ..
         } = &*self.unsaved;
-        let (mut token_count, mut idle_count) = (0, 0);
+        let mut idle_count = 0;
         loop {
-            sleep(OUTCOME_POLL_INTERVAL).await;
-            let last_count = std::mem::replace(&mut token_count, self.log.borrow().tokens.len());
-            idle_count = (idle_count + 1) * u32::from(token_count == last_count);
+            idle_count = (idle_count + 1) * u32::from(self.poll_for_stall().await);
             if idle_count > 0
                 && (self.log.receiver_count() > 0 || idle_count % UNREAD_POLL_INTERVALS == 0)
                 && matches!(store.has_outcome(tenant.clone(), *id).await, Ok(true))
             {
                 return;
             }
+        }
+    }
+
+    /// Returns whether [`OUTCOME_POLL_INTERVAL`] has passed without a token.
+    async fn poll_for_stall(&self) -> bool {
+        let token_count = self.log.borrow().tokens.len();
+        sleep(OUTCOME_POLL_INTERVAL).await;
+        self.log.borrow().tokens.len() == token_count
+    }
+
+    fn is_version_ready(&self) -> bool {
+        (self.handler).is_version_ready(self.get_template().model.deployment)
+    }
+
+    /// Returns once the response's version has stopped, and another one can answer it.
+    async fn wait_for_other_version(&self) {
+        let response = StoredResponse {
+            handler: &self.handler,
+            store: &self.unsaved.store,
+            tenant: self.unsaved.tenant.clone(),
+            id: self.unsaved.id,
+        };
+        loop {
+            let started_at = Instant::now();
+            let check_at = started_at + get_version_wait(self.unsaved.deadline - started_at);
+            while self.poll_for_stall().await && !self.is_version_ready() {
+                if Instant::now() >= check_at {
+                    if let Ok(true) = Box::pin(response.can_change_version()).await {
+                        return;
+                    }
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Lets a draining gateway exit while the response has no reader, and waits for its version or for flex
+    /// capacity. That can take until its deadline, and another gateway restarts it from the stored prompt.
+    async fn count_while_waiting(&self) -> Infallible {
+        let UnsavedResponse {
+            store, tenant, id, ..
+        } = &*self.unsaved;
+        let (status, mut guard) = (&self.handler.submitter.status, None);
+        loop {
+            let is_waiting = self.poll_for_stall().await
+                && status.is_draining()
+                && self.log.receiver_count() == 0
+                && (self.unsaved.options.service_tier.is_flex() || !self.is_version_ready())
+                // A response of release 0.5.0 has no stored prompt.
+                && (guard.is_some()
+                    || matches!(store.load_prompt(tenant.clone(), *id).await, Ok(Some(_))));
+            guard = is_waiting.then(|| status.waiting_responses.create_guard());
         }
     }
 
@@ -242,7 +297,11 @@ impl AnswerSaver {
         choices.requests[0].set_lease(id.create_lease_terms(tenant));
         let submitter = retained.create_submitter(&record.meter);
         submitter.start_choices(choices, &model, &prepared).await?;
-        let prompt = serialize_prompt(choices, (prepared.prompt, prepared.limits));
+        let prompt = serialize_prompt(
+            choices,
+            &prepared.options,
+            (prepared.prompt, prepared.limits),
+        );
         let template = AnswerTemplate {
             head: AnswerHead {
                 prompt_tokens: record.prompt_tokens,
@@ -445,8 +504,7 @@ impl AnswerSaver {
     async fn write_events(&self) -> (BackgroundWriter, Vec<u8>, SemaphorePermit<'_>) {
         let event_bytes = self.log.borrow().tokens.len() * SAVED_BYTES_PER_TOKEN;
         let byte_count = event_bytes + self.unsaved.id.byte_count as usize;
-        let permit = self
-            .buffers
+        let permit = (self.handler.body_memory.store_buffers)
             .reserve_bytes(&self.unsaved.tenant, byte_count)
             .await;
         let mut events = Vec::with_capacity(event_bytes);
@@ -468,7 +526,11 @@ pub(super) fn parse_status(response: &[u8]) -> Result<ResponseStatus, ApiError> 
 }
 
 /// `choices` must be admitted.
-fn serialize_prompt(choices: &Choices, (prompt, limits): (Arc<Prompt>, OutputLimits)) -> Bytes {
+fn serialize_prompt(
+    choices: &Choices,
+    options: &RequestOptions,
+    (prompt, limits): (Arc<Prompt>, OutputLimits),
+) -> Bytes {
     let (deployment, epoch_token) =
         choices.requests[0].read_progress(|progress| (progress.deployment, progress.epoch_token));
     let saved = SavedPrompt {
@@ -477,6 +539,8 @@ fn serialize_prompt(choices: &Choices, (prompt, limits): (Arc<Prompt>, OutputLim
         limits,
         epoch_token,
         cached_tokens: choices.requests[0].read_progress(|progress| progress.planned_cached_tokens),
+        request_fields: options.request_fields.clone(),
+        vocabulary_digest: (choices.model.as_ref()).map_or(0, |model| model.vocabulary_digest),
     };
     saved.serialize_record()
 }
@@ -484,7 +548,7 @@ fn serialize_prompt(choices: &Choices, (prompt, limits): (Arc<Prompt>, OutputLim
 impl CompletionHandler {
     /// Responds as soon as any gateway can find the response. Its one choice must be admitted.
     pub(super) async fn start_background_response(
-        &self,
+        self: &Arc<Self>,
         choices: Choices,
         answer: Answer,
         mut record: RequestRecord,
@@ -506,7 +570,10 @@ impl CompletionHandler {
         let pending = PendingResponse::serialize_record(&template, &unsaved);
         let mut ownership = (unsaved.store).create_ownership(&unsaved.tenant, unsaved.id, true);
         if let Err(error) = futures::try_join!(
-            unsaved.save_pending(pending, serialize_prompt(&choices, prompt)),
+            unsaved.save_pending(
+                pending,
+                serialize_prompt(&choices, &unsaved.options, prompt)
+            ),
             unsaved.store.save_ownership(&ownership, unsaved.deadline)
         ) {
             return record
@@ -529,7 +596,7 @@ impl CompletionHandler {
         BackgroundTask {
             choices,
             charge: self.charge_echoed_fields(&unsaved),
-            buffers: self.body_memory.store_buffers.clone(),
+            handler: self.clone(),
             unsaved,
             template,
             ownership,

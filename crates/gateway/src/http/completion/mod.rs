@@ -17,6 +17,7 @@ mod stream;
 mod takeover;
 mod tokens;
 mod upload;
+mod version_change;
 mod versions;
 
 use std::sync::Arc;
@@ -334,7 +335,7 @@ impl CompletionHandler {
 
     /// Unless the response is a stream, every choice must be complete.
     async fn build_response(
-        &self,
+        self: &Arc<Self>,
         head: &RequestHead,
         choices: Choices,
         mut answer: Answer,

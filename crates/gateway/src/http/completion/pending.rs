@@ -11,7 +11,8 @@ use super::stored::UnsavedResponse;
 use crate::answer::{AnswerHead, AnswerTemplate};
 use crate::clock::{get_time_until, to_unix_milliseconds};
 use crate::error::ApiError;
-use crate::parsing::SavedOptions;
+use crate::models::ServedModel;
+use crate::parsing::{RequestOptions, SavedOptions};
 use crate::requests::Failure;
 use crate::storage::{OwnerId, ResponseId};
 
@@ -26,7 +27,7 @@ pub(super) struct PendingResponse {
     /// Since the Unix epoch.
     deadline_ms: u64,
     request_id: RequestId,
-    created_at: u64,
+    pub created_at: u64,
     prompt_tokens: u32,
     pub deployment: DeploymentId,
     pub model: String,
@@ -48,6 +49,10 @@ pub(super) struct SavedPrompt {
     pub epoch_token: Option<u64>,
     /// The new attempt can hit the prefill of the first one, so it reports at most this count.
     pub cached_tokens: Option<u32>,
+    /// With the stored input, it gives the request for another version. See [`RequestOptions::request_fields`].
+    pub request_fields: Option<Arc<str>>,
+    /// That of the token ids in `request_fields`.
+    pub vocabulary_digest: u64,
 }
 
 impl SavedPrompt {
@@ -100,6 +105,13 @@ impl PendingResponse {
     pub fn serialize_restarted_record(&mut self) -> Bytes {
         self.version = RESTARTED_RECORD_VERSION;
         (serde_json::to_vec(self).expect("the fields are plain data")).into()
+    }
+
+    /// [`Self::serialize_restarted_record`] must follow.
+    pub fn set_version(&mut self, model: &ServedModel, options: &RequestOptions, prompt: &Prompt) {
+        (self.deployment, self.model) = (model.deployment, model.config.model.name.clone());
+        self.options = options.to_saved();
+        self.prompt_tokens = prompt.get_token_count(model.config.model.block_tokens);
     }
 
     pub fn get_answer_head(&self, id: ResponseId) -> AnswerHead {

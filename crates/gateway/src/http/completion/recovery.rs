@@ -1,5 +1,6 @@
 //! Gives an outcome to the background responses that have lost both their gateway and their lease.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -22,7 +23,7 @@ const LEASE_EXPIRY_DELAY: Duration = Duration::from_secs(1);
 impl CompletionHandler {
     /// Looks once at each entry that has no task, and returns how many remain. `create_record` takes the tenant.
     pub(in crate::http) async fn recover_orphans(
-        &self,
+        self: &Arc<Self>,
         create_record: &(impl Fn(&str) -> Result<RequestRecord, ApiError> + Sync),
     ) -> usize {
         let Some(store) = &self.store else {

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kvfleet_protocol::RequestId;
+use kvfleet_protocol::{DeploymentId, RequestId};
 use tokio::time::sleep;
 
 use super::choices::{ChoiceSubmitter, Choices};
@@ -104,7 +104,11 @@ impl RetainedRequest {
         // A deletion since the request's arrival covers its blocks in the new version too.
         self.head.resumption = Some(Resumption::Resubmitted(epoch_token));
         let prepared = loop {
-            match self.prepare_versions(versions.clone()).await {
+            match (self
+                .handler
+                .prepare_versions(&self.head, self.body.clone(), versions.clone()))
+            .await
+            {
                 Ok(prepared) => break prepared,
                 Err(refusal)
                     if matches!(refusal.kind, ErrorKind::Refused(_))
@@ -129,35 +133,59 @@ impl RetainedRequest {
 
     /// Returns `None` if `failed_model` is ready, or no other version can serve the request.
     fn list_replacements(&self, failed_model: &ServedModel) -> Option<Versions> {
-        let states = self.handler.submitter.status.deployments.lock().clone();
-        let is_ready = |model: &ServedModel| {
-            (states.iter())
-                .any(|state| state.is_ready && state.deployment.get_id() == model.deployment)
-        };
-        let name =
-            (self.body.get_model_name()).unwrap_or_else(|| failed_model.config.model.name.clone());
-        let mut versions = self.handler.get_catalog().resolve_name(Some(&name)).ok()?;
-        versions.retain(|model| {
-            is_ready(model) && (self.body.has_all_token_ids() || model.scans_like(failed_model))
-        });
-        (!versions.is_empty() && !is_ready(failed_model)).then_some(versions)
+        let (name, vocabulary) = (
+            &failed_model.config.model.name,
+            failed_model.vocabulary_digest,
+        );
+        let mut versions = self
+            .handler
+            .list_ready_versions(&self.body, name, vocabulary);
+        versions.retain(|model| self.body.has_all_token_ids() || model.scans_like(failed_model));
+        (!versions.is_empty() && !self.handler.is_version_ready(failed_model.deployment))
+            .then_some(versions)
+    }
+}
+
+impl CompletionHandler {
+    pub(super) fn is_version_ready(&self, deployment: DeploymentId) -> bool {
+        (self.submitter.status.deployments.lock().iter())
+            .any(|state| state.is_ready && state.deployment.get_id() == deployment)
     }
 
-    async fn prepare_versions(
+    /// Returns the ready versions of the model of `body`, or else of `default_name`. Its token ids, if it has
+    /// any, need the vocabulary with `vocabulary_digest`.
+    pub(super) fn list_ready_versions(
         &self,
+        body: &ScannedBody,
+        default_name: &str,
+        vocabulary_digest: u64,
+    ) -> Versions {
+        let name = body.get_model_name().unwrap_or_else(|| default_name.into());
+        let mut versions = (self.get_catalog().resolve_name(Some(&name))).unwrap_or_default();
+        versions.retain(|model| {
+            self.is_version_ready(model.deployment)
+                && (model.vocabulary_digest == vocabulary_digest || !body.may_have_token_ids())
+        });
+        versions
+    }
+
+    pub(super) async fn prepare_versions(
+        self: &Arc<Self>,
+        head: &RequestHead,
+        body: ScannedBody,
         versions: Versions,
     ) -> Result<PerVersion<PreparedRequest>, ApiError> {
-        let (memory, now) = (&self.handler.body_memory, Instant::now());
-        let mut charge = memory.create_charge(&self.head.tenant);
-        memory.grow_charge(&mut charge, self.body.get_total_bytes())?;
+        let (memory, now) = (&self.body_memory, Instant::now());
+        let mut charge = memory.create_charge(&head.tenant);
+        memory.grow_charge(&mut charge, body.get_total_bytes())?;
         let upload = Upload {
-            body: self.body.clone(),
+            body,
             versions,
             charge,
             arrived_at: now,
             read_at: now,
         };
-        select_valid_versions(match self.handler.start_preparation(&self.head, upload)? {
+        select_valid_versions(match self.start_preparation(head, upload)? {
             PreparationState::Finished(prepared, _) => prepared,
             PreparationState::Queued(job) => unwrap_job_result(job.result.await)?.0,
         })

@@ -22,7 +22,7 @@ use super::stream::build_relay_response;
 use super::{CompletionHandler, MemoryCharge, Response, insert_version_header};
 use crate::answer::{
     START_EVENT_COUNT, abort_stored_response, charge_output, check_generation, create_stored_error,
-    parse_sequence_number, write_final_event, write_numbered_error,
+    get_generation, parse_sequence_number, write_final_event, write_numbered_error,
 };
 use crate::clock::to_unix_milliseconds;
 use crate::error::ApiError;
@@ -42,7 +42,7 @@ const OUTCOME_WAIT: Duration = Duration::from_secs(4);
 
 /// A response of one tenant, which may not exist.
 pub(in crate::http) struct StoredResponse<'a> {
-    pub(super) handler: &'a CompletionHandler,
+    pub(super) handler: &'a Arc<CompletionHandler>,
     pub(super) store: &'a Arc<ResponseStore>,
     pub(super) tenant: String,
     pub(super) id: ResponseId,
@@ -67,11 +67,11 @@ fn has_flex_tier(response: &[u8]) -> bool {
 }
 
 impl CompletionHandler {
-    pub(in crate::http) fn find_stored_response(
-        &self,
+    pub(in crate::http) fn find_stored_response<'a>(
+        self: &'a Arc<Self>,
         tenant: &str,
         id: &str,
-    ) -> Result<StoredResponse<'_>, ApiError> {
+    ) -> Result<StoredResponse<'a>, ApiError> {
         let id = ResponseId::parse(id).filter(|id| id.is_bound_to_tenant(tenant));
         let (store, id) = self.store.as_ref().zip(id).ok_or_else(reject_id)?;
         Ok(StoredResponse {
@@ -169,22 +169,25 @@ impl StoredResponse<'_> {
             ));
         }
         let (sender, receiver) = create_relay(first_number);
-        let (mut reader, mut search_count, mut is_flex) = (Some(sender), 0, false);
+        let (mut reader, mut search_count, mut may_have_moved) = (Some(sender), 0, false);
         while let Some(sender) = &reader {
             let max_wait = self.get_resumption_timeout().unwrap_or(OUTCOME_WAIT);
             let state = timeout(max_wait, self.load_state()).await;
             let pending = match state.map_err(|_| ApiError::report_unknown_outcome())?? {
                 CurrentState::Pending(pending) => *pending,
                 CurrentState::Final(response) => {
-                    is_flex = has_flex_tier(&response);
+                    let is_flex = has_flex_tier(&response);
                     let replaying = self.replay_events(response, sender);
-                    let events = (disconnection.run_until_cancelled(replaying).await)
-                        .ok_or(Failure::StreamLost)?;
-                    sender.send_chunk(events?, true).await;
+                    let (events, has_restarted) =
+                        (disconnection.run_until_cancelled(replaying).await)
+                            .ok_or(Failure::StreamLost)??;
+                    may_have_moved = is_flex || has_restarted;
+                    sender.send_chunk(events, true).await;
                     break;
                 }
             };
-            is_flex = pending.options.service_tier.is_flex();
+            let is_flex = pending.options.service_tier.is_flex();
+            may_have_moved = is_flex || pending.deployment.to_tag() != self.id.deployment_tag;
             let result = match self.probe_lease(true).await {
                 // A later connection may have the stream.
                 _ if disconnection.is_cancelled() => return Err(Failure::StreamLost.into()),
@@ -214,8 +217,8 @@ impl StoredResponse<'_> {
         }
         let client_timeout = self.handler.config.gateway.client_timeout;
         let mut response = build_relay_response(client_timeout, receiver).map(Either::Right);
-        // A flex response may have left the version that its id names.
-        if !is_flex
+        // The id names the first version of the response.
+        if !may_have_moved
             && let Some(model) = self
                 .handler
                 .get_catalog()
@@ -338,18 +341,19 @@ impl StoredResponse<'_> {
         );
     }
 
-    /// Returns the events of the stored `response` that the client of `sender` lacks.
+    /// Returns the events of the stored `response` that the client of `sender` lacks, and whether they are
+    /// of a later generation.
     async fn replay_events(
         &self,
         response: Bytes,
         sender: &EventSender,
-    ) -> Result<Bytes, ApiError> {
+    ) -> Result<(Bytes, bool), ApiError> {
         let (status, first_number) = (parse_status(&response)?, sender.first_number);
         let mut output = Vec::new();
         if status == ResponseStatus::Cancelled {
             let error = Failure::Revoked.into();
             write_numbered_error(&error, first_number.saturating_sub(1), &mut output);
-            return Ok(output.into());
+            return Ok((output.into(), false));
         }
         let (store, tenant, id) = (self.store, &self.tenant, self.id);
         // A replay keeps nothing while it waits for its turn.
@@ -392,7 +396,10 @@ impl StoredResponse<'_> {
         }
         output.shrink_to_fit();
         let charge = self.charge_memory(output.len())?;
-        Ok(charge_output(output, charge))
+        Ok((
+            charge_output(output, charge),
+            get_generation(next_number) > 0,
+        ))
     }
 
     fn charge_memory(&self, byte_count: usize) -> Result<MemoryCharge, ApiError> {

@@ -66,9 +66,19 @@ impl StoredResponse<'_> {
         create_record: impl Fn() -> Result<RequestRecord, ApiError>,
     ) -> Result<(), ApiError> {
         let (store, tenant, id) = (self.store, &self.tenant, self.id);
+        let mut prompt =
+            (store.load_prompt(tenant.clone(), id).await?).ok_or(Failure::StreamLost)?;
+        let mut saved = SavedPrompt::parse(&prompt)?;
+        // After an error, the response waits for its own version.
+        let other_version = self.prepare_other_version(&pending, &saved).await;
+        let has_moved = matches!(other_version, Ok(Some(_)));
+        if let Ok(Some((model, prepared))) = other_version {
+            pending.set_version(&model, &prepared.options, &prepared.prompt);
+            (saved.deployment, saved.prompt, saved.limits) =
+                (model.deployment, prepared.prompt, prepared.limits);
+            prompt = saved.serialize_record();
+        }
         let model = self.find_model(&pending)?;
-        let prompt = (store.load_prompt(tenant.clone(), id).await?).ok_or(Failure::StreamLost)?;
-        let saved = SavedPrompt::parse(&prompt)?;
         if saved.deployment != model.deployment {
             return Err(refuse_other_deployment());
         }
@@ -93,8 +103,8 @@ impl StoredResponse<'_> {
         let claiming = store.save_claim(tenant.clone(), id, Claim::Restart { fencing_token });
         let fencing_token =
             (timeout(STORE_TIMEOUT, claiming).await).unwrap_or(Err(Failure::StoreFailed))?;
-        // Only the simulated engine is certain to repeat its tokens.
-        if model.config.model.engine != EngineKind::Simulated {
+        // Only the simulated engine is certain to repeat its tokens, and only those of one version.
+        if has_moved || model.config.model.engine != EngineKind::Simulated {
             (store.save_generation(tenant.clone(), id, fencing_token)).await?;
             let restarted = pending.serialize_restarted_record();
             (store.replace_pending(tenant.clone(), id, restarted, prompt)).await?;
@@ -191,7 +201,7 @@ impl StoredResponse<'_> {
             },
             choices,
             charge: self.handler.charge_echoed_fields(&unsaved),
-            buffers: self.handler.body_memory.store_buffers.clone(),
+            handler: self.handler.clone(),
             unsaved,
             ownership,
             retained: None,

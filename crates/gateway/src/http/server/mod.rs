@@ -124,7 +124,7 @@ pub(crate) async fn serve_connections(
     // Each connection ends by its own timeouts.
     while tasks.join_next().await.is_some() {}
     // Background responses have no connection, and end by their deadlines.
-    while router.status.active_requests.get_count() > 0 {
+    while router.status.active_requests.get_count() > router.status.waiting_responses.get_count() {
         sleep(DRAIN_POLL_INTERVAL).await;
     }
     Ok(())

@@ -130,6 +130,8 @@ pub(in crate::parsing) fn adapt_request(
     let input = body.shift_remove("input").unwrap_or_default();
     // Stored items are not checked again, so a conversation outlives a change of the table.
     reject_element_fields("input", &input, UNSUPPORTED_ELEMENT_FIELDS)?;
+    let is_background = body.get("background").is_some_and(|value| value == true);
+    let request_fields = is_background.then(|| body.clone().into());
     let tool_schemas = ToolSchemas::take_from_body(&mut body, "parameters");
     let request: Request = deserialize_value("", body)?;
     if (request.include.iter().flatten()).any(|name| name == LOGPROBS_INCLUDE) {
@@ -209,6 +211,7 @@ pub(in crate::parsing) fn adapt_request(
             is_stored: request.store,
             previous_id,
             history: None,
+            request_fields,
         },
     })
 }

@@ -249,6 +249,7 @@ fn a_backlog_is_divided_among_the_versions_by_their_shares() {
                 ..Default::default()
             },
             is_ready: true,
+            has_workers: true,
             share,
             max_context_tokens: 0,
         }

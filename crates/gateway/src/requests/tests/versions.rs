@@ -15,6 +15,7 @@ fn submit_two_versions(harness: &mut Harness) -> DeploymentId {
         decode_memories: Vec::new(),
         deployment,
         is_ready: true,
+        has_workers: true,
         share: 1.0,
         max_context_tokens: 0,
     };

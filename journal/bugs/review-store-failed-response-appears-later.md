@@ -1,0 +1,18 @@
+# A response that had failed with `store_failed` was stored later
+
+**Found by.** An independent tester (a model) of the response store, with the script of this name, and the history
+checker's seeds 9202, 9206, 9208 and 9521 with `--s3`.
+
+**Symptom.** The stream ended with `response.failed`. `GET` gave 404, and later the completed response.
+
+**Cause.** A timeout ended the wait for the last write, but not the write, and was reported as a failure.
+
+**Fix.** The writer and each reader [fence the commit](../stored-responses.md#a-commit-whose-result-is-unknown). If the
+store answers neither in time, the stream says that the outcome is unknown, and has no `response.failed`.
+
+**Test.** `a_commit_cannot_take_effect_after_a_reader_has_missed_it`,
+`a_writer_reports_the_winner_of_its_commit_and_its_fence`, and
+`test_a_stream_reports_a_failed_save_only_if_it_cannot_take_effect`.
+
+**Cost.** A 404 takes one more request to the store, and 1 s the first time after an interrupted save. A save whose last
+write takes over 1 s fails if its response is read meanwhile.
