@@ -170,12 +170,9 @@ fn a_model_without_workers_is_unavailable_at_a_new_gateway_and_does_not_withdraw
     wait_for_health(&clients[1]);
     let complete = |client: &Client, model: &str| {
         let body = json!({"model": model, "prompt": [1], "max_tokens": 1});
-        client
-            .send("POST", COMPLETIONS, body.to_string())
-            .unwrap()
-            .status
+        client.send("POST", COMPLETIONS, body.to_string()).unwrap()
     };
-    assert_eq!(complete(&clients[1], "c"), 404);
+    complete(&clients[1], "c").read_json(404);
     wait_until("the scheduler has noticed the loss", || {
         let status = fetch_admin_page(&cluster, "scheduler-0", "/status");
         let status: Value = serde_json::from_str(&status).unwrap();
@@ -185,7 +182,7 @@ fn a_model_without_workers_is_unavailable_at_a_new_gateway_and_does_not_withdraw
     // A withdrawal takes three intervals of 500 ms.
     for _ in 0..25 {
         for client in &clients {
-            assert_eq!(complete(client, "a"), 503);
+            complete(client, "a").read_json(503);
             assert_eq!(client.get("/health").status, 200);
         }
         std::thread::sleep(Duration::from_millis(100));

@@ -3,13 +3,13 @@
 import json
 import os
 import signal
-import socket
 import subprocess
 import time
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 
 import openai
 import pytest
+from reserved_ports import reserve_port
 from test_openai import BLOCK_TOKENS, MODEL, START_TIMEOUT_SECONDS, start_cluster
 
 DOCUMENT = "A private clause of the contract. " * 2000
@@ -23,12 +23,7 @@ class S3Server:
             for role in ("s3", "master", "volume", "filer")
             for kind in ("", ".grpc")
         ]
-        with ExitStack() as stack:
-            listeners = [
-                stack.enter_context(socket.create_server(("127.0.0.1", 0)))
-                for _ in names
-            ]
-            ports = [listener.getsockname()[1] for listener in listeners]
+        ports = [reserve_port() for _ in names]
         directory.mkdir()
         self.url = f"http://127.0.0.1:{ports[0]}"
         self.argv = [

@@ -15,6 +15,7 @@ import httpx
 import pytest
 import yaml
 from local_pods import ADMIN_TOKEN, API_KEY, LocalPods
+from reserved_ports import reserve_port
 
 CHART = Path(__file__).parents[3] / "deploy/helm/kvfleet"
 ZONE_LABEL, DOMAIN_LABEL = "topology.kubernetes.io/zone", "example.com/rack"
@@ -258,8 +259,7 @@ def test_the_alerts_and_the_autoscaler_read_existing_series(fleet, tmp_path):
     (tmp_path / "rules.yml").write_text(json.dumps(rules))
     subprocess.run(["promtool", "check", "rules", tmp_path / "rules.yml"], check=True)
     (tmp_path / "prometheus.yml").write_text(json.dumps({"scrape_configs": [job]}))
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = "{}:{}".format(*listener.getsockname())
+    address = f"127.0.0.1:{reserve_port()}"
     command = [
         "prometheus",
         f"--config.file={tmp_path / 'prometheus.yml'}",
