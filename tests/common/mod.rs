@@ -81,7 +81,7 @@ impl TestCluster {
 
     pub fn send_signal(&self, name: &str, signal: Signal) {
         let pid = self.get_process(name)["pid"].as_i64().unwrap();
-        kill(Pid::from_raw(pid as i32), signal).unwrap();
+        signal_process(pid as u32, signal);
     }
 
     pub fn stop(&mut self) -> std::process::ExitStatus {
@@ -116,6 +116,20 @@ impl TestCluster {
 impl Drop for TestCluster {
     fn drop(&mut self) {
         self.stop();
+    }
+}
+
+/// After SIGSTOP, a process runs until one of its threads handles the signal, so this waits for all of them.
+pub fn signal_process(pid: u32, signal: Signal) {
+    kill(Pid::from_raw(pid as i32), signal).unwrap();
+    if signal == Signal::SIGSTOP {
+        wait_until("every thread has stopped", || {
+            let mut tasks = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap();
+            tasks.try_for_each(|task| {
+                let status = std::fs::read_to_string(task.ok()?.path().join("status")).ok()?;
+                status.contains("State:\tT").then_some(())
+            })
+        });
     }
 }
 

@@ -4,13 +4,12 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::{Child, Command, Output};
 
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
 use crate::client::*;
-use crate::common::{BINARY, TestCluster, wait_until};
+use crate::common::{BINARY, TestCluster, signal_process, wait_until};
 
 pub const BLOCK_TOKENS: u64 = 512;
 pub const DOCUMENT_BLOCKS: u64 = 40;
@@ -122,7 +121,7 @@ impl RestartedNode {
     }
 
     pub fn send_signal(&self, signal: Signal) {
-        kill(Pid::from_raw(self.process.id() as i32), signal).unwrap();
+        signal_process(self.process.id(), signal);
     }
 }
 

@@ -51,13 +51,6 @@ fn get_fixed_share(cluster: &TestCluster, scheduler: &str) -> Value {
 fn requests_that_waited_at_a_paused_scheduler_do_not_undo_a_later_rule() {
     let cluster = TestCluster::start(&list_flags("--prefill 1 --decode 1"));
     cluster.send_signal("scheduler-2", Signal::SIGSTOP);
-    let stat_path = format!("/proc/{}/stat", cluster.get_process("scheduler-2")["pid"]);
-    wait_until("the scheduler has stopped", || {
-        (std::fs::read_to_string(&stat_path)
-            .unwrap()
-            .contains(") T "))
-        .then_some(())
-    });
     let requests = [0.25, 0.5].map(|share| send_share(&cluster, "scheduler-2", share));
     requests[0].shutdown(Shutdown::Write).unwrap();
     // The kernel measures a request's age in ticks of up to 10 ms.

@@ -96,15 +96,6 @@ fn a_stopped_scheduler_counts_again_while_another_is_paused() {
         address.parse::<std::net::SocketAddr>().unwrap()
     });
     cluster.send_signal(paused_name, Signal::SIGSTOP);
-    // Its other threads run, and can answer the final round, until one has handled the signal.
-    let task_directory = format!("/proc/{}/task", cluster.get_process(paused_name)["pid"]);
-    wait_until("every thread has stopped", || {
-        let mut tasks = std::fs::read_dir(&task_directory).unwrap();
-        tasks.try_for_each(|task| {
-            let status = std::fs::read_to_string(task.ok()?.path().join("status")).ok()?;
-            status.contains("State:\tT").then_some(())
-        })
-    });
     cluster.send_signal("scheduler-1", Signal::SIGTERM);
     wait_for_exit(&cluster, "scheduler-1");
     kill_node(&cluster, paused_name);

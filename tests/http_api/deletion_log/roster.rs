@@ -367,9 +367,7 @@ fn up_follows_a_rotated_admin_token_and_takes_a_refused_poll_for_an_external_wor
     let text = std::fs::read_to_string(&config_path).unwrap();
     let write_token =
         |token| std::fs::write(&config_path, text.replace("\"first\"", token)).unwrap();
-    let send_to_up = |signal| {
-        nix::sys::signal::kill(nix::unistd::Pid::from_raw(cluster.up.id() as i32), signal).unwrap()
-    };
+    let send_to_up = |signal| crate::common::signal_process(cluster.up.id(), signal);
     // The scheduler gets a token that `up` never reads.
     send_to_up(Signal::SIGSTOP);
     write_token("\"second\"");
