@@ -1,6 +1,6 @@
 # Puts failed once the schedulers had restarted without `--data-dir`
 
-**Found by** a developer (a model), as a regression of `suspects-timed-out-put-survives-deletion.md`. Script: `drives-diskless-schedulers.py`.
+**Found by** a developer (a model), as a regression of `suspects-timed-out-put-survives-deletion.md`. There is no script.
 
 **Symptom.** Every pool put of a tenant with an earlier deletion got `NotStored`.
 

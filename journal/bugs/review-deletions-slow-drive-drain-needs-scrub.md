@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model) in the area of deletions. Script: `review-deletions-slow-drive-drain-needs-scrub.py`.
 
-**Symptom.** With an SSD that writes about 100 MB/s or less, the start after SIGTERM scrubbed, and deletions stayed pending meanwhile.
+**Symptom.** With an SSD that writes 80 MB/s, the start after SIGTERM scrubbed, and deletions stayed pending meanwhile.
 
 **Cause.** A write can have hundreds of megabytes. A drain limited only the size of those that began after a slow one had ended.
 

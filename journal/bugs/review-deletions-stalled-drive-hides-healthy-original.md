@@ -14,6 +14,7 @@ stalled erasure, or a deletion that waits for a stalled write, keeps the next re
 
 **Tests.** `a_drain_announces_the_revision_of_a_healthy_drive_beside_a_stalled_one` and
 `a_stalled_write_before_a_deletion_does_not_cost_a_healthy_drive_its_last_revision` in the store, and
-`a_drain_beside_a_hung_write_stops_the_other_drive_cleanly` on processes.
+`a_drain_beside_a_hung_write_stops_the_other_drive_cleanly` on processes. The script's copy is now also recognized by its inodes, so
+a variant of it removes the copy's `kvfleet-v3.open-*` files, as if it were a snapshot. That fails before the fix and passes after it.
 
 **Cost.** A drive that would have finished in those 0.75 s is scrubbed at the next start. The stalled drive itself ends as in a crash.
