@@ -23,31 +23,37 @@ pub struct SequenceShape {
 impl SequenceShape {
     /// Returns the probability that the sequence is not running.
     pub fn predict_absences(&self, lengths: &OutputLengths) -> PointValues {
-        let mut absences = [1.0; POINT_COUNT];
-        self.visit_points(lengths, |point, _, probability| {
-            absences[point] -= probability
-        });
-        absences
+        self.predict_presences(lengths)
+            .map(|presence| 1.0 - presence)
     }
 
-    /// Visits each point at which the sequence may be running, with its context and the probability
-    /// that it is.
-    fn visit_points(&self, lengths: &OutputLengths, mut visit: impl FnMut(usize, f32, f32)) {
+    /// Returns the probability that the sequence is running, or 0 if that is below `TAIL_PROBABILITY`.
+    #[inline(always)]
+    fn predict_presences(&self, lengths: &OutputLengths) -> PointValues {
         let certain_end = (self.start_step + get_certain_tokens(self.limits) as f32).max(0.0);
         let end = self.start_step + self.limits.max_tokens as f32;
         let survival = lengths.get_survival_curve((certain_end - self.start_step) as u32);
-        if certain_end == 0.0 {
-            // Both arrays are sorted. Without an exit in its body, the loop is vectorized.
-            let point_count = (FORECAST_STEPS.partition_point(|&step| step < end))
-                .min(survival.partition_point(|&probability| probability >= TAIL_PROBABILITY));
-            for point in 0..point_count.min(POINT_COUNT) {
-                let tokens = self.prompt_tokens as f32 + FORECAST_STEPS[point] - self.start_step;
-                visit(point, tokens, survival[point]);
-            }
-            return;
+        let mut presences = [0.0; POINT_COUNT];
+        if certain_end != 0.0 {
+            self.interpolate_presences(survival, [certain_end, end], &mut presences);
+            return presences;
         }
+        for point in 0..POINT_COUNT {
+            let is_present = (FORECAST_STEPS[point] < end) & (survival[point] >= TAIL_PROBABILITY);
+            presences[point] = if is_present { survival[point] } else { 0.0 };
+        }
+        presences
+    }
+
+    /// Fills the zeroed `presences` for a sequence that cannot end before the step `certain_end`.
+    fn interpolate_presences(
+        &self,
+        survival: &PointValues,
+        [certain_end, end]: [f32; 2],
+        presences: &mut PointValues,
+    ) {
         let (mut lower, mut is_first) = (0, self.start_step > 0.0);
-        for (point, &step) in FORECAST_STEPS.iter().enumerate() {
+        for (presence, &step) in presences.iter_mut().zip(&FORECAST_STEPS) {
             if step < self.start_step {
                 continue;
             }
@@ -70,10 +76,37 @@ impl SequenceShape {
             if probability < TAIL_PROBABILITY {
                 return;
             }
-            let tokens = self.prompt_tokens as f32 + step - self.start_step;
-            visit(point, tokens, probability);
+            *presence = probability;
         }
     }
+}
+
+/// Adds `weight` times the context of `shape` beyond `shared_tokens`, and returns the largest such context.
+/// A report rebuilds a forecast from dozens of sequences, so the loops cover all points without a branch,
+/// and the CPU's features select the width of their vectors. Every width gives the same sums.
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn add_own_context(
+    forecast: &mut MemoryForecast,
+    shape: &SequenceShape,
+    shared_tokens: &PointValues,
+    lengths: &OutputLengths,
+    weight: f32,
+) -> f32 {
+    let presences = shape.predict_presences(lengths);
+    // The bits of a positive float have its order, and those of a negative one are negative.
+    let mut max_bits = 0;
+    for point in 0..POINT_COUNT {
+        let tokens = shape.prompt_tokens as f32 + FORECAST_STEPS[point] - shape.start_step;
+        let own_tokens = tokens - shared_tokens[point];
+        let own_tokens = if presences[point] > 0.0 {
+            own_tokens
+        } else {
+            0.0
+        };
+        max_bits = own_tokens.to_bits().cast_signed().max(max_bits);
+        forecast.add_tokens(point, weight * own_tokens, presences[point]);
+    }
+    f32::from_bits(max_bits.cast_unsigned())
 }
 
 /// The context of all sequences at each of `FORECAST_STEPS`, as a random variable.
@@ -100,12 +133,8 @@ impl MemoryForecast {
 
     /// A `weight` of -1 reverses one of 1, except for any change of `lengths` in between.
     pub fn add_sequence(&mut self, shape: &SequenceShape, lengths: &OutputLengths, weight: f32) {
-        let mut last_tokens = 0.0;
-        shape.visit_points(lengths, |point, tokens, probability| {
-            last_tokens = weight * tokens;
-            self.add_tokens(point, last_tokens, probability);
-        });
-        self.peak_tokens += last_tokens;
+        let max_tokens = add_own_context(self, shape, &[0.0; POINT_COUNT], lengths, weight);
+        self.peak_tokens += weight * max_tokens;
     }
 
     /// The same for a sequence of which other sequences hold `shared_tokens`.
@@ -116,12 +145,7 @@ impl MemoryForecast {
         lengths: &OutputLengths,
         weight: f32,
     ) {
-        let mut max_tokens = 0.0_f32;
-        shape.visit_points(lengths, |point, tokens, probability| {
-            let own_tokens = tokens - shared_tokens[point];
-            max_tokens = max_tokens.max(own_tokens);
-            self.add_tokens(point, weight * own_tokens, probability);
-        });
+        let max_tokens = add_own_context(self, shape, shared_tokens, lengths, weight);
         // A removal can find fewer readers than the addition did, so it leaves this upper bound.
         self.peak_tokens += weight.max(0.0) * max_tokens;
     }
@@ -129,9 +153,11 @@ impl MemoryForecast {
     /// Adds `tokens` that are resident except with the probabilities `absences`.
     pub fn add_prefix(&mut self, tokens: f32, absences: &PointValues) {
         for (point, &absence) in absences.iter().enumerate() {
-            if absence < 1.0 {
-                self.add_tokens(point, tokens, 1.0 - absence);
-            }
+            self.add_tokens(
+                point,
+                if absence < 1.0 { tokens } else { 0.0 },
+                1.0 - absence,
+            );
         }
         self.peak_tokens += tokens;
     }
@@ -141,6 +167,7 @@ impl MemoryForecast {
         (FORECAST_STEPS.partition_point(|&point| point < step)).min(POINT_COUNT - 1)
     }
 
+    #[inline(always)]
     fn add_tokens(&mut self, point: usize, tokens: f32, probability: f32) {
         self.means[point] += probability * tokens;
         self.variances[point] += probability * (1.0 - probability) * tokens * tokens.abs();
@@ -241,9 +268,9 @@ pub fn find_free_slot_step(
     // A slot is forecast like one token of memory that does not grow.
     let (mut slots, mut last_start_step) = (MemoryForecast::new(0.0), first_step);
     for shape in shapes {
-        shape.visit_points(lengths, |point, _, probability| {
-            slots.add_tokens(point, 1.0, probability)
-        });
+        for (point, presence) in shape.predict_presences(lengths).into_iter().enumerate() {
+            slots.add_tokens(point, f32::from(presence > 0.0), presence);
+        }
         last_start_step = last_start_step.max(shape.start_step);
     }
     // The engine starts sequences in order, and a sequence counts from the point after its start.
