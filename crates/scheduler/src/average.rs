@@ -1,14 +1,18 @@
 //! Averages that forget old samples.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 /// An amount per second.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct DecayingRate {
     /// The time in which an amount loses a factor of e in weight.
     window_seconds: f64,
     amount: f64,
     update_time: f64,
+    /// The time of the last prediction, and what is left of `amount` then. One decision prices a
+    /// link up to hundreds of times.
+    decayed_amount: Cell<(f64, f64)>,
 }
 
 impl DecayingRate {
@@ -17,18 +21,28 @@ impl DecayingRate {
             window_seconds,
             amount: 0.0,
             update_time: 0.0,
+            decayed_amount: Cell::default(),
         }
     }
 
     pub fn add_amount(&mut self, now: f64, amount: f64) {
         self.amount = self.predict_rate(now, amount) * self.window_seconds;
         self.update_time = now;
+        self.decayed_amount.set((now, self.amount));
     }
 
     /// Returns the rate if `amount` were added.
     pub fn predict_rate(&self, now: f64, amount: f64) -> f64 {
+        if self.decayed_amount.get().0 != now {
+            self.decay_amount(now);
+        }
+        (self.decayed_amount.get().1 + amount) / self.window_seconds
+    }
+
+    #[inline(never)]
+    fn decay_amount(&self, now: f64) {
         let retained = ((self.update_time - now).min(0.0) / self.window_seconds).exp();
-        (self.amount * retained + amount) / self.window_seconds
+        self.decayed_amount.set((now, self.amount * retained));
     }
 }
 

@@ -1,5 +1,6 @@
 //! The distribution of output lengths, learned from running and ended sequences.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use kvfleet_protocol::{OutputLimits, PlanRequest};
@@ -92,6 +93,8 @@ pub struct OutputLengths {
     /// For a sequence in the middle of each bucket: the probability that it runs for each of
     /// `FORECAST_STEPS` more.
     survival_curves: [[f32; POINT_COUNT]; BUCKET_COUNT],
+    /// The last result of `predict_mean_tokens` since the refresh. A decision and its booking both need it.
+    mean_tokens: Cell<Option<(OutputLimits, f64)>>,
     tokens_until_refresh: f64,
     ends_until_refresh: f64,
     /// Observed answers outweigh the prior. Until then, a predicted length refuses no request.
@@ -129,6 +132,7 @@ impl Default for OutputLengths {
         let mut lengths = Self {
             buckets: Default::default(),
             survival_curves: [[0.0; POINT_COUNT]; BUCKET_COUNT],
+            mean_tokens: Cell::default(),
             tokens_until_refresh: 0.0,
             ends_until_refresh: 0.0,
             is_learned: false,
@@ -181,6 +185,8 @@ impl OutputLengths {
         let certain_tokens = get_certain_tokens(limits);
         if certain_tokens == limits.max_tokens {
             return f64::from(certain_tokens);
+        } else if let Some((_, tokens)) = self.mean_tokens.get().filter(|last| last.0 == limits) {
+            return tokens;
         }
         let (mut survival, mut further_tokens) = (1.0, 0.0);
         for (hazard, token_count) in self.iter_hazards(certain_tokens..limits.max_tokens) {
@@ -188,7 +194,9 @@ impl OutputLengths {
             further_tokens += ended_share / hazard;
             survival -= ended_share;
         }
-        (f64::from(certain_tokens) + further_tokens).min(f64::from(limits.max_tokens))
+        let tokens = (f64::from(certain_tokens) + further_tokens).min(f64::from(limits.max_tokens));
+        self.mean_tokens.set(Some((limits, tokens)));
+        tokens
     }
 
     /// Returns the length that an answer exceeds with at most `probability`.
@@ -262,6 +270,7 @@ impl OutputLengths {
 
     fn refresh_estimates(&mut self) {
         self.discount_counts();
+        self.mean_tokens.take();
         let get_exposure = |bucket: &Bucket| bucket.exposed_tokens.max(bucket.ended_tokens);
         let end_count = self.sum_buckets(|bucket| bucket.end_count);
         let exposed_tokens = self.sum_buckets(get_exposure);
