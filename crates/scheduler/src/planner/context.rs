@@ -109,8 +109,14 @@ pub struct ChainSources<'a> {
     /// The usable holdings, then the blocks in flight.
     pub sources: Vec<Source>,
     first_in_flight: usize,
+    /// Has the `get_worker_bit` of each source. Most candidates are none, and need no search.
+    worker_bits: u64,
     /// Present if the lookup has left holdings out.
     index: Option<RwLockReadGuard<'a, BlockIndex>>,
+}
+
+fn get_worker_bit(worker: WorkerIndex) -> u64 {
+    1 << (worker % u64::BITS)
 }
 
 impl<'a> ChainSources<'a> {
@@ -120,11 +126,12 @@ impl<'a> ChainSources<'a> {
             located,
             sources: Vec::with_capacity(holdings.len()),
             first_in_flight: 0,
+            worker_bits: 0,
             index: located.lookup.is_sampled().then(|| index.read()),
         };
         for holding in holdings {
             if found.is_usable(&fleet[holding.worker].state) {
-                found.sources.push(Source {
+                found.add_source(Source {
                     worker: holding.worker,
                     blocks: holding.blocks.clone(),
                     tier: holding.tier,
@@ -136,6 +143,11 @@ impl<'a> ChainSources<'a> {
         }
         found.first_in_flight = found.sources.len();
         found
+    }
+
+    fn add_source(&mut self, source: Source) {
+        self.worker_bits |= get_worker_bit(source.worker);
+        self.sources.push(source);
     }
 
     /// Returns whether the request may fetch from the worker of `state`.
@@ -155,7 +167,7 @@ impl<'a> ChainSources<'a> {
             for participant in holders.skip(booking.is_prewarm.into()) {
                 let view = &fleet[participant.worker];
                 if view.generation == participant.generation && self.is_usable(&view.state) {
-                    self.sources.push(Source {
+                    self.add_source(Source {
                         worker: participant.worker,
                         blocks: 0..common_blocks.min(participant.block_count),
                         tier: Tier::Dram,
@@ -200,12 +212,11 @@ impl<'a> ChainSources<'a> {
     fn collect_blocks(&self, worker: WorkerIndex, in_flight: &[Source]) -> LocalBlocks {
         let mut ranges = SmallVec::new();
         let stored = &self.sources[..self.first_in_flight];
-        for source in in_flight
-            .iter()
-            .chain(if self.index.is_some() { &[] } else { stored })
-        {
-            if source.worker == worker {
-                ranges.push((source.blocks.clone(), source.tier));
+        if self.worker_bits & get_worker_bit(worker) != 0 {
+            for sources in [in_flight, if self.index.is_some() { &[] } else { stored }] {
+                for source in sources.iter().filter(|source| source.worker == worker) {
+                    ranges.push((source.blocks.clone(), source.tier));
+                }
             }
         }
         if let Some(index) = &self.index {

@@ -100,8 +100,8 @@ impl<'a> FleetView<'a> {
         Self { fleet, load }
     }
 
-    pub fn prefetch_worker(self, worker: WorkerIndex) {
-        self.fleet.prefetch_worker(worker);
+    pub fn prefetch_candidate(self, worker: WorkerIndex) {
+        self.fleet.prefetch_candidate(worker);
     }
 
     pub fn prefetch_candidate_arrays(self, worker: WorkerIndex) {

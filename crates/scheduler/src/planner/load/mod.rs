@@ -229,6 +229,22 @@ impl Fleet {
         prefetch_element(&self.workers, worker as usize);
     }
 
+    /// Starts loading the parts of the view that the evaluation of a candidate reads in its role.
+    pub fn prefetch_candidate(&self, worker: WorkerIndex) {
+        let view = &self[worker];
+        prefetch_value(&view.ingress);
+        prefetch_value(&view.pins);
+        prefetch_value(&view.path_free_time);
+        if view.state.role == Role::Prefill {
+            prefetch_value(&view.egress);
+            prefetch_value(&view.prefill);
+            prefetch_value(&view.decode.engine);
+        } else {
+            prefetch_value(&view.decode);
+            prefetch_value(&view.available_tokens);
+        }
+    }
+
     /// Starts loading what a decision reads of a source.
     pub fn prefetch_source(&self, holding: &Holding) {
         if let Some(view) = self.workers.get(holding.worker as usize) {

@@ -80,7 +80,7 @@ pub fn extend_candidates(
     let blocks = 0..context.get_block_count();
     for worker in workers {
         if list.iter().all(|other| other.worker != worker) {
-            context.fleet.prefetch_worker(worker);
+            context.fleet.prefetch_candidate(worker);
             let local = context.get_local_blocks(worker);
             list.push(Candidate {
                 worker,

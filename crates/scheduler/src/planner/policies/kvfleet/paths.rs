@@ -16,7 +16,21 @@ pub struct PathUsage(SmallVec<[(LinkIndex, u32); 8]>);
 impl PathUsage {
     /// Returns when `block_count` further blocks can have arrived over the shared links from `source` to
     /// `reader`, and their cost there. Both are 0 within a domain.
+    #[inline]
     pub fn predict_transfer(
+        &self,
+        context: &PlanContext,
+        ends: [LocationIndex; 2],
+        block_count: u32,
+    ) -> (f64, f64) {
+        match ends[0] == ends[1] {
+            true => (0.0, 0.0),
+            false => self.predict_remote_transfer(context, ends, block_count),
+        }
+    }
+
+    #[inline(never)]
+    fn predict_remote_transfer(
         &self,
         context: &PlanContext,
         [source, reader]: [LocationIndex; 2],
@@ -39,7 +53,15 @@ impl PathUsage {
         self.0.iter().copied().filter(|entry| entry.1 > 0)
     }
 
-    pub fn add_transfer(&mut self, [source, reader]: [LocationIndex; 2], block_count: u32) {
+    #[inline]
+    pub fn add_transfer(&mut self, ends: [LocationIndex; 2], block_count: u32) {
+        if ends[0] != ends[1] {
+            self.add_remote_transfer(ends, block_count);
+        }
+    }
+
+    #[inline(never)]
+    fn add_remote_transfer(&mut self, [source, reader]: [LocationIndex; 2], block_count: u32) {
         for link in iter_path(source, reader) {
             match self.0.iter_mut().find(|entry| entry.0 == link) {
                 Some(entry) => entry.1 += block_count,

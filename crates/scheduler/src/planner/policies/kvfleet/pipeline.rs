@@ -1,6 +1,5 @@
 //! The prefill workers of a plan, and the blocks that each computes.
 
-use kvfleet_protocol::MAX_PREFILL_SEGMENTS;
 use smallvec::SmallVec;
 
 use crate::WorkerIndex;
@@ -87,7 +86,8 @@ impl Segment {
 /// The prefill part of a plan.
 #[derive(Clone, Debug, Default)]
 pub struct Pipeline {
-    pub segments: SmallVec<[Segment; MAX_PREFILL_SEGMENTS]>,
+    /// Most pipelines have one, and a decision moves each several times.
+    pub segments: SmallVec<[Segment; 1]>,
     /// The cost of the resources that the segments use.
     pub resource_cost: f64,
     pub latency_cost: f64,
