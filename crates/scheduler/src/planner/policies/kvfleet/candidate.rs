@@ -92,6 +92,30 @@ pub fn extend_candidates(
     }
 }
 
+/// Returns the lowest cost that `evaluate` gives for an index below `count`, with its value. Of equal
+/// costs, the lowest index wins. `evaluate` also gets the lowest cost so far, and may return `None` if
+/// its own is higher. The indices that satisfy `is_promising` go first, so that most others can.
+pub fn find_cheapest<T>(
+    count: usize,
+    is_promising: impl Fn(usize) -> bool,
+    mut evaluate: impl FnMut(usize, f64) -> Option<(f64, T)>,
+) -> Option<(f64, T)> {
+    let (mut best, mut best_index) = (None::<(f64, T)>, 0);
+    for position in 0..2 * count {
+        let index = position.checked_sub(count).unwrap_or(position);
+        if is_promising(index) != (position < count) {
+            continue;
+        }
+        let max_cost = best.as_ref().map_or(f64::INFINITY, |best| best.0);
+        if let Some(option) = evaluate(index, max_cost)
+            && (best.is_none() || (option.0, index) < (max_cost, best_index))
+        {
+            (best, best_index) = (Some(option), index);
+        }
+    }
+    best
+}
+
 /// Returns the candidates of `role` that hold the most of the prompt, the largest holder first. A
 /// block in DRAM counts half as much again as one on SSD.
 pub fn find_holders(context: &PlanContext, role: Role) -> impl Iterator<Item = WorkerIndex> {

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use super::admission::UNCONTENDED_MEMORY_SHARE;
 use super::candidate::{
-    CandidateList, MAX_SCANNED_WORKERS, Search, extend_candidates, find_holders,
+    CandidateList, MAX_SCANNED_WORKERS, Search, extend_candidates, find_cheapest, find_holders,
 };
 use super::cost::{Device, Prices, price_pins, price_utilization};
 use super::paths::{Destination, DomainHoldings};
@@ -264,32 +264,45 @@ impl DecodePlacer {
         candidates: &CandidateList,
         last: &Segment,
     ) -> DecodeChoice {
-        let choices = candidates.iter().map(|candidate| {
+        let (source, cached_blocks) = (
+            context.get_location(last.worker),
+            context.get_block_count() - last.new_blocks,
+        );
+        let min_block_time = last.ready_time + context.delays.get_activation_seconds();
+        let is_near = |index: usize| context.get_location(candidates[index].worker) == source;
+        let evaluate_candidate = |index: usize, max_cost| {
+            let candidate = &candidates[index];
             let (worker, received_blocks) = (candidate.worker, candidate.missing_blocks);
-            let link_time =
-                last.predict_handoff(context, &context.fleet[worker].ingress, received_blocks);
-            let block_time =
-                link_time.max(last.ready_time + context.delays.get_activation_seconds());
-            let cached_blocks = context.get_block_count() - last.new_blocks;
             let destination = Destination::new(context, holdings, candidate, cached_blocks);
+            // The prefill worker stands for whichever sources will send the blocks.
+            let transfer_cost =
+                prices.price_transfer(&context.fleet[last.worker], Device::Egress, received_blocks)
+                    + destination.price_paths(context, source, last.new_blocks);
+            let view = &context.fleet[worker];
+            // Without a shared prefix, no further term of `evaluate_worker` is negative.
+            if destination.location != source
+                && transfer_cost
+                    + prices.price_first_token(min_block_time)
+                    + self.price_memory(context, work, worker, Sharing::default())
+                    > max_cost
+                && (view.decode.find_shared_prefix(&context.request.chain)).is_none()
+            {
+                return None;
+            }
+            let link_time = last.predict_handoff(context, &view.ingress, received_blocks);
             let path_time = last
                 .predict_path_handoff(context, destination.location, last.new_blocks)
-                .max(context.get_path_free_time(context.get_location(last.worker), worker));
-            let block_time = block_time.max(candidate.arrival_time).max(path_time);
+                .max(context.get_path_free_time(source, worker));
+            let block_time = (link_time.max(min_block_time))
+                .max(candidate.arrival_time)
+                .max(path_time);
             let mut choice =
                 self.evaluate_worker(context, prices, work, (worker, received_blocks), block_time);
-            // The prefill worker stands for whichever sources will send the blocks.
-            choice.cost +=
-                prices.price_transfer(&context.fleet[last.worker], Device::Egress, received_blocks)
-                    + destination.price_paths(
-                        context,
-                        context.get_location(last.worker),
-                        last.new_blocks,
-                    );
-            choice
-        });
-        (choices.min_by(|first, second| first.cost.total_cmp(&second.cost)))
-            .expect("the caller has a candidate")
+            choice.cost += transfer_cost;
+            Some((choice.cost, choice))
+        };
+        let cheapest = find_cheapest(candidates.len(), is_near, evaluate_candidate);
+        cheapest.expect("the caller has a candidate").1
     }
 
     /// Predicts and prices a sequence whose blocks are on the candidate at `block_time`.

@@ -1,9 +1,12 @@
 //! Predicts and prices the transfers of a plan that cross shared links.
 
+use std::cell::LazyCell;
+
 use smallvec::SmallVec;
 
-use super::candidate::Candidate;
-use super::cost::{price_path, price_shared_link};
+use super::candidate::{Candidate, find_cheapest};
+use super::cost::{Prices, price_path, price_shared_link};
+use super::pipeline::Segment;
 use crate::WorkerIndex;
 use crate::planner::context::PlanContext;
 use crate::planner::links::{LinkIndex, iter_path};
@@ -175,12 +178,51 @@ impl Destination {
         prefill: LocationIndex,
         new_blocks: u32,
     ) -> f64 {
-        let price_handoff =
-            |block_count| price_path(context, [prefill, self.location], block_count);
-        let cost = price_handoff(new_blocks) + self.import_cost;
+        self.price_handoff(new_blocks, |block_count| {
+            price_path(context, [prefill, self.location], block_count)
+        })
+    }
+
+    /// The same if `price_blocks` gives the cost of a number of blocks from the last prefill worker.
+    fn price_handoff(&self, new_blocks: u32, price_blocks: impl Fn(u32) -> f64) -> f64 {
+        let cost = price_blocks(new_blocks) + self.import_cost;
         match self.import_cost > 0.0 {
-            true => cost.min(price_handoff(new_blocks + self.cached_blocks)),
+            true => cost.min(price_blocks(new_blocks + self.cached_blocks)),
             false => cost,
         }
     }
+}
+
+/// Returns the cost and the location of the cheapest of `destinations` for the blocks of `last`. Each
+/// comes with the cost of the sequence there.
+pub fn select_destination(
+    context: &PlanContext,
+    prices: &Prices,
+    destinations: &[(Destination, f64)],
+    last: &Segment,
+) -> Option<(f64, LocationIndex)> {
+    let location = context.get_location(last.worker);
+    // Every path to another domain starts with this uplink, so it gives a lower bound.
+    let price_uplink = |block_count| {
+        price_shared_link(context, LinkIndex::leaving(location.domain), 0..block_count)
+    };
+    let uplink_cost = LazyCell::new(|| price_uplink(last.new_blocks));
+    let is_near = |index: usize| destinations[index].0.location == location;
+    find_cheapest(destinations.len(), is_near, |index, max_cost| {
+        let (destination, mut cost) = destinations[index];
+        if cost > max_cost
+            || !is_near(index)
+                && (cost + *uplink_cost > max_cost
+                    || cost + destination.price_handoff(last.new_blocks, price_uplink) > max_cost)
+        {
+            return None;
+        }
+        cost += destination.price_paths(context, location, last.new_blocks);
+        // A decode worker with a backlog from other domains cannot take this handoff any sooner.
+        let free_time = context.get_path_free_time(location, destination.worker);
+        if free_time > last.ready_time {
+            cost += prices.price_first_token(free_time) - prices.price_first_token(last.ready_time);
+        }
+        Some((cost, destination.location))
+    })
 }

@@ -8,7 +8,7 @@ use super::candidate::{
     Candidate, CandidateList, MAX_SCANNED_WORKERS, Search, extend_candidates, find_holders,
 };
 use super::cost::{Device, Prices, price_path, price_pins};
-use super::paths::Destination;
+use super::paths::{Destination, select_destination};
 use super::pipeline::{Pipeline, QueuePosition, Segment};
 use super::reception::{Reception, predict_reception};
 use super::routes::{Route, count_leading_blocks, count_routed_blocks};
@@ -252,6 +252,7 @@ impl PrefillPlacer<'_> {
     /// `block_counts` are the ends of the members' segments.
     fn evaluate_pipeline(&self, members: &[&Candidate], block_counts: &[u32]) -> Pipeline {
         let mut pipeline = Pipeline::default();
+        pipeline.segments.reserve(members.len());
         for (index, (member, &block_count)) in members.iter().zip(block_counts).enumerate() {
             self.append_segment(
                 &mut pipeline,
@@ -266,7 +267,8 @@ impl PrefillPlacer<'_> {
             &context.fleet[last.worker],
             last.new_blocks + self.relayed_blocks,
         );
-        let (destination, destination_cost) = self.select_destination(last).unzip();
+        let (destination_cost, destination) =
+            select_destination(context, self.prices, &self.destinations, last).unzip();
         let path_time = destination.map_or(0.0, |reader| {
             last.predict_path_handoff(context, reader, last.new_blocks)
         });
@@ -281,28 +283,6 @@ impl PrefillPlacer<'_> {
             + destination_cost.unwrap_or(0.0);
         pipeline.destination = destination;
         pipeline
-    }
-
-    /// Returns the cheapest destination for the blocks of `last`, and its cost.
-    fn select_destination(&self, last: &Segment) -> Option<(LocationIndex, f64)> {
-        let (context, location) = (self.context, self.context.get_location(last.worker));
-        let mut best: Option<(LocationIndex, f64)> = None;
-        for &(destination, mut cost) in &self.destinations {
-            let is_cheaper = |cost| best.is_none_or(|best| cost < best.1);
-            if is_cheaper(cost) {
-                cost += destination.price_paths(context, location, last.new_blocks);
-                // A decode worker with a backlog from other domains cannot take this handoff any sooner.
-                let free_time = context.get_path_free_time(location, destination.worker);
-                if free_time > last.ready_time {
-                    cost += self.prices.price_first_token(free_time)
-                        - self.prices.price_first_token(last.ready_time);
-                }
-                best = is_cheaper(cost)
-                    .then_some((destination.location, cost))
-                    .or(best);
-            }
-        }
-        best
     }
 
     /// Appends segment `number` of `segment_count`, which fetches all earlier blocks from the one
