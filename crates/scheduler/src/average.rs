@@ -106,3 +106,20 @@ impl RecentMedian {
         self.median
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_prediction_does_not_depend_on_earlier_ones() {
+        let mut rate = DecayingRate::new(2.0);
+        rate.add_amount(1.0, 8.0);
+        let decayed_rate = 4.0 * (-1.0_f64).exp();
+        assert_eq!(rate.predict_rate(3.0, 0.0), decayed_rate);
+        assert_eq!(rate.predict_rate(1.0, 2.0), 5.0);
+        assert_eq!(rate.predict_rate(3.0, 0.0), decayed_rate);
+        rate.add_amount(3.0, 2.0);
+        assert_eq!(rate.predict_rate(3.0, 0.0), decayed_rate + 1.0);
+    }
+}
