@@ -13,6 +13,7 @@ mod placement;
 mod real_engine;
 mod resumptions;
 mod retries;
+pub(super) mod search_effort;
 mod shared_links;
 mod shared_prefixes;
 mod slow_links;

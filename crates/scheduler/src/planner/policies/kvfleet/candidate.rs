@@ -144,3 +144,25 @@ pub fn find_holders(context: &PlanContext, role: Role) -> impl Iterator<Item = W
     (holders.into_iter().map(|holder| holder.0))
         .filter(move |&worker| context.is_candidate(worker, role))
 }
+
+#[cfg(test)]
+mod tests {
+    use kvfleet_model::mix;
+
+    use super::*;
+
+    #[test]
+    fn bounds_and_order_do_not_change_the_cheapest_index() {
+        for seed in 0..1000 {
+            let get_cost = |index: usize| (mix(seed << 8 | index as u64) % 4) as f64;
+            let count = seed as usize % 9;
+            let cheapest = find_cheapest(
+                count,
+                |index| mix(!seed) >> index & 1 == 1,
+                |index, max_cost| (get_cost(index) <= max_cost).then_some((get_cost(index), index)),
+            );
+            let expected = (0..count).min_by_key(|&index| get_cost(index) as u8);
+            assert_eq!(cheapest.map(|entry| entry.1), expected);
+        }
+    }
+}

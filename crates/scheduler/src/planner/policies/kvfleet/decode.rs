@@ -314,6 +314,9 @@ impl DecodePlacer {
         (worker, received_blocks): (WorkerIndex, u32),
         block_time: f64,
     ) -> DecodeChoice {
+        #[cfg(test)]
+        crate::planner::tests::search_effort::DECODE_FORECAST_COUNT
+            .with(|count| count.update(|count| count + 1));
         let (request, view) = (context.request, &context.fleet[worker]);
         let (decode, prompt_tokens) = (&view.decode, f64::from(request.prompt_tokens));
         let lengths = &context.fleet.output_lengths;

@@ -178,6 +178,9 @@ impl Destination {
         prefill: LocationIndex,
         new_blocks: u32,
     ) -> f64 {
+        #[cfg(test)]
+        crate::planner::tests::search_effort::PATH_PRICE_COUNT
+            .with(|count| count.update(|count| count + 1));
         self.price_handoff(new_blocks, |block_count| {
             price_path(context, [prefill, self.location], block_count)
         })
