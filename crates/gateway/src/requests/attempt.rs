@@ -45,6 +45,8 @@ pub(super) struct Attempt {
     pub asked_at: Timestamp,
     /// It counts against the retry budget.
     pub is_resuming: bool,
+    /// It is resuming, and has no plan yet.
+    pub is_planning_resumption: bool,
     pub placement: Option<Box<Placement>>,
     /// The decode worker, then the prefill workers that have not been released.
     pub participants: SmallVec<[Participant; 2]>,

@@ -29,6 +29,7 @@ mod rate_limits;
 mod readiness;
 mod recovery;
 mod request;
+mod resumption_queue;
 mod retry;
 mod round_trip;
 mod schedulers;
@@ -454,6 +455,7 @@ impl<C> RequestManager<C> {
             self.summary.poll_timeout(),
             self.rate_limiter.poll_timeout(),
             self.schedulers.poll_timeout(),
+            self.retry_budget.poll_timeout(),
             self.deletions.poll_timeout(),
             (self
                 .flex_queues

@@ -127,7 +127,7 @@ impl<C> RequestManager<C> {
     }
 
     /// Returns whether a scheduler was left to ask.
-    fn ask_next_scheduler(&mut self, now: Timestamp, slot: usize) -> bool {
+    pub(super) fn ask_next_scheduler(&mut self, now: Timestamp, slot: usize) -> bool {
         // With credit, a request can wait for a scheduler's stall to end. Retries only probe.
         let can_wait = match self.requests[slot].is_admitted() {
             true => self.requests[slot].attempt.id.number == 1,
@@ -145,13 +145,16 @@ impl<C> RequestManager<C> {
 
     /// Returns how long an admitted request waits for its plan or its reservations. The wait grows with
     /// `backoff_count`, because only a reply within it lets the estimate follow a long round trip.
-    fn get_attempt_reply_timeout(&self, backoff_count: u32) -> Duration {
+    pub(super) fn get_attempt_reply_timeout(&self, backoff_count: u32) -> Duration {
         let factor = 1 << backoff_count.min(MAX_TIMEOUT_DOUBLINGS);
         self.round_trip.get_admitted_reply_timeout() * factor
     }
 
     pub(super) fn handle_planning_timeout(&mut self, now: Timestamp, slot: usize) {
         let request = &self.requests[slot];
+        if request.attempt.is_resuming {
+            return self.handle_resumption_timeout(now, slot);
+        }
         let is_admitted = request.is_admitted();
         // After an outage of nearby schedulers, a longer wait would only delay the next attempt.
         let backoff_count = match self.schedulers.has_distant_scheduler() {
@@ -190,8 +193,11 @@ impl<C> RequestManager<C> {
         let Some(placement) = &mut request.attempt.placement else {
             return;
         };
-        let is_overdue = now - request.attempt.asked_at > self.round_trip.get_reply_timeout();
-        if placement.asked_schedulers.first() == Some(&scheduler) {
+        // The wait of a resumption does not predict that of a new request.
+        let is_sample = !request.attempt.is_resuming;
+        let is_overdue =
+            is_sample && now - request.attempt.asked_at > self.round_trip.get_reply_timeout();
+        if is_sample && placement.asked_schedulers.first() == Some(&scheduler) {
             self.round_trip.add_sample(now - request.attempt.asked_at);
         }
         placement.booking_schedulers.retain(|id| *id != scheduler);
@@ -226,6 +232,7 @@ impl<C> RequestManager<C> {
                     return self.retry_placement(now, slot);
                 }
                 self.settle_credit(slot);
+                self.end_resumption_planning(slot);
                 if self.charge_rate_limits(now, slot, Some(plan.cached_blocks)) {
                     if is_flex {
                         self.record_flex_decision(now, slot, None);
@@ -394,6 +401,7 @@ impl<C> RequestManager<C> {
     /// Every worker has accepted the attempt.
     pub(super) fn finish_reservation(&mut self, now: Timestamp, slot: usize) {
         self.admit_request(now, slot, 0);
+        self.record_resumption_placement(now, slot);
         if self.requests[slot].is_estimate() || self.requests[slot].is_held {
             self.hold_estimate(now, slot);
         } else if self.requests[slot].has_obsolete_estimate() {

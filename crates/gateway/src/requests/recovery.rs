@@ -6,6 +6,7 @@ use kvfleet_protocol::{AbortReason, AttemptId, Backoff, NodeId, RefusalReason, T
 use rand::Rng;
 
 use super::request::Phase;
+use super::resumption_queue::TURNS_PER_PLACEMENT;
 use super::{Failure, Refusal, RequestManager};
 
 /// Consecutive started attempts that yield no token before the request fails. Their backoffs total
@@ -30,12 +31,8 @@ const EARLY_FAILURE_TOKENS: usize = 16;
 /// The score at which a request fails. One that crashes every engine at once stops after two, and
 /// the streams that were running on the first of them survive both.
 const MAX_ENGINE_FAILURE_SCORE: u32 = 4;
-/// Retries are paced only while more workers than this are excluded.
-const MAX_UNPACED_EXCLUSIONS: usize = 100;
-/// A gateway that has lost much of a large fleet replans thousands of streams, each with the list
-/// of lost workers, and must still refuse new requests in time. So each further excluded worker
-/// spreads the retries by this time.
-const PACING_PER_EXCLUSION: Duration = Duration::from_millis(3);
+/// A resumption waits this long for its plan. A scheduler drops a plan request that is older.
+const RESUMPTION_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl<C> RequestManager<C> {
     /// Moves the worker's requests, the oldest first.
@@ -166,7 +163,8 @@ impl<C> RequestManager<C> {
             (
                 request.history.unplaced_since,
                 request.history.backoff_count,
-            ) = (now, 0);
+                request.history.is_refused,
+            ) = (now, 0, false);
             self.counters.migration_count += 1;
             let backoff = (request.history.starts_without_token.checked_sub(2))
                 .map_or(Duration::ZERO, |count| {
@@ -178,6 +176,24 @@ impl<C> RequestManager<C> {
 
     /// Retries an admitted request whose attempt got no workers, or fails it.
     pub(super) fn retry_after_refusal(&mut self, now: Timestamp, slot: usize, refusal: Refusal) {
+        let request = &self.requests[slot];
+        let (is_resuming, deployment) =
+            (request.attempt.is_resuming, request.submission.deployment);
+        let is_available = refusal != Refusal::Unavailable;
+        // A busy scheduler has not looked at the request.
+        let is_new_refusal = refusal != Refusal::Scheduler(RefusalReason::SchedulerOverload)
+            && !std::mem::replace(&mut self.requests[slot].history.is_refused, true);
+        self.apply_refusal_backoff(now, slot, refusal);
+        if is_resuming {
+            let queue = self.retry_budget.get_queue(deployment);
+            queue.record_availability(now, is_available);
+            // A first deferral and a failure cost no turn. Each happens only once to a request.
+            let has_failed = self.requests[slot].phase == Phase::Finished;
+            queue.add_turns(u32::from(is_available && is_new_refusal || has_failed));
+        }
+    }
+
+    fn apply_refusal_backoff(&mut self, now: Timestamp, slot: usize, refusal: Refusal) {
         let request = &mut self.requests[slot];
         match refusal {
             // No work is lost with a request that has not started, and its client can retry elsewhere.
@@ -221,9 +237,7 @@ impl<C> RequestManager<C> {
     }
 
     fn schedule_retry(&mut self, now: Timestamp, slot: usize, backoff: Duration) {
-        let excluded_count = self.workers.get_excluded_workers().len();
-        let paced_count = excluded_count.saturating_sub(MAX_UNPACED_EXCLUSIONS) as u32;
-        match backoff + (PACING_PER_EXCLUSION * paced_count).mul_f64(self.random.random()) {
+        match backoff {
             Duration::ZERO => self.start_next_attempt(now, slot),
             delay => (self.requests).enter_phase(now, slot, Phase::Waiting, now + delay),
         }
@@ -236,27 +250,80 @@ impl<C> RequestManager<C> {
         if request.history.started_attempt_count == 0 || request.is_flex() {
             return self.request_plan(now, slot);
         }
-        self.retry_budget.queue_resumption(request.submission.id);
+        let (submission, is_refused) = (&request.submission, request.history.is_refused);
+        let queue = self.retry_budget.get_queue(submission.deployment);
+        queue.insert(now, submission.id, request.get_failure_time(), is_refused);
         (self.requests).enter_phase(now, slot, Phase::Queued, Timestamp::MAX);
     }
 
     #[inline]
     pub(super) fn resume_queued_requests(&mut self, now: Timestamp) {
         self.start_flex_turns(now);
-        while let Some(id) = (self.retry_budget).start_resumption(self.requests.get_open_count()) {
-            match self.requests.find_slot(id) {
-                Some(slot) if self.requests[slot].phase == Phase::Queued => {
-                    self.requests[slot].attempt.is_resuming = true;
-                    self.request_plan(now, slot);
-                }
-                _ => self.retry_budget.end_resumption(),
-            }
+        while let Some((id, wait)) =
+            (self.retry_budget).start_resumption(now, self.requests.get_open_count())
+        {
+            let slot =
+                (self.requests.find_slot(id)).expect("a request leaves its queue when it ends");
+            let request = &mut self.requests[slot];
+            request.phase = Phase::Waiting;
+            // A wait for a turn counts towards the recovery timeout only during an outage.
+            request.history.unplaced_since += wait;
+            (
+                request.attempt.is_resuming,
+                request.attempt.is_planning_resumption,
+            ) = (true, true);
+            self.request_plan(now, slot);
         }
     }
 
+    /// A scheduler may serve resumptions after new requests, so a late plan is no reason to ask another.
+    /// A resumption moves on only once the schedulers that have it answer nothing.
+    pub(super) fn handle_resumption_timeout(&mut self, now: Timestamp, slot: usize) {
+        let request = &self.requests[slot];
+        let Some(placement) = &request.attempt.placement else {
+            return;
+        };
+        let asked_at = request.attempt.asked_at;
+        let mut timeout = self.get_attempt_reply_timeout(request.history.backoff_count);
+        if (self.schedulers).check_progress(now, asked_at, timeout, placement) {
+            timeout = RESUMPTION_REPLY_TIMEOUT;
+        } else if self.ask_next_scheduler(now, slot) {
+            self.counters.hedge_count += 1;
+            return;
+        }
+        if now < asked_at + timeout {
+            let check_at = now + self.round_trip.get_reply_timeout();
+            (self.requests).enter_phase(now, slot, Phase::Planning, check_at);
+        } else {
+            self.retry_after_refusal(now, slot, Refusal::Unavailable);
+        }
+    }
+
+    pub(super) fn end_resumption_planning(&mut self, slot: usize) {
+        if std::mem::take(&mut self.requests[slot].attempt.is_planning_resumption) {
+            self.retry_budget.end_planning();
+        }
+    }
+
+    /// Workers have accepted the live attempt.
+    pub(super) fn record_resumption_placement(&mut self, now: Timestamp, slot: usize) {
+        let request = &self.requests[slot];
+        if request.attempt.is_resuming {
+            let queue = self.retry_budget.get_queue(request.submission.deployment);
+            queue.record_availability(now, true);
+            queue.add_turns(TURNS_PER_PLACEMENT);
+        }
+    }
+
+    /// Takes the request out of the retry budget and its queues.
     pub(super) fn end_resumption(&mut self, slot: usize) {
-        if std::mem::take(&mut self.requests[slot].attempt.is_resuming) {
+        self.end_resumption_planning(slot);
+        let request = &mut self.requests[slot];
+        if std::mem::take(&mut request.attempt.is_resuming) {
             self.retry_budget.end_resumption();
+        } else if request.phase == Phase::Queued {
+            let submission = &request.submission;
+            (self.retry_budget.get_queue(submission.deployment)).remove(submission.id);
         }
     }
 }

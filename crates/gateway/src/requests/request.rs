@@ -67,6 +67,8 @@ pub(super) struct AttemptHistory {
     pub unplaced_attempt_count: u32,
     /// Backoffs since the last started attempt.
     pub backoff_count: u32,
+    /// It has lost its precedence among the resumptions, by a refusal since the last started attempt.
+    pub is_refused: bool,
     /// When the last started attempt was abandoned, or a busy scheduler or worker last deferred the request.
     pub unplaced_since: Timestamp,
     pub started_attempt_count: u32,
@@ -133,6 +135,7 @@ impl<C> Request<C> {
                 offset: 0,
                 asked_at: submission.arrived_at,
                 is_resuming: false,
+                is_planning_resumption: false,
                 placement: None,
                 participants: SmallVec::new(),
             },

@@ -37,6 +37,7 @@ struct SchedulerLink {
     deployments: Arc<[DeploymentState]>,
     connected_at: Timestamp,
     last_received_at: Timestamp,
+    last_reply_at: Timestamp,
     /// When a plan request timed out, if no reply has come since. Heartbeats do not clear this,
     /// because they still arrive through a one-way partition. It is in the future while `round_trip`
     /// explains the delay, and the reply can still precede the cutoff.
@@ -63,6 +64,15 @@ impl SchedulerLink {
 
     fn is_often_late(&self) -> bool {
         self.excess_overdue_count > MAX_EXCESS_OVERDUE_COUNT
+    }
+
+    fn record_reply(&mut self, now: Timestamp) {
+        (self.last_reply_at, self.reply_overdue_since) = (now, None);
+    }
+
+    /// A request from `asked_at` was lost if its scheduler has reconnected since.
+    fn owes_reply(&self, asked_at: Timestamp, placement: &Placement) -> bool {
+        self.connected_at <= asked_at && placement.booking_schedulers.contains(&self.id)
     }
 
     /// The overdue reply usually shows the end of the fault. Probes cover one that never comes.
@@ -106,6 +116,7 @@ impl SchedulerSet {
             deployments: Arc::default(),
             connected_at: now,
             last_received_at: now,
+            last_reply_at: now,
             reply_overdue_since: None,
             excess_overdue_count: 0.0,
             round_trip: RoundTripEstimate::default(),
@@ -147,14 +158,14 @@ impl SchedulerSet {
         match message {
             Message::SchedulerHeartbeat(heartbeat) => link.heartbeat = *heartbeat,
             Message::Deployments(states) => link.deployments = states.clone(),
-            Message::PlanReply(_) | Message::ObsoleteEpoch(_) => link.reply_overdue_since = None,
+            Message::PlanReply(_) | Message::ObsoleteEpoch(_) => link.record_reply(now),
             _ => {}
         }
         true
     }
 
-    /// A request from `asked_at` was lost if its scheduler has reconnected since. No reply would then
-    /// clear the mark, and the gateway would avoid that scheduler for as long as another one answers.
+    /// A request that was lost with its connection marks nothing. No reply would clear the mark, and the
+    /// gateway would avoid that scheduler for as long as another one answers.
     pub fn record_overdue_replies(
         &mut self,
         now: Timestamp,
@@ -162,13 +173,32 @@ impl SchedulerSet {
         placement: &Placement,
     ) {
         for link in &mut self.links {
-            if link.connected_at <= asked_at && placement.booking_schedulers.contains(&link.id) {
+            if link.owes_reply(asked_at, placement) {
                 let due_at = now.max(asked_at + link.round_trip.get_required_cutoff());
                 let overdue_since = *link.reply_overdue_since.get_or_insert(due_at);
                 // A long outage must not count against the scheduler after its end.
                 link.excess_overdue_count += f64::from(asked_at < overdue_since);
             }
         }
+    }
+
+    /// Returns whether a scheduler that owes `placement` a reply is not silent. One that has replied to no
+    /// request for `timeout` becomes silent.
+    pub fn check_progress(
+        &mut self,
+        now: Timestamp,
+        asked_at: Timestamp,
+        timeout: Duration,
+        placement: &Placement,
+    ) -> bool {
+        let mut has_progress = false;
+        for link in (self.links.iter_mut()).filter(|link| link.owes_reply(asked_at, placement)) {
+            if now - link.last_reply_at.max(asked_at) >= timeout {
+                link.reply_overdue_since.get_or_insert(now);
+            }
+            has_progress |= !link.is_silent(now);
+        }
+        has_progress
     }
 
     /// Returns whether every scheduler is disconnected or has stopped sending. Silence before
@@ -284,7 +314,9 @@ impl SchedulerSet {
             return false;
         };
         link.last_asked_at = now;
-        if (link.sampled_request).is_none_or(|(_, asked_at)| now - asked_at > HEARTBEAT_TIMEOUT) {
+        if !placement.plan_request.is_resumed()
+            && (link.sampled_request).is_none_or(|(_, asked_at)| now - asked_at > HEARTBEAT_TIMEOUT)
+        {
             link.sampled_request = Some((placement.plan_request.attempt, now));
         }
         placement.asked_schedulers.push(link.id);

@@ -12,6 +12,7 @@ mod leases;
 mod migration;
 mod playout;
 mod rate_limits;
+mod resumption_pacing;
 mod silence;
 mod slow_peers;
 mod versions;
