@@ -44,7 +44,7 @@ impl<C> RequestManager<C> {
         if let Some(Resumption::Resubmitted(_)) = self.requests[slot].submission.resumption {
             let deployment = self.select_default_version(slot);
             self.requests[slot].submission.select_version(deployment);
-            self.admit_request(now, slot, 0);
+            self.admit_request(now, slot);
             self.requests[slot].history.unplaced_since = now;
             self.request_plan(now, slot);
         } else if is_deadline_too_short {
@@ -85,11 +85,11 @@ impl<C> RequestManager<C> {
         if !is_booked && !self.charge_rate_limits(now, slot, None) {
             return;
         }
-        let charged_tokens = match is_booked {
-            true => 0,
-            false => self.charge_credit(now, slot),
-        };
-        self.admit_request(now, slot, charged_tokens);
+        if !is_booked {
+            self.counters.credited_count += 1;
+            self.charge_credit(now, slot);
+        }
+        self.admit_request(now, slot);
         if self.end_rate_receipt_wait(now, slot) {
             return;
         } else if self.requests[slot].has_obsolete_estimate() {
@@ -114,38 +114,39 @@ impl<C> RequestManager<C> {
         self.credits
             .get(&self.select_default_version(slot))
             .is_some_and(|credit| {
-                credit.can_admit(now, submission.scope.tenant, request.precedence)
+                request.credit_tokens > 0
+                    || credit.can_admit(now, submission.scope.tenant, request.precedence)
             })
             && !request.is_flex()
             && now + targets.first_token + decode_time <= request.get_failure_time()
             && self.is_ready()
     }
 
-    /// Returns the charged tokens.
-    fn charge_credit(&mut self, now: Timestamp, slot: usize) -> u32 {
+    /// Charges the request's prompt, unless it has been charged.
+    pub(super) fn charge_credit(&mut self, now: Timestamp, slot: usize) {
         let deployment = self.select_default_version(slot);
-        let submission = &mut self.requests[slot].submission;
-        submission.select_version(deployment);
-        let token_count = submission.count_prompt_tokens();
-        self.counters.credited_count += 1;
-        (self.credits.entry(deployment).or_default()).charge_prompt(now, token_count)
+        let request = &mut self.requests[slot];
+        if request.credit_tokens == 0 {
+            request.submission.select_version(deployment);
+            let credit = self.credits.entry(deployment).or_default();
+            request.credit_tokens =
+                credit.charge_prompt(now, request.submission.count_prompt_tokens());
+        }
     }
 
     pub(super) fn settle_credit(&mut self, slot: usize) {
         let request = &mut self.requests[slot];
-        if let Admission::Admitted { charged_tokens } = &mut request.admission
-            && let Some(credit) = self.credits.get_mut(&request.submission.deployment)
-        {
-            credit.settle_charge(std::mem::take(charged_tokens));
+        if let Some(credit) = self.credits.get_mut(&request.submission.deployment) {
+            credit.settle_charge(std::mem::take(&mut request.credit_tokens));
         }
     }
 
     /// Admits the request unless it is admitted.
-    pub(super) fn admit_request(&mut self, now: Timestamp, slot: usize, charged_tokens: u32) {
+    pub(super) fn admit_request(&mut self, now: Timestamp, slot: usize) {
         let request = &mut self.requests[slot];
         request.history.unplaced_attempt_count = 0;
         if !request.is_admitted() {
-            request.admission = Admission::Admitted { charged_tokens };
+            request.admission = Admission::Admitted;
             request.submission.other_versions = Vec::new();
             if let Some(fingerprint) = request.fingerprint {
                 self.client_retries.record_admission(fingerprint);

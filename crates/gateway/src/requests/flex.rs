@@ -72,7 +72,7 @@ impl<C> RequestManager<C> {
             if !self.charge_rate_limits(now, slot, None) {
                 return;
             }
-            self.admit_request(now, slot, 0);
+            self.admit_request(now, slot);
         }
         if is_too_long {
             // A shorter request may fit, so this one leaves the queue for its backoff.

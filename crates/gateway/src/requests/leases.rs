@@ -132,7 +132,7 @@ impl<C> RequestManager<C> {
         let prompt_state = PromptState::Exact {
             estimate_chain: None,
         };
-        let admission = Admission::Admitted { charged_tokens: 0 };
+        let admission = Admission::Admitted;
         (self.requests).insert(Request::new(submission, prompt_state, admission, context))
     }
 

@@ -150,11 +150,37 @@ impl<C> RequestManager<C> {
         self.round_trip.get_admitted_reply_timeout() * factor
     }
 
-    pub(super) fn handle_planning_timeout(&mut self, now: Timestamp, slot: usize) {
+    /// Returns until when the request waits for a noisy scheduler instead of asking a standby, if it does.
+    /// A new request takes its credit first, so that the wait cannot end in a refusal.
+    fn extend_planning(&mut self, now: Timestamp, slot: usize) -> Option<Timestamp> {
         let request = &self.requests[slot];
-        if request.attempt.is_resuming {
+        // Credit admits to the default version, which may lack the session's blocks.
+        let needs_credit = !request.is_admitted();
+        if needs_credit
+            && !(request.submission.other_versions.is_empty() && self.can_use_credit(now, slot))
+        {
+            return None;
+        }
+        let asked_at = request.attempt.asked_at;
+        let times = [asked_at, asked_at + self.round_trip.get_reply_timeout()];
+        let placement = request.attempt.placement.as_ref()?;
+        let timeout_at = self
+            .schedulers
+            .extend_reply_timeout(now, times, placement)?;
+        if needs_credit {
+            self.charge_credit(now, slot);
+        }
+        Some(timeout_at)
+    }
+
+    pub(super) fn handle_planning_timeout(&mut self, now: Timestamp, slot: usize) {
+        if self.requests[slot].attempt.is_resuming {
             return self.handle_resumption_timeout(now, slot);
         }
+        if let Some(timeout_at) = self.extend_planning(now, slot) {
+            return (self.requests).enter_phase(now, slot, Phase::Planning, timeout_at);
+        }
+        let request = &self.requests[slot];
         let is_admitted = request.is_admitted();
         // After an outage of nearby schedulers, a longer wait would only delay the next attempt.
         let backoff_count = match self.schedulers.has_distant_scheduler() {
@@ -199,6 +225,9 @@ impl<C> RequestManager<C> {
             is_sample && now - request.attempt.asked_at > self.round_trip.get_reply_timeout();
         if is_sample && placement.asked_schedulers.first() == Some(&scheduler) {
             self.round_trip.add_sample(now - request.attempt.asked_at);
+            if is_overdue && !is_admitted && reply.result != Err(RefusalReason::Unavailable) {
+                self.schedulers.discount_overdue_reply(scheduler);
+            }
         }
         placement.booking_schedulers.retain(|id| *id != scheduler);
         let budget = placement.plan_request.first_token_budget;
@@ -400,7 +429,7 @@ impl<C> RequestManager<C> {
 
     /// Every worker has accepted the attempt.
     pub(super) fn finish_reservation(&mut self, now: Timestamp, slot: usize) {
-        self.admit_request(now, slot, 0);
+        self.admit_request(now, slot);
         self.record_resumption_placement(now, slot);
         if self.requests[slot].is_estimate() || self.requests[slot].is_held {
             self.hold_estimate(now, slot);

@@ -43,10 +43,7 @@ pub(super) enum Admission {
         /// The reason given at the cutoff.
         refusal: Refusal,
     },
-    Admitted {
-        /// What it was charged for its admission on credit, until it has a plan.
-        charged_tokens: u32,
-    },
+    Admitted,
 }
 
 pub(super) enum PromptState {
@@ -91,6 +88,8 @@ pub(super) struct Request<C> {
     /// The time of the request's valid entry among the timers.
     pub timer_at: Timestamp,
     pub admission: Admission,
+    /// The credit that it has taken, until it has a plan.
+    pub credit_tokens: u32,
     pub prompt_state: PromptState,
     /// No attempt may start yet.
     pub is_held: bool,
@@ -125,6 +124,7 @@ impl<C> Request<C> {
             phase_ends_at: Timestamp::MAX,
             timer_at: Timestamp::MAX,
             admission,
+            credit_tokens: 0,
             prompt_state,
             is_held: false,
             attempt: Attempt {
@@ -153,7 +153,7 @@ impl<C> Request<C> {
     }
 
     pub fn is_admitted(&self) -> bool {
-        matches!(self.admission, Admission::Admitted { .. })
+        matches!(self.admission, Admission::Admitted)
     }
 
     pub fn get_stream(&self) -> Option<StreamKey> {
@@ -168,7 +168,7 @@ impl<C> Request<C> {
     pub fn get_refusal(&self) -> Refusal {
         match self.admission {
             Admission::Pending { refusal, .. } => refusal,
-            Admission::Admitted { .. } => Refusal::Unavailable,
+            Admission::Admitted => Refusal::Unavailable,
         }
     }
 
@@ -181,7 +181,7 @@ impl<C> Request<C> {
     pub fn get_expiry_time(&self) -> Timestamp {
         match self.admission {
             Admission::Pending { cutoff_at, .. } => cutoff_at.min(self.get_failure_time()),
-            Admission::Admitted { .. } => self.get_failure_time(),
+            Admission::Admitted => self.get_failure_time(),
         }
     }
 

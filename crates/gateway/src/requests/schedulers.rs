@@ -20,6 +20,8 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(500);
 /// A scheduler whose reply is overdue for this long is unresponsive. Waiting for it would only
 /// delay the refusal of a request that has no credit.
 const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_millis(50);
+/// A scheduler counts as noisy for this long after a stall that ended before [`UNRESPONSIVE_TIMEOUT`].
+const NOISE_LIFETIME: Duration = Duration::from_secs(5);
 /// The time between plan requests to an unresponsive scheduler.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// The least time between two batches of shared plans. A packet for each plan would cost the gateway
@@ -42,6 +44,8 @@ struct SchedulerLink {
     /// because they still arrive through a one-way partition. It is in the future while `round_trip`
     /// explains the delay, and the reply can still precede the cutoff.
     reply_overdue_since: Option<Timestamp>,
+    /// Until this time, an overdue reply is more likely a stall of a host than a failure.
+    noisy_until: Timestamp,
     /// Its late replies beyond [`MAX_OVERDUE_SHARE`].
     excess_overdue_count: f64,
     /// Includes the replies for which no request waits any more.
@@ -57,8 +61,16 @@ struct SchedulerLink {
 }
 
 impl SchedulerLink {
-    fn is_silent(&self, now: Timestamp) -> bool {
-        self.reply_overdue_since.is_some_and(|since| since <= now)
+    /// A distant scheduler's replies are late without any stall.
+    fn is_noisy(&self, now: Timestamp) -> bool {
+        now < self.noisy_until && !self.round_trip.is_distant()
+    }
+
+    /// `can_wait` is for a request that a late plan cannot refuse. It stays with a noisy scheduler
+    /// until that is unresponsive, because a standby plans with an older view.
+    fn is_silent(&self, now: Timestamp, can_wait: bool) -> bool {
+        let tolerance = UNRESPONSIVE_TIMEOUT * u32::from(can_wait && self.is_noisy(now));
+        (self.reply_overdue_since).is_some_and(|since| since + tolerance <= now)
             || now - self.last_received_at > HEARTBEAT_TIMEOUT
     }
 
@@ -67,7 +79,17 @@ impl SchedulerLink {
     }
 
     fn record_reply(&mut self, now: Timestamp) {
-        (self.last_reply_at, self.reply_overdue_since) = (now, None);
+        self.last_reply_at = now;
+        if (self.reply_overdue_since.take()).is_some_and(|since| now - since < UNRESPONSIVE_TIMEOUT)
+        {
+            self.noisy_until = now + NOISE_LIFETIME;
+        }
+    }
+
+    /// Returns `reply_overdue_since`.
+    fn mark_overdue(&mut self, now: Timestamp, asked_at: Timestamp) -> Timestamp {
+        let due_at = now.max(asked_at + self.round_trip.get_required_cutoff());
+        *self.reply_overdue_since.get_or_insert(due_at)
     }
 
     /// A request from `asked_at` was lost if its scheduler has reconnected since.
@@ -118,6 +140,7 @@ impl SchedulerSet {
             last_received_at: now,
             last_reply_at: now,
             reply_overdue_since: None,
+            noisy_until: Timestamp::ZERO,
             excess_overdue_count: 0.0,
             round_trip: RoundTripEstimate::default(),
             sampled_request: None,
@@ -174,11 +197,33 @@ impl SchedulerSet {
     ) {
         for link in &mut self.links {
             if link.owes_reply(asked_at, placement) {
-                let due_at = now.max(asked_at + link.round_trip.get_required_cutoff());
-                let overdue_since = *link.reply_overdue_since.get_or_insert(due_at);
+                let overdue_since = link.mark_overdue(now, asked_at);
                 // A long outage must not count against the scheduler after its end.
                 link.excess_overdue_count += f64::from(asked_at < overdue_since);
             }
+        }
+    }
+
+    /// Returns until when a request that can wait stays with the noisy scheduler that it has asked last,
+    /// or `None` if it should ask another now. That scheduler's reply was due at `due_at`.
+    pub fn extend_reply_timeout(
+        &mut self,
+        now: Timestamp,
+        [asked_at, due_at]: [Timestamp; 2],
+        placement: &Placement,
+    ) -> Option<Timestamp> {
+        let link = self.find_link(*placement.asked_schedulers.last()?)?;
+        if !link.is_noisy(now) || !link.owes_reply(asked_at, placement) {
+            return None;
+        }
+        let ends_at = link.mark_overdue(now, asked_at).min(due_at) + UNRESPONSIVE_TIMEOUT;
+        (now < ends_at).then_some(ends_at)
+    }
+
+    /// `id` has replied late, but before any other scheduler and the cutoff, so it did no harm.
+    pub fn discount_overdue_reply(&mut self, id: NodeId) {
+        if let Some(link) = self.find_link(id) {
+            link.excess_overdue_count = (link.excess_overdue_count - 1.0).max(0.0);
         }
     }
 
@@ -196,7 +241,7 @@ impl SchedulerSet {
             if now - link.last_reply_at.max(asked_at) >= timeout {
                 link.reply_overdue_since.get_or_insert(now);
             }
-            has_progress |= !link.is_silent(now);
+            has_progress |= !link.is_silent(now, true);
         }
         has_progress
     }
@@ -245,7 +290,7 @@ impl SchedulerSet {
     /// Returns whether `id` may grant credit: it is the first choice for plans, and it is not
     /// unresponsive. Its grants would still arrive through a one-way partition.
     pub fn can_grant_credit(&self, now: Timestamp, id: NodeId) -> bool {
-        let preferred = self.select_link(now, |_| true);
+        let preferred = self.select_link(now, true, |_| true);
         preferred.is_some_and(|link| {
             link.id == id
                 && (link.reply_overdue_since).is_none_or(|at| now - at < UNRESPONSIVE_TIMEOUT)
@@ -254,7 +299,7 @@ impl SchedulerSet {
 
     /// Returns the refusal cutoff that the round trip to the preferred scheduler needs.
     pub fn find_refusal_cutoff(&self, now: Timestamp) -> Option<Duration> {
-        let preferred = self.select_link(now, |_| true)?;
+        let preferred = self.select_link(now, false, |_| true)?;
         Some(preferred.round_trip.get_refusal_cutoff())
     }
 
@@ -264,9 +309,13 @@ impl SchedulerSet {
     fn select_link(
         &self,
         now: Timestamp,
+        can_wait: bool,
         is_candidate: impl Fn(&SchedulerLink) -> bool,
     ) -> Option<&SchedulerLink> {
-        let responsive = self.links.iter().filter(|link| !link.is_silent(now));
+        let responsive = self
+            .links
+            .iter()
+            .filter(|link| !link.is_silent(now, can_wait));
         let fleet_size = responsive
             .map(|link| link.heartbeat.active_worker_count)
             .max();
@@ -276,7 +325,7 @@ impl SchedulerSet {
             let is_partitioned = u64::from(link.heartbeat.active_worker_count) * 10
                 < u64::from(fleet_size.unwrap_or(0)) * 9;
             (
-                link.is_silent(now),
+                link.is_silent(now, can_wait),
                 is_partitioned,
                 !link.heartbeat.is_index_complete,
             )
@@ -287,7 +336,10 @@ impl SchedulerSet {
         })?;
         candidates
             .filter(|link| !link.round_trip.is_longer_than(&first.round_trip))
-            .min_by_key(|link| (get_faults(link), link.is_often_late(), link.rank))
+            .min_by_key(|link| {
+                let is_late = link.is_often_late() && !(can_wait && link.is_noisy(now));
+                (get_faults(link), is_late, link.rank)
+            })
     }
 
     /// Sends the plan request to the best scheduler that has not been asked, and returns whether
@@ -309,7 +361,13 @@ impl SchedulerSet {
             !placement.asked_schedulers.contains(&link.id)
                 && (can_wait || link.should_receive_requests(now))
         };
-        let id = self.select_link(now, is_candidate).map(|link| link.id);
+        let id = self
+            .select_link(
+                now,
+                can_wait || placement.plan_request.is_admitted,
+                is_candidate,
+            )
+            .map(|link| link.id);
         let Some(link) = id.and_then(|id| self.find_link(id)) else {
             return false;
         };
@@ -340,7 +398,7 @@ impl SchedulerSet {
             if placement.booking_schedulers.contains(&link.id) {
                 let message = Message::PlanAdmitted(placement.plan_request.attempt);
                 commands.push_back(NetworkCommand::Send(link.id, message));
-            } else if !link.is_silent(now) {
+            } else if !link.is_silent(now, true) {
                 placement.booking_schedulers.push(link.id);
                 let message = Message::PlanShared(
                     link.prepare_request(placement.plan_request.clone()),
@@ -366,7 +424,7 @@ impl SchedulerSet {
 
     /// Sends `message` to every scheduler that is not silent.
     pub fn broadcast_message(&self, now: Timestamp, message: Message, commands: &mut CommandQueue) {
-        let links = self.links.iter().filter(|link| !link.is_silent(now));
+        let links = self.links.iter().filter(|link| !link.is_silent(now, true));
         commands.extend(links.map(|link| NetworkCommand::Send(link.id, message.clone())));
     }
 
