@@ -6,13 +6,19 @@ use std::time::Duration;
 use kvfleet_protocol::{RefusalReason, Timestamp};
 
 use super::request::{Admission, Phase, PromptState, Request};
-use super::round_trip::MIN_PLACEMENT_TIME;
+use super::round_trip::{MAX_REFUSAL_CUTOFF, MIN_PLACEMENT_TIME};
 use super::table::QueuedEvent;
 use super::{REFUSAL_CUTOFF, Refusal, RequestManager, Resumption, Submission};
 
 /// An estimate is planned again after this time. Workers and schedulers drop an attempt that has not
 /// started after 1 s.
 const ESTIMATE_RENEWAL_INTERVAL: Duration = Duration::from_millis(750);
+/// The promised time of a refusal.
+const REFUSAL_TIME_LIMIT: Duration = Duration::from_millis(50);
+/// A timer that fires this late shows a stall of the gateway.
+const MIN_STALL: Duration = Duration::from_millis(3);
+/// The longest wait for a plan after such a stall.
+const MAX_STALL_EXTENSION: Duration = Duration::from_millis(10);
 
 impl<C> RequestManager<C> {
     pub(super) fn open_request(
@@ -30,6 +36,8 @@ impl<C> RequestManager<C> {
                 true => Refusal::GatewayOverload,
                 false => Refusal::Unavailable,
             },
+            has_had_plan: false,
+            is_extended: false,
         };
         let mut request = Request::new(submission, prompt_state, admission, context);
         let (retries, fingerprint) = (&self.client_retries, request.fingerprint);
@@ -64,13 +72,54 @@ impl<C> RequestManager<C> {
         }
     }
 
+    /// A timer that fires late shows that the gateway has stalled, so the plan may be waiting in a socket or in
+    /// its host. This gives a new request time for it, once, unless that could make a timely refusal late.
+    /// Returns whether it has.
+    pub(super) fn extend_after_stall(&mut self, now: Timestamp, slot: usize) -> bool {
+        let request = &mut self.requests[slot];
+        let due_at = request.phase_ends_at.min(request.get_expiry_time());
+        let (arrived_at, failure_at) = (request.submission.arrived_at, request.get_failure_time());
+        let Admission::Pending {
+            cutoff_at,
+            is_extended,
+            ..
+        } = &mut request.admission
+        else {
+            return false;
+        };
+        let mut ends_at = (now
+            + self
+                .round_trip
+                .get_placement_time()
+                .min(MAX_STALL_EXTENSION))
+        .min(failure_at);
+        if now - arrived_at <= REFUSAL_TIME_LIMIT {
+            ends_at = ends_at.min(arrived_at + MAX_REFUSAL_CUTOFF);
+        }
+        if *is_extended
+            || request.phase != Phase::Planning
+            || now - due_at < MIN_STALL
+            || ends_at <= now
+        {
+            return false;
+        }
+        (*cutoff_at, *is_extended) = (ends_at.max(*cutoff_at), true);
+        (self.requests).enter_phase(now, slot, Phase::Planning, ends_at);
+        true
+    }
+
     /// Decides on a request that is not admitted, and can wait no longer for its live attempt.
     pub(super) fn handle_cutoff(&mut self, now: Timestamp, slot: usize) {
         let request = &self.requests[slot];
         let (phase, asked_at) = (request.phase, request.attempt.asked_at);
         // A rejection is a sign of overload that the scheduler's booking has missed.
-        let is_booked = phase == Phase::Reserving
-            && request.get_refusal() != Refusal::WorkersBusy
+        let is_booked = matches!(
+            request.admission,
+            Admission::Pending {
+                has_had_plan: true,
+                ..
+            }
+        ) && request.get_refusal() != Refusal::WorkersBusy
             && now < request.get_failure_time()
             && self.is_ready();
         if !is_booked && request.is_flex() && self.is_ready() {
@@ -80,6 +129,13 @@ impl<C> RequestManager<C> {
                 Refusal::Scheduler(RefusalReason::NoSpareCapacity),
             );
         } else if !is_booked && !self.can_use_credit(now, slot) {
+            // Slow workers can raise the reply timeout beyond the cutoff.
+            if let Some(placement) = &request.attempt.placement
+                && (phase, placement.has_timed_out) == (Phase::Planning, false)
+                && now - asked_at > REFUSAL_CUTOFF * 2 / 3
+            {
+                (self.schedulers).record_overdue_replies(now, asked_at, placement);
+            }
             return self.refuse_request(now, slot, self.requests[slot].get_refusal());
         }
         if !is_booked && !self.charge_rate_limits(now, slot, None) {

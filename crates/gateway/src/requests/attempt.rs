@@ -20,6 +20,8 @@ pub(super) struct Placement {
     pub asked_schedulers: SmallVec<[NodeId; 3]>,
     /// The schedulers that hold a booking for the attempt, or may be about to make one.
     pub booking_schedulers: SmallVec<[NodeId; 3]>,
+    /// Its schedulers have been recorded as overdue.
+    pub has_timed_out: bool,
     pub plan: Option<Arc<Plan>>,
     /// The part of the planned tokens that prefill workers have reported as computed.
     pub reported_tokens: u32,

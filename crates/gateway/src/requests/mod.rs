@@ -559,6 +559,9 @@ impl<C> RequestManager<C> {
     }
 
     fn handle_request_timer(&mut self, now: Timestamp, slot: usize) {
+        if self.extend_after_stall(now, slot) {
+            return;
+        }
         let request = &mut self.requests[slot];
         if now >= request.get_expiry_time() {
             return match request.is_admitted() {

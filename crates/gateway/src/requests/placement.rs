@@ -116,6 +116,7 @@ impl<C> RequestManager<C> {
             plan_request: Arc::new(plan_request),
             asked_schedulers: SmallVec::new(),
             booking_schedulers: SmallVec::new(),
+            has_timed_out: false,
             plan: None,
             reported_tokens: 0,
             progress: Vec::new(),
@@ -133,14 +134,15 @@ impl<C> RequestManager<C> {
             true => self.requests[slot].attempt.id.number == 1,
             false => self.can_use_credit(now, slot),
         };
-        let is_asked = (self.requests[slot].attempt.placement.as_mut()).is_some_and(|placement| {
+        let link_timeout = (self.requests[slot].attempt.placement.as_mut()).and_then(|placement| {
             (self.schedulers).ask_next_scheduler(now, placement, can_wait, &mut self.commands)
         });
-        if is_asked {
-            let timeout_at = now + self.round_trip.get_reply_timeout();
+        if let Some(link_timeout) = link_timeout {
+            // `round_trip` includes the workers' replies, whose delay must not postpone a hedge.
+            let timeout_at = now + link_timeout.min(self.round_trip.get_reply_timeout());
             (self.requests).enter_phase(now, slot, Phase::Planning, timeout_at);
         }
-        is_asked
+        link_timeout.is_some()
     }
 
     /// Returns how long an admitted request waits for its plan or its reservations. The wait grows with
@@ -188,9 +190,10 @@ impl<C> RequestManager<C> {
             false => 0,
         };
         let reply_due_at = request.attempt.asked_at + self.get_attempt_reply_timeout(backoff_count);
-        if let Some(placement) = &request.attempt.placement {
-            self.schedulers
-                .record_overdue_replies(now, request.attempt.asked_at, placement);
+        let attempt = &mut self.requests[slot].attempt;
+        if let Some(placement) = &mut attempt.placement {
+            placement.has_timed_out = true;
+            (self.schedulers).record_overdue_replies(now, attempt.asked_at, placement);
         }
         if self.retry_budget.can_speculate() && self.ask_next_scheduler(now, slot) {
             self.retry_budget.record_speculation();
@@ -225,7 +228,10 @@ impl<C> RequestManager<C> {
             is_sample && now - request.attempt.asked_at > self.round_trip.get_reply_timeout();
         if is_sample && placement.asked_schedulers.first() == Some(&scheduler) {
             self.round_trip.add_sample(now - request.attempt.asked_at);
-            if is_overdue && !is_admitted && reply.result != Err(RefusalReason::Unavailable) {
+            if placement.has_timed_out
+                && !is_admitted
+                && reply.result != Err(RefusalReason::Unavailable)
+            {
                 self.schedulers.discount_overdue_reply(scheduler);
             }
         }
@@ -299,14 +305,17 @@ impl<C> RequestManager<C> {
     fn reserve_workers(&mut self, now: Timestamp, slot: usize, plan: Arc<Plan>) {
         let assignments = std::iter::once(&plan.decode).chain(&plan.prefill);
         let workers = assignments.map(|assignment| assignment.worker);
-        let is_usable = workers.clone().all(|worker| self.workers.is_usable(worker));
+        let unusable_worker = workers
+            .clone()
+            .find(|&worker| !self.workers.is_usable(worker));
         let request = &mut self.requests[slot];
+        request.set_has_had_plan(true);
         let deadline_after = request.get_failure_time() - now;
         let Some(placement) = &mut request.attempt.placement else {
             return;
         };
-        if !is_usable {
-            return self.retry_placement(now, slot);
+        if let Some(worker) = unusable_worker {
+            return self.replace_plan(now, slot, &[worker]);
         }
         placement.plan = Some(plan.clone());
         request.attempt.asked_at = now;
@@ -354,25 +363,36 @@ impl<C> RequestManager<C> {
         let is_speculative = !request.is_admitted();
         let has_other_workers =
             self.workers.get_responsive_count() > request.attempt.participants.len();
-        if is_speculative && !(has_other_workers && self.retry_budget.can_speculate()) {
+        if is_speculative && !(has_other_workers && self.retry_budget.can_replace_plan()) {
             return (self.requests).enter_phase(now, slot, Phase::Reserving, Timestamp::MAX);
         }
-        for participant in request
+        let pending = request
             .attempt
             .participants
             .iter()
-            .filter(|entry| entry.is_pending)
-        {
+            .filter(|entry| entry.is_pending);
+        let late_workers = Vec::from_iter(pending.map(|entry| entry.worker));
+        for &worker in &late_workers {
             self.counters.failed_reservation_count += 1;
-            self.workers.mark_overdue(participant.worker);
+            self.workers.mark_overdue(worker);
         }
         if is_speculative {
             self.retry_budget.record_speculation();
         }
         match self.has_time_to_retry(now, slot) {
-            true => self.retry_placement(now, slot),
+            true => self.replace_plan(now, slot, &late_workers),
             false => (self.requests).enter_phase(now, slot, Phase::Reserving, Timestamp::MAX),
         }
+    }
+
+    /// Replaces a plan whose `workers` are excluded. A new request names them as busy too, so that
+    /// the scheduler does not count its demand again.
+    fn replace_plan(&mut self, now: Timestamp, slot: usize, workers: &[NodeId]) {
+        let request = &mut self.requests[slot];
+        if !request.is_admitted() {
+            request.history.avoided_workers.extend(workers);
+        }
+        self.retry_placement(now, slot);
     }
 
     /// Returns whether a new attempt could be placed before the request's cutoff or deadline.
@@ -526,6 +546,8 @@ impl<C> RequestManager<C> {
         } else if request.get_refusal() != Refusal::WorkersBusy && self.workers.has_slow_worker(now)
         {
             self.abandon_attempt(now, slot);
+            self.requests[slot].history.avoided_workers.clear();
+            self.requests[slot].set_has_had_plan(false);
             match self.has_time_to_retry(retry_at, slot) {
                 true => (self.requests).enter_phase(now, slot, Phase::Waiting, retry_at),
                 false => self.handle_cutoff(now, slot),

@@ -42,6 +42,10 @@ pub(super) enum Admission {
         cutoff_at: Timestamp,
         /// The reason given at the cutoff.
         refusal: Refusal,
+        /// It has had a plan, and no scheduler has lacked workers for it since.
+        has_had_plan: bool,
+        /// A stall of the gateway has postponed a timeout.
+        is_extended: bool,
     },
     Admitted,
 }
@@ -162,6 +166,12 @@ impl<C> Request<C> {
 
     pub fn is_estimate(&self) -> bool {
         matches!(self.prompt_state, PromptState::Estimated { .. })
+    }
+
+    pub fn set_has_had_plan(&mut self, value: bool) {
+        if let Admission::Pending { has_had_plan, .. } = &mut self.admission {
+            *has_had_plan = value;
+        }
     }
 
     /// Returns why the request has no workers, unless a scheduler gives a reason.

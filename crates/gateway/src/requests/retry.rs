@@ -41,6 +41,12 @@ impl RetryBudget {
         self.speculation_deficit + 1.0 <= MAX_SPECULATION_BALANCE
     }
 
+    /// A request with a plan is admitted without a second attempt, and one without a plan may be refused.
+    /// So slow workers must leave half of the balance for hedges.
+    pub fn can_replace_plan(&self) -> bool {
+        self.speculation_deficit + 1.0 <= MAX_SPECULATION_BALANCE / 2.0
+    }
+
     pub fn record_speculation(&mut self) {
         self.speculation_deficit += 1.0;
     }

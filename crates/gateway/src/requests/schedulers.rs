@@ -342,15 +342,15 @@ impl SchedulerSet {
             })
     }
 
-    /// Sends the plan request to the best scheduler that has not been asked, and returns whether
-    /// there was one. With `can_wait`, that may be an unresponsive one.
+    /// Sends the plan request to the best scheduler that has not been asked, and returns its reply
+    /// timeout if there was one. With `can_wait`, that may be an unresponsive one.
     pub fn ask_next_scheduler(
         &mut self,
         now: Timestamp,
         placement: &mut Placement,
         can_wait: bool,
         commands: &mut CommandQueue,
-    ) -> bool {
+    ) -> Option<Duration> {
         if placement.asked_schedulers.is_empty() {
             for link in &mut self.links {
                 link.excess_overdue_count =
@@ -368,9 +368,7 @@ impl SchedulerSet {
                 is_candidate,
             )
             .map(|link| link.id);
-        let Some(link) = id.and_then(|id| self.find_link(id)) else {
-            return false;
-        };
+        let link = self.find_link(id?)?;
         link.last_asked_at = now;
         if !placement.plan_request.is_resumed()
             && (link.sampled_request).is_none_or(|(_, asked_at)| now - asked_at > HEARTBEAT_TIMEOUT)
@@ -382,7 +380,7 @@ impl SchedulerSet {
         link.send_unsent_plans(commands);
         let message = Message::PlanRequest(link.prepare_request(placement.plan_request.clone()));
         commands.push_back(NetworkCommand::Send(link.id, message));
-        true
+        Some(link.round_trip.get_reply_timeout())
     }
 
     /// Confirms the booking and shares it with the standbys. A silent standby is skipped: it

@@ -10,6 +10,7 @@ mod estimates;
 mod flex;
 mod leases;
 mod migration;
+mod noisy_hosts;
 mod playout;
 mod rate_limits;
 mod resumption_pacing;
