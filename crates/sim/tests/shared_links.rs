@@ -140,17 +140,20 @@ fn the_default_policy_keeps_its_blocks_off_narrow_links_and_survives_a_slow_upli
 
 #[test]
 fn a_fleet_with_saturated_zone_links_refuses_the_requests_that_would_be_late() {
-    check_admitted_requests(5);
+    check_admitted_requests(5, 500);
 }
 
 /// A known issue: see README.md.
 #[test]
 #[should_panic(expected = "admitted requests are late")]
 fn a_fleet_whose_zone_links_carry_few_blocks_a_second_refuses_the_requests_that_would_be_late() {
-    check_admitted_requests(11);
+    // The share varies between histories by several points, and each latency gives another history.
+    for latency_micros in [500, 400, 600, 700, 800] {
+        check_admitted_requests(11, latency_micros);
+    }
 }
 
-fn check_admitted_requests(seed: u64) {
+fn check_admitted_requests(seed: u64, latency_micros: u64) {
     let workload = WorkloadOptions {
         workload: clap::ValueEnum::from_str("random", false).unwrap(),
         seed,
@@ -163,11 +166,9 @@ fn check_admitted_requests(seed: u64) {
     let [flat_share, zoned_share] = [None, Some(3)].map(|zones| {
         let mut topology = Topology::new(3, 3, fleet.prefill_workers, fleet.decode_workers);
         topology.locations.zones = zones;
-        let report = run_scenario(&Scenario::new(
-            Config::default(),
-            workload.clone(),
-            topology,
-        ));
+        let mut scenario = Scenario::new(Config::default(), workload.clone(), topology);
+        scenario.network.latency = Duration::from_micros(latency_micros);
+        let report = run_scenario(&scenario);
         report.require_no_violations().unwrap();
         let counts = report.total.counts;
         counts.good as f64 / counts.admitted as f64
