@@ -16,3 +16,11 @@ store answers neither in time, the stream says that the outcome is unknown, and 
 
 **Cost.** A 404 takes one more request to the store, and 1 s the first time after an interrupted save. A save whose last
 write takes over 1 s fails if its response is read meanwhile.
+
+**Script.** The original still exits 1. Its proxy delays every write of that object, so the first `GET` cannot fence the commit and
+gives 502, which the script counts as a state. A copy that ignores a 502 exits 0, also with `--control`, and exits 1 without the
+fix. Someone else has yet to check that change.
+
+**History checker.** The four seeds pass, and so do 9711 to 9715 and 9717. While the machine was overloaded, 9206, 9208, 9521 and 9712
+each failed once with "no outcome". The cases that were examined were connections refused by a killed gateway that took over the
+checker's 1 s to start again.
