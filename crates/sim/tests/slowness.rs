@@ -63,6 +63,26 @@ fn credit_does_not_admit_an_overload() {
     assert!(report.wasted_prefill_share.unwrap() <= 0.005);
 }
 
+/// The follow-ups of a doubled load fill the decode memory before their documents become rare.
+#[test]
+fn an_overload_of_decode_memory_keeps_the_prefill_workers_busy() {
+    let (prefill_workers, scored_seconds) = (16, 12);
+    let mut scenario = create_scenario(prefill_workers, scored_seconds, &[]);
+    scenario.has_real_payloads = false;
+    scenario.workload.short_run = true;
+    scenario.workload.load = 1.1;
+    let at = Duration::from_secs(40);
+    scenario.workload.load_steps = vec![LoadStep { at, load: 2.0 }];
+    scenario.workload.warm_up = Some(Duration::from_secs(50));
+    let report = run_scenario(&scenario);
+    report.require_no_violations().unwrap();
+    let counts = report.total.counts;
+    let busy_share = (counts.completed_input_tokens - counts.cached_tokens) as f64
+        / scenario.config.hardware.prefill_tokens_per_second
+        / (u64::from(prefill_workers) * scored_seconds) as f64;
+    assert!(busy_share > 0.8, "{busy_share} of the prefill time is used");
+}
+
 /// Every plan arrives after the refusal cutoff.
 fn run_on_slow_network(load: f64) -> Report {
     run_faults(&[], |scenario| {

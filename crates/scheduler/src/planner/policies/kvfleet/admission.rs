@@ -422,16 +422,26 @@ impl Admission {
     /// use counts by its square root, since this turn's size says little of the later turns'.
     /// Returns the use over the mean use, and the class.
     fn classify_cost(&self, context: &PlanContext, demand: &RequestDemand) -> (f64, i8) {
+        // While the decode memory limits the admissions, the offered demand for prefill says nothing of
+        // its scarcity. A short queue then shows time that would be lost, and whose documents later
+        // turns would have to compute.
+        let prefill_scarcity = match self.is_overloaded(context.now, Resource::DecodeMemory) {
+            true => (demand.wait_seconds / (self.target * OVERLOAD_QUEUE_SHARE)).clamp(0.0, 1.0),
+            false => 1.0,
+        };
         let (mut weighted_cost, mut weighted_mean) = (0.0, 0.0);
         for resource in Resource::ALL {
             let capacity = self.get_capacity(context.now, context.fleet, resource);
             let utilization = self.demand.get_total_rate(context.now, resource) / capacity;
-            let (price, index) = (price_utilization(utilization.min(1.0)), resource as usize);
+            let (mut price, index) = (price_utilization(utilization.min(1.0)), resource as usize);
+            if get_role(resource) == Role::Prefill {
+                price *= prefill_scarcity;
+            }
             weighted_cost += price * demand.cost[index] / capacity;
             weighted_mean += price * self.excess[index].costs.get_mean().unwrap_or(0.0);
         }
-        let prefill_overload =
-            self.excess[Resource::PrefillTime as usize].get_overload(context.now, self.target);
+        let prefill_overload = prefill_scarcity
+            * self.excess[Resource::PrefillTime as usize].get_overload(context.now, self.target);
         let mean_tokens = self.prompt_lengths.get_mean().unwrap_or(f64::INFINITY);
         let value = BASE_REQUEST_VALUE + prefill_overload * demand.cached_tokens / mean_tokens;
         let relative_cost = weighted_cost / weighted_mean;

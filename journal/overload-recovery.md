@@ -1,0 +1,34 @@
+# Recovery from an overload
+
+## Problem
+
+After 30 s at load 2, [1,000 workers](full-size-recovery.md) needed 40 s at load 1.0 to be 97% good again, and an ideal fleet 10 s. Follow-ups of the documents
+that were refused take 25 to 30% of the prefill time afterwards, so the recovery depends on how many documents the overload left uncomputed.
+
+The ideal fleet computes documents all the time. In the simulator, ours used only half of its prefill time in the middle of the overload. The follow-ups of the earlier sessions
+fill the decode memory, so that resource sheds. Its ranking priced prefill by the *offered* demand, which was twice the capacity, and so refused uploads first, although their prefill workers were idle.
+
+## Change
+
+While decode memory is overloaded, prefill's price and the value of cached tokens are scaled by the shortest prefill queue, over the length at which shedding holds it. An empty
+queue makes an upload rank like a follow-up of its size, and admitting uploads then restores the queue and the preference.
+
+`simulate --prefill 24 --zones 3 --domain-size 20 --oversubscription 1 --zone-link-share 100% --short-run --load 1.0 --load-steps 40s:1.2,70s:2.0,100s:1.0 --warm-up 0s --duration 150s`,
+with seeds 1, 2 and 3. Nothing was tuned.
+
+| | Before | After |
+| --- | --- | --- |
+| Prefill time used in 80-90 s | 55, 48, 54% | 95, 93, 91% |
+| Good requests at load 2 | 69, 67, 72% | 74, 72, 75% |
+| Good input tokens at load 2 | 62, 60, 63% | 62, 60, 63% |
+| Good requests in the next 10 s | 95.3, 94.3, 96.1% | 97.1, 96.7, 98.6% |
+| Good input tokens in the next 30 s | 92, 91, 92% | 95, 97, 97% |
+
+**Cost.** An upload holds decode memory while it waits for prefill. In the 12 s in which the change matters most, on 16+24 workers, good input tokens fell by 3 to 5% on three seeds.
+In a lasting overload of `rated` prefill is the limit, and the results at loads 1.5, 2 and 3 on 12+18 workers are identical. `decode-bound` at load 2 goes from 75.7 to 75.4% good.
+
+## Not changed
+
+At the full size of the caches, a worker with a full SSD writes a home copy only shortly before it leaves DRAM, so a kill loses the last minutes of its documents.
+Writing at once would keep them for the same number of SSD writes, but costs [2% of the hits](demotion-headroom.md) where caches are short. Short runs hide this, since their headroom is
+a third of DRAM or more. The ideal fleet shows what is at stake: the interrupted answers resume after 8 s if a restart loses 1 s of documents, and after 44 s if it loses 12 s. No such rule was built.
