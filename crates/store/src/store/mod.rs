@@ -9,6 +9,7 @@ mod eviction;
 mod handover;
 mod insertion;
 mod lifetimes;
+mod overlap_cost;
 mod removal;
 mod scrub;
 mod ssd_transfers;
@@ -23,6 +24,7 @@ use smallvec::SmallVec;
 
 pub use handover::PendingRun;
 pub use insertion::Insertion;
+use overlap_cost::OverlapCost;
 use ssd_transfers::WriteOverflow;
 
 use crate::accounting::{Accounting, StoreCounters};
@@ -93,6 +95,7 @@ pub struct Store<P> {
     has_unusable_directory: bool,
     drives: Drives,
     overflow: WriteOverflow,
+    overlap_cost: OverlapCost,
     /// `None` if both orders are LRU.
     reuse: Option<ReuseModel>,
     /// The extents that may have ranks from before the last update of `reuse`.
@@ -137,6 +140,7 @@ impl<P: Payload> Store<P> {
             has_unusable_directory: false,
             drives: Drives::new(&options, &disks),
             overflow: WriteOverflow::default(),
+            overlap_cost: OverlapCost::default(),
             reuse: is_learning.then(|| ReuseModel::new(ranked_bytes)),
             unranked_ids: 0..0,
             evicted_last_use: None,

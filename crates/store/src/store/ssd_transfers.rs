@@ -25,7 +25,7 @@ const MIN_HEADROOM_BLOCKS: u64 = 1000;
 const OVERFLOW_HEADROOM_FACTOR: u64 = 3;
 /// The headroom is also on the SSD, so without this bound a small SSD would only duplicate DRAM.
 const SSD_BYTES_PER_HEADROOM_BYTE: u64 = 4;
-/// While the SSD has free space, a home copy is written once it has been idle this long.
+/// A home copy whose write is not urgent is written once it has been idle this long.
 const IDLE_DEMOTION_DELAY: Duration = Duration::from_millis(500);
 /// One slot in this many stays free, so that freed ranges merge and runs stay contiguous.
 const SLOTS_PER_SPARE_SLOT: u64 = 512;
@@ -202,10 +202,10 @@ impl<P: Payload> Store<P> {
     /// Starts to write the least recently used home copies, if any are due: one, or as many as
     /// take the bytes of `max_blocks` model blocks.
     ///
-    /// While the SSD has free space every idle home copy is due. After that copies are due only
-    /// shortly before DRAM needs their space, so that the tiers hold different blocks, or when
-    /// the worker `is_draining`. Copies with a lifetime are due at once, and go first. No write
-    /// exceeds the wear budget.
+    /// Every idle home copy is due while the SSD has free space, or its oldest blocks get almost no
+    /// hits. Otherwise copies are due only shortly before DRAM needs their space, so that the tiers
+    /// hold different blocks, or when the worker `is_draining`. Copies with a lifetime are due at
+    /// once, and go first. No write exceeds the wear budget.
     pub fn begin_demotion(
         &mut self,
         now: Timestamp,
@@ -244,7 +244,8 @@ impl<P: Payload> Store<P> {
         };
         let is_urgent = priority != WritePriority::Normal || self.is_headroom_low();
         let free_bytes = self.ssd_space.get_free_bytes();
-        if !is_urgent && free_bytes <= 2 * spare_bytes {
+        let may_displace = is_urgent || self.overlap_cost.is_negligible(&self.options);
+        if !may_displace && free_bytes <= 2 * spare_bytes {
             return None;
         }
         let is_selective = self.options.ssd_admission == BlockOrder::Learned
@@ -258,7 +259,9 @@ impl<P: Payload> Store<P> {
         let slot_bytes = compute_slot_bytes(candidate.span.block_bytes, model_bytes);
         let charged_bytes = self.options.get_charged_slot_bytes(slot_bytes);
         let has_free_slot = free_bytes >= 2 * spare_bytes + charged_bytes;
-        if !is_urgent && (!has_free_slot || now < candidate.time + IDLE_DEMOTION_DELAY) {
+        if !may_displace && !has_free_slot
+            || !is_urgent && now < candidate.time + IDLE_DEMOTION_DELAY
+        {
             return None;
         }
         let mut extent_range = candidate.extent_range.clone();
@@ -274,7 +277,7 @@ impl<P: Payload> Store<P> {
         let max_used_bytes = (self.ssd_space.get_usable_bytes()).saturating_sub(required_bytes);
         self.evict_ssd(Some(&candidate), max_used_bytes, spare_bytes);
         let (drive, max_bytes) =
-            self.select_drive(now, &limits, is_urgent.then_some(&candidate))?;
+            self.select_drive(now, &limits, may_displace.then_some(&candidate))?;
         let slots = (self.ssd_space).find_free_slots(
             drive,
             slot_bytes,
@@ -292,6 +295,9 @@ impl<P: Payload> Store<P> {
         self.drives
             .record_write_start(drive, count_blocks(&slots), slot_bytes);
         self.overflow.record_bytes(byte_count, false, &self.options);
+        if self.evicted_last_use.is_some() {
+            self.overlap_cost.record_write(byte_count, &self.options);
+        }
         let mut pin = Pin::default();
         self.pin_extent_range(extent_range.clone(), &mut pin);
         let extent = self.table.get(extent_range.id);

@@ -20,14 +20,19 @@ impl<P: Payload> Store<P> {
             (now - last_use).mul_f64(MARGINAL_AGE_SHARE)
         });
         let (extent, mut reused_bytes) = (self.table.get(extent_range.id), 0);
+        let mut marginal_bytes = 0;
         for (blocks, span) in extent.iter_spans_in(extent_range.blocks.clone()) {
             let (age, byte_count) = (now - span.last_use, span.count_bytes(&blocks));
             if span.get_tier().is_some() && age > marginal_age {
-                self.accounting.counters.marginal_hit_bytes += byte_count;
+                marginal_bytes += byte_count;
             }
             if span.is_home() && age >= MIN_REUSE_AGE {
                 reused_bytes += byte_count;
             }
+        }
+        self.accounting.counters.marginal_hit_bytes += marginal_bytes;
+        if self.evicted_last_use.is_some() {
+            self.overlap_cost.record_hits(reused_bytes, marginal_bytes);
         }
         self.drives.record_demand(0, reused_bytes);
         let Some(model) = self.reuse.as_mut().filter(|_| reused_bytes > 0) else {

@@ -179,6 +179,34 @@ fn full_tiers_hold_mostly_different_blocks_and_lose_the_oldest() {
     assert!((287..=290).contains(&load.oldest_home_age.as_secs()));
 }
 
+/// Stores a chain of 100 blocks in each second, and uses it again after `reuse_seconds`. Returns the
+/// number of the last 20 idle chains that are on the SSD, which is full after 200 s.
+fn count_recent_ssd_chains(reuse_seconds: impl Fn(usize) -> usize) -> usize {
+    let mut store = Store::new(create_options(4000, 20_000), Default::default());
+    let mut disk = MemoryDisk::default();
+    let chains: Vec<_> = (0..600).map(|seed| extend_chain(&[], seed, 100)).collect();
+    for (index, chain) in chains.iter().enumerate() {
+        let now = convert_seconds(index as u64);
+        insert_chain(&mut store, now, chain, Retention::Home);
+        if let Some(reused_index) = index.checked_sub(reuse_seconds(index)) {
+            store.retain(now, &chains[reused_index], 0..100, Retention::Home);
+        }
+        demote_due_blocks(&mut store, &mut disk, now);
+    }
+    let is_on_ssd = |chain: &&Vec<_>| {
+        let job = store.begin_ssd_read(convert_seconds(600), chain, 0..100);
+        job.map(|job| store.cancel_ssd_read(job)).is_some()
+    };
+    chains[579..599].iter().filter(is_on_ssd).count()
+}
+
+#[test]
+fn a_full_ssd_takes_new_copies_at_once_unless_its_oldest_ones_get_hits() {
+    assert_eq!(count_recent_ssd_chains(|_| 5), 20);
+    let with_late_hits = |index: usize| if index.is_multiple_of(10) { 190 } else { 5 };
+    assert_eq!(count_recent_ssd_chains(with_late_hits), 0);
+}
+
 #[test]
 fn only_hits_near_the_eviction_age_are_marginal() {
     let mut store = Store::new(create_options(100, 0), Default::default());
