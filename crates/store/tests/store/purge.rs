@@ -280,11 +280,11 @@ fn a_copy_replaces_only_a_start_that_has_stopped_cleanly_and_a_restart_replaces_
             tiers.disk.close().unwrap();
         }
         drop(tiers);
-        let status = std::process::Command::new("cp")
-            .arg("-a")
-            .args([&original, &copy])
-            .status();
-        assert!(status.unwrap().success());
+        // Until its `exec`, a child process such as `cp` would hold the other tests' directory locks.
+        fs::create_dir(&copy).unwrap();
+        for entry in fs::read_dir(&original).unwrap().map(Result::unwrap) {
+            fs::copy(entry.path(), copy.join(entry.file_name())).unwrap();
+        }
         fs::rename(&original, &moved).unwrap();
         let is_replaced_by = |directory| {
             let mut tiers = Tiers::open(directory, options);
