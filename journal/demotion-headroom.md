@@ -79,3 +79,26 @@ Demotion is the writing of a home copy to SSD. While the SSD has free space, a c
 copies are written only to keep a headroom of DRAM evictable without loss, so that the two tiers hold
 different blocks. The headroom is 5% of DRAM, and 15% on a worker that has ever had to evict an
 unwritten home copy. It is at least 1,000 blocks, and at most a quarter of the SSD. A draining worker writes every home copy that it has time for.
+
+## Writing at once when it costs no hits
+
+**Problem.** With a full SSD, a kill lost every home copy in DRAM. At the full size of the caches that is 4 minutes of documents, which most follow-ups need. Short runs hide it,
+since their headroom is a third of DRAM or more. Each copy is written once either way, so writing late buys only retention, and on `rated` almost no follow-up is old enough to use that.
+
+**Change.** Workers already count the hits on blocks older than 70% of their eviction age. From those, a worker estimates the hits that it would lose if the SSD also held DRAM's copies. While that is
+under 0.5% of both its hits and its new bytes, it writes idle copies at once. It needs a DRAM's worth of writes after its first eviction as evidence, so a working set that fits both tiers together is never evicted for this.
+
+`simulate --prefill 8 --schedulers 1 --gateways 1 --load 0.9 --retries 2 --warm-up 0s --duration 4600s --fault 4200s:kill:workers:4s`, seeds 1 and 2, with this change alone:
+
+| | Before | After |
+| --- | --- | --- |
+| Good in each 20 s after the restart, seed 1 | 84, 88, 81, 95, 93, 95, 96, 97% | 86, 99, 100% |
+| The same, seed 2 | 84, 89, 81, 94, 95, 95, 97% | 82, 100% |
+| Refused requests | 923, 830 | 310, 337 |
+| Failed answers | 0, 6 | 0, 0 |
+| Longest stall of an interrupted answer | 65, 69 s | 25, 62 s |
+| Hits in 3,400-4,100 s, of the reference's | 99.87, 99.84% | 99.78, 99.71% |
+| Drive writes a day | 35.7, 35.0 | 37.1, 36.4 |
+
+**Cost.** 0.1% of the hits, which is 0.3% more prefill. The added writes are about one DRAM's worth, once. With a quarter of the capacity (128 GB and 1 TB, load 0.8) no worker ever wrote early, and the result is identical.
+A worker that has just restarted has no evidence, and writes late until it has.

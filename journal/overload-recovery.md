@@ -26,9 +26,3 @@ with seeds 1, 2 and 3. Nothing was tuned.
 
 **Cost.** An upload holds decode memory while it waits for prefill. In the 12 s in which the change matters most, on 16+24 workers, good input tokens fell by 3 to 5% on three seeds.
 In a lasting overload of `rated` prefill is the limit, and the results at loads 1.5, 2 and 3 on 12+18 workers are identical. `decode-bound` at load 2 goes from 75.7 to 75.4% good.
-
-## Not changed
-
-At the full size of the caches, a worker with a full SSD writes a home copy only shortly before it leaves DRAM, so a kill loses the last minutes of its documents.
-Writing at once would keep them for the same number of SSD writes, but costs [2% of the hits](demotion-headroom.md) where caches are short. Short runs hide this, since their headroom is
-a third of DRAM or more. The ideal fleet shows what is at stake: the interrupted answers resume after 8 s if a restart loses 1 s of documents, and after 44 s if it loses 12 s. No such rule was built.
