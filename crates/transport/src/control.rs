@@ -69,8 +69,10 @@ pub(crate) enum ControlEvent {
 /// What the tasks of one endpoint share.
 pub(crate) struct ControlContext {
     pub events: mpsc::Sender<ControlEvent>,
-    /// Separate from `events`, so that a gateway never waits for capacity behind thousands of workers.
-    pub gateway_events: mpsc::Sender<ControlEvent>,
+    /// For a scheduler's workers and a worker's gateways, so that no other peer waits for capacity
+    /// behind thousands of them.
+    pub secondary_events: mpsc::Sender<ControlEvent>,
+    pub own_role: Role,
     pub next_connection_id: AtomicU64,
     pub tasks: TaskTracker,
     pub metrics: ControlMetrics,
@@ -99,9 +101,13 @@ pub(crate) fn spawn_control_task(
     let (end_sender, end_receiver) = oneshot::channel();
     let id = shared.next_connection_id.fetch_add(1, Ordering::Relaxed);
     let peer_id = peer.id;
-    let events = match peer.role {
-        Role::Gateway => shared.gateway_events.clone(),
-        _ => shared.events.clone(),
+    let is_secondary = match shared.own_role {
+        Role::Scheduler => peer.role.is_worker(),
+        _ => peer.role == Role::Gateway,
+    };
+    let events = match is_secondary {
+        true => shared.secondary_events.clone(),
+        false => shared.events.clone(),
     };
     let opened = Box::new(OpenedConnection {
         id,

@@ -61,8 +61,8 @@ pub struct Endpoint {
     events: mpsc::Receiver<ControlEvent>,
     /// A sender of `events`.
     waker: mpsc::Sender<ControlEvent>,
-    /// The queue of the gateways' connections, until [`Endpoint::split_off_gateways`] takes it.
-    gateway_events: Option<mpsc::Receiver<ControlEvent>>,
+    /// Polled after `events`, until [`Endpoint::split_off_workers`] takes it.
+    secondary_events: Option<mpsc::Receiver<ControlEvent>>,
     // What to yield before the next entry of `events`, in this order.
     received: Option<(NodeId, std::vec::IntoIter<Message>)>,
     closed_peers: Vec<NodeId>,
@@ -122,10 +122,11 @@ impl Endpoint {
         let info = build_node_info(config, options, role, listen_address).await?;
 
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
-        let (gateway_sender, gateway_events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
+        let (secondary_sender, secondary_events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let control = Arc::new(ControlContext {
             events: event_sender.clone(),
-            gateway_events: gateway_sender,
+            secondary_events: secondary_sender,
+            own_role: role,
             next_connection_id: Default::default(),
             tasks: Default::default(),
             metrics: Default::default(),
@@ -197,7 +198,7 @@ impl Endpoint {
             connections: FxHashMap::default(),
             events,
             waker: event_sender,
-            gateway_events: Some(gateway_events),
+            secondary_events: Some(secondary_events),
             received: None,
             closed_peers: Vec::new(),
             changed_ranks: Vec::new(),
@@ -265,9 +266,9 @@ impl Endpoint {
             .set(Box::new(select));
     }
 
-    /// Moves the gateways' connections to a second endpoint, which another thread can own. Call it
-    /// once, before any event is received.
-    pub fn split_off_gateways(&mut self) -> Self {
+    /// Moves a scheduler's connections to workers to a second endpoint, which another thread can own.
+    /// Call it once, before any event is received.
+    pub fn split_off_workers(&mut self) -> Self {
         Self {
             info: self.info.clone(),
             listen_address: self.listen_address,
@@ -279,9 +280,9 @@ impl Endpoint {
             schedulers: SchedulerList::default(),
             dialers: FxHashMap::default(),
             connections: FxHashMap::default(),
-            events: (self.gateway_events.take()).expect("an endpoint is split only once"),
-            waker: self.dialer_context.control.gateway_events.clone(),
-            gateway_events: None,
+            events: (self.secondary_events.take()).expect("an endpoint is split only once"),
+            waker: self.dialer_context.control.secondary_events.clone(),
+            secondary_events: None,
             received: None,
             closed_peers: Vec::new(),
             changed_ranks: Vec::new(),
@@ -377,8 +378,10 @@ impl Endpoint {
             if let Some(event) = self.take_prepared_event() {
                 return Poll::Ready(event);
             }
-            let event = match (self.events.poll_recv(context), &mut self.gateway_events) {
-                (Poll::Pending, Some(gateway_events)) => ready!(gateway_events.poll_recv(context)),
+            let event = match (self.events.poll_recv(context), &mut self.secondary_events) {
+                (Poll::Pending, Some(secondary_events)) => {
+                    ready!(secondary_events.poll_recv(context))
+                }
                 (event, _) => ready!(event),
             };
             let event = event.expect("the endpoint holds a sender");
@@ -395,7 +398,7 @@ impl Endpoint {
                 return Some(event);
             }
             let event = (self.events.try_recv().ok())
-                .or_else(|| self.gateway_events.as_mut()?.try_recv().ok())?;
+                .or_else(|| self.secondary_events.as_mut()?.try_recv().ok())?;
             if let Some(event) = self.handle_control_event(event) {
                 return Some(event);
             }

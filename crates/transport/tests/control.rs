@@ -346,3 +346,21 @@ async fn a_reload_keeps_the_connection_of_a_scheduler_that_changes_rank() {
     );
     assert!(gateway.is_connected(kept_id));
 }
+
+#[tokio::test]
+async fn only_the_workers_of_a_scheduler_move_to_its_second_endpoint() {
+    let config = Config::default();
+    let mut scheduler = bind_endpoint(&config, Role::Scheduler, &[]).await;
+    let mut workers = scheduler.split_off_workers();
+    let options = build_options("127.0.0.1:0", &[scheduler.get_listen_address()]);
+    let mut peers = Vec::new();
+    for role in [Role::Decode, Role::Gateway, Role::Scheduler] {
+        let peer = Endpoint::bind_and_dial(&config, &options, role, true, None).await;
+        peers.push(peer.unwrap());
+        let endpoint = match role.is_worker() {
+            true => &mut workers,
+            false => &mut scheduler,
+        };
+        assert_eq!(expect_connected(endpoint).await.0.role, role);
+    }
+}

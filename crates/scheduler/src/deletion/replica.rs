@@ -38,6 +38,9 @@ struct Peer {
     sent_progress: Option<ReplicaProgress>,
     /// It has been sent a full batch in this tick.
     is_throttled: bool,
+    /// In this tick, it has been sent a message for a change of the state alone. Further changes wait
+    /// for the next message, or a fleet that restarts would cost dozens of messages for each worker.
+    has_sent_state_change: bool,
 }
 
 pub(super) struct Replica {
@@ -325,7 +328,9 @@ impl Replica {
     }
 
     pub fn handle_tick(&mut self) {
-        (self.peers.values_mut()).for_each(|peer| peer.is_throttled = false);
+        for peer in self.peers.values_mut() {
+            (peer.is_throttled, peer.has_sent_state_change) = (false, false);
+        }
         self.change_membership();
         // The issuer of a record may have failed before it could accept it.
         if self.storage.get_accepted_version() != self.storage.get_log().get_version() {
@@ -598,11 +603,12 @@ impl Replica {
                     listed_names: listed_names.clone(),
                 });
             }
-            let revision = std::mem::replace(&mut peer.sent_revision, storage.get_revision());
-            if revision != peer.sent_revision
-                || !segments.is_empty()
+            if !segments.is_empty()
                 || progress != peer.sent_progress
+                || peer.sent_revision != storage.get_revision()
+                    && !std::mem::replace(&mut peer.has_sent_state_change, true)
             {
+                let revision = std::mem::replace(&mut peer.sent_revision, storage.get_revision());
                 peer.sent_progress.clone_from(&progress);
                 let sync = ReplicaSync {
                     state: storage.get_state_change(revision),

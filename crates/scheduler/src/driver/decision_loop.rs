@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{Clock, NetworkCommand, NetworkEvent, Timestamp};
+use kvfleet_protocol::{Clock, NetworkCommand, NetworkEvent, Role, Timestamp};
 use kvfleet_transport::{Endpoint, PendingPoolQuery};
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
@@ -47,6 +47,8 @@ pub(super) struct DecisionLoop {
     pub clock: Clock,
     pub scheduler: Scheduler,
     pub planner: PlannerThread,
+    /// Also has the other schedulers. Restarted workers hide their disks until two rounds of the deletion
+    /// log have passed, so those must not wait behind the workers' own messages.
     pub gateways: Endpoint,
     pub workers: Relay,
     pub inspections: mpsc::Receiver<Inspection>,
@@ -216,12 +218,17 @@ impl DecisionLoop {
         if let NetworkEvent::Connected { peer, .. } = &event {
             // A worker that had this address is gone.
             (self.state.worker_commands).push(NetworkCommand::Reset(peer.id));
+            // Its disconnection will be dropped, and only a gateway replaces it as a follower of the log.
+            if peer.role == Role::Scheduler {
+                let disconnection = NetworkEvent::Disconnected(peer.id);
+                self.scheduler.start_event(self.clock.now(), disconnection);
+            }
         }
         self.scheduler.start_event(self.clock.now(), event);
     }
 
     fn handle_worker_events(&mut self, (received_at, mut events): EventBatch) {
-        // An address can pass between a gateway and a worker, whose events have separate queues.
+        // An address can pass between a worker and another node, whose events have separate queues.
         // The state machine must see one connection at a time, and the newer one wins.
         events.retain(|event| match event {
             NetworkEvent::Connected { peer, .. } if self.gateways.is_connected(peer.id) => {

@@ -1,7 +1,7 @@
 //! Runs the scheduler as a process.
 //!
-//! The decision thread owns the state machine, and a second thread runs its planner. One serves the
-//! gateways' sockets, a few serve the workers' sockets, and one relays between those and the first.
+//! The decision thread owns the state machine, and a second thread runs its planner. A few serve the
+//! sockets of gateways and other schedulers, a few those of workers, and one relays between the latter and the first.
 //! The caller's runtime does handshakes, pool clients and the admin port.
 
 mod decision_loop;
@@ -83,7 +83,7 @@ pub async fn run_scheduler(
     let mut registry = Registry::default();
     endpoint.register_metrics(&mut registry);
     let metrics = DecisionMetrics::register(&mut registry, overview.clone());
-    let gateways = endpoint.split_off_gateways();
+    let workers = endpoint.split_off_workers();
     let clock = Clock::start();
     let log = saved_log.map(|saved| DurableLog {
         name: endpoint.get_info().name.clone(),
@@ -96,15 +96,15 @@ pub async fn run_scheduler(
     deployment_metrics::register_deployment_metrics(&mut registry, inspector.clone());
     let mut scheduler = Scheduler::new(&config, rand::random(), clock.now(), log);
     scheduler.set_clock_origin(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
-    scheduler.set_listed_count(gateways.count_schedulers());
+    scheduler.set_listed_count(endpoint.count_schedulers());
     scheduler.merge_traffic_rules(&rules);
     let index = scheduler.get_index().clone();
-    let (relay, relay_task) = Relay::spawn(&relay_runtime, endpoint, index);
+    let (relay, relay_task) = Relay::spawn(&relay_runtime, workers, index);
     let decision_loop = DecisionLoop {
         clock,
         planner: PlannerThread::spawn(&scheduler, clock)?,
         scheduler,
-        gateways,
+        gateways: endpoint,
         workers: relay,
         inspections,
         overview: overview_sender,

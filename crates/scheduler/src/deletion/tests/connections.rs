@@ -39,3 +39,25 @@ fn a_scheduler_that_stops_while_isolated_counts_again_while_another_is_down() {
         assert!(!is_snapshot_accepted);
     }
 }
+
+#[test]
+fn the_joins_during_one_round_share_their_messages_to_the_other_schedulers() {
+    let mut schedulers = Schedulers::start_confirmed(3);
+    for worker in WORKER..WORKER + 200 {
+        schedulers.connect_peer(0, worker, Role::Decode);
+        let state = FollowerState {
+            worker: Some(WorkerLogState {
+                directory: DataDirectory::Open(WorkerId(worker as _)),
+                ..Default::default()
+            }),
+            ..Default::default()
+        };
+        schedulers.send_message(worker, 0, DeletionMessage::State(state));
+    }
+    // The start of the round, and the first change after it.
+    assert!(schedulers.messages[&(0, 1)].len() <= 2);
+    schedulers.deliver_messages(|_, _| true);
+    for service in &schedulers.services {
+        assert_eq!(service.get_status().roster.len(), 200);
+    }
+}

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use kvfleet_config::{Config, NodeOptions};
-use kvfleet_protocol::{Message, NodeId, NodeInfo, PlanRequest, RequestId, Role, WorkerReport};
+use kvfleet_protocol::{Message, NodeId, NodeInfo, PlanRequest, RequestId, WorkerReport};
 use prometheus_client::registry::Registry;
 
 use super::*;
