@@ -280,6 +280,7 @@ impl Fleet {
     pub fn prefetch_candidate_arrays(&self, worker: WorkerIndex) {
         let view = &self[worker];
         view.ingress.prefetch_intervals();
+        view.pins.prefetch_first_booking();
         if view.state.role == Role::Prefill {
             view.egress.prefetch_intervals();
             view.prefill.prefetch_arrays();
