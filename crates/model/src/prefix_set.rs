@@ -2,6 +2,17 @@
 
 use kvfleet_protocol::{BlockClass, BlockKey, Chain, count_common_blocks};
 
+/// With 40 members, one search in seven passes the filter by chance.
+const FILTER_WORD_COUNT: usize = 4;
+
+/// Returns the index of a word of [`PrefixSet::filter`], and the mask within it.
+fn get_filter_bit(fingerprint: u64) -> (usize, u64) {
+    (
+        (fingerprint >> 6) as usize % FILTER_WORD_COUNT,
+        1 << (fingerprint % 64),
+    )
+}
+
 #[derive(Clone, Debug)]
 struct Entry<Id> {
     /// The common prefix with the previous entry.
@@ -26,8 +37,10 @@ pub struct PrefixSet<Id> {
     /// `None` for an engine that shares no block.
     block_tokens: Option<u32>,
     entries: Vec<Entry<Id>>,
-    /// Of each entry's first key. Most searches end here, without loading an entry.
+    /// Of each entry's first key.
     fingerprints: Vec<u64>,
+    /// Has the bit of each of `fingerprints`. Most searches end here, without loading either array.
+    filter: [u64; FILTER_WORD_COUNT],
     shared_tokens: u64,
 }
 
@@ -38,6 +51,7 @@ impl<Id: Copy + Eq> PrefixSet<Id> {
             block_tokens: is_enabled.then_some(block_tokens),
             entries: Vec::new(),
             fingerprints: Vec::new(),
+            filter: Default::default(),
             shared_tokens: 0,
         }
     }
@@ -47,7 +61,7 @@ impl<Id: Copy + Eq> PrefixSet<Id> {
         self.shared_tokens
     }
 
-    /// Returns, for prefetching, the memory that every search reads and that which a change moves.
+    /// Returns, for prefetching, the memory that a change moves.
     pub fn get_arrays(&self) -> (&[u64], &[impl Sized]) {
         (&self.fingerprints, &self.entries)
     }
@@ -88,6 +102,10 @@ impl<Id: Copy + Eq> PrefixSet<Id> {
 
     /// Returns `None` if no member has a block of `chain`.
     pub fn find_shared_prefix(&self, chain: &[BlockKey]) -> Option<SharedPrefix<Id>> {
+        let (word, mask) = get_filter_bit(chain.first()?.to_head_fingerprint());
+        if self.filter[word] & mask == 0 {
+            return None;
+        }
         let index = self.find_index(chain)?;
         let [previous_tokens, next_tokens] = self.count_common_tokens(chain, index);
         let token_count = Some(previous_tokens.max(next_tokens)).filter(|&count| count > 0)?;
@@ -130,6 +148,8 @@ impl<Id: Copy + Eq> PrefixSet<Id> {
         };
         self.entries.insert(index, entry);
         (self.fingerprints).insert(index, chain[0].to_head_fingerprint());
+        let (word, mask) = get_filter_bit(self.fingerprints[index]);
+        self.filter[word] |= mask;
         true
     }
 
@@ -137,7 +157,10 @@ impl<Id: Copy + Eq> PrefixSet<Id> {
     pub fn remove(&mut self, id: Id) -> Option<Chain> {
         let index = self.entries.iter().position(|entry| entry.id == id)?;
         let entry = self.entries.remove(index);
-        self.fingerprints.remove(index);
+        let bit @ (word, mask) = get_filter_bit(self.fingerprints.remove(index));
+        if (self.fingerprints.iter()).all(|&other| get_filter_bit(other) != bit) {
+            self.filter[word] &= !mask;
+        }
         let mut shared_tokens = entry.common_tokens;
         if let Some(next) = self.entries.get_mut(index) {
             shared_tokens = shared_tokens.max(next.common_tokens);

@@ -170,14 +170,17 @@ impl DecodeLoad {
         }
     }
 
-    /// Starts loading what [`Self::predict_sharing`] reads for any chain.
-    pub fn prefetch_prefix_fingerprints(&self) {
-        prefetch_value(self.prefixes.get_arrays().0);
+    /// Starts loading what the prediction of a start within the next seconds reads.
+    pub fn prefetch_first_points(&self) {
+        self.forecast.prefetch_first_points();
+        if let Some(forecast) = &self.resident_forecast {
+            forecast.prefetch_first_points();
+        }
     }
 
     /// Starts loading what the start or the end of a sequence changes.
     pub fn prefetch_prefix_entries(&self) {
-        self.prefetch_prefix_fingerprints();
+        prefetch_value(self.prefixes.get_arrays().0);
         prefetch_value(self.prefixes.get_arrays().1);
     }
 

@@ -3,10 +3,14 @@
 use kvfleet_protocol::OutputLimits;
 
 use super::output_lengths::{FORECAST_STEPS, OutputLengths, POINT_COUNT, get_certain_tokens};
+use crate::prefetch::prefetch_value;
 
 /// A sequence's memory is forecast, and its deadline checked, up to the length that it exceeds with this
 /// probability.
 pub const TAIL_PROBABILITY: f32 = 0.005;
+
+/// These points cover about 75 steps, within which most sequences start.
+const NEAR_POINT_COUNT: usize = 16;
 
 /// One value for each of `FORECAST_STEPS`.
 pub type PointValues = [f32; POINT_COUNT];
@@ -128,6 +132,13 @@ impl MemoryForecast {
             means: [constant_tokens; POINT_COUNT],
             variances: [0.0; POINT_COUNT],
             maximums: [constant_tokens; POINT_COUNT],
+        }
+    }
+
+    pub fn prefetch_first_points(&self) {
+        prefetch_value(&self.peak_tokens);
+        for values in [&self.means, &self.variances, &self.maximums] {
+            prefetch_value(&values[..NEAR_POINT_COUNT]);
         }
     }
 

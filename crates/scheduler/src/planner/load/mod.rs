@@ -283,9 +283,7 @@ impl Fleet {
         view.pins.prefetch_first_booking();
         if view.state.role == Role::Prefill {
             view.egress.prefetch_intervals();
-            view.prefill.prefetch_arrays();
-        } else {
-            view.decode.prefetch_prefix_fingerprints();
+            view.prefill.prefetch_jobs();
         }
     }
 
@@ -320,8 +318,14 @@ impl Fleet {
         (load.get_ranking(view.state.role)).prefetch_worker(worker, view.state.location);
         view.ingress.prefetch_arrays();
         match view.state.role {
-            Role::Prefill => view.egress.prefetch_arrays(),
-            _ => view.decode.prefetch_prefix_entries(),
+            Role::Prefill => {
+                view.egress.prefetch_arrays();
+                view.prefill.prefetch_arrays();
+            }
+            _ => {
+                view.decode.prefetch_arrays();
+                view.decode.prefetch_prefix_entries();
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use kvfleet_protocol::{AttemptId, AttemptUpdate, TenantId, WorkerReport};
 
 use super::UNCLAIMED_TIMEOUT_SECONDS;
 use super::speed::PrefillSpeed;
-use crate::prefetch::prefetch_vector;
+use crate::prefetch::{prefetch_value, prefetch_vector};
 
 #[derive(Clone, Copy, Debug)]
 pub struct PrefillJob {
@@ -47,6 +47,12 @@ impl PrefillQueue {
         }
     }
 
+    /// Starts loading what a prediction reads.
+    pub fn prefetch_jobs(&self) {
+        prefetch_value(&self.jobs[..]);
+    }
+
+    /// Starts loading what a report or a booking changes.
     pub fn prefetch_arrays(&self) {
         prefetch_vector(&self.jobs);
         prefetch_vector(&self.unreported_jobs);

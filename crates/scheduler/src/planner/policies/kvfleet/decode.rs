@@ -191,6 +191,9 @@ impl DecodePlacer {
         }
         workers.retain(|worker| fleet[*worker].decode.memory_tokens > prompt_tokens);
         extend_candidates(candidates, context, workers);
+        for candidate in candidates.iter().take_while(|_| search.is_wide()) {
+            fleet[candidate.worker].decode.prefetch_first_points();
+        }
     }
 
     /// Returns the cost of the sequence on `worker`, before its blocks are placed. Only a wide `search`

@@ -129,7 +129,9 @@ impl Options {
     /// If the cheapest worker is in another domain, the routes change to the sources that suit that one.
     pub fn place_unsplit(&mut self, context: &PlanContext, router: &Router) -> Pipeline {
         for candidate in &self.decode {
-            context.fleet[candidate.worker].decode.prefetch_arrays();
+            context.fleet[candidate.worker]
+                .decode
+                .prefetch_first_points();
         }
         let pipeline = (self.create_placer(context, &self.routes)).place_unsplit(&self.prefill);
         let worker = pipeline.get_last_segment().worker;
