@@ -129,10 +129,12 @@ impl<C> RequestManager<C> {
                 Refusal::Scheduler(RefusalReason::NoSpareCapacity),
             );
         } else if !is_booked && !self.can_use_credit(now, slot) {
-            // Slow workers can raise the reply timeout beyond the cutoff.
+            // A long round trip can put the reply timeout beyond the cutoff. A stall of the gateway itself
+            // says nothing about the scheduler.
             if let Some(placement) = &request.attempt.placement
                 && (phase, placement.has_timed_out) == (Phase::Planning, false)
                 && now - asked_at > REFUSAL_CUTOFF * 2 / 3
+                && now - request.get_expiry_time() < MIN_STALL
             {
                 (self.schedulers).record_overdue_replies(now, asked_at, placement);
             }
@@ -176,6 +178,15 @@ impl<C> RequestManager<C> {
             && !request.is_flex()
             && now + targets.first_token + decode_time <= request.get_failure_time()
             && self.is_ready()
+    }
+
+    /// Returns whether the request may rely on credit instead of a standby. A shed tenant's may not, because
+    /// a scheduler should choose which of its requests are refused.
+    pub(super) fn can_wait_on_credit(&self, now: Timestamp, slot: usize) -> bool {
+        let tenant = self.requests[slot].submission.scope.tenant;
+        self.can_use_credit(now, slot)
+            && (self.credits.get(&self.select_default_version(slot)))
+                .is_some_and(|credit| !credit.is_shed(tenant))
     }
 
     /// Charges the request's prompt, unless it has been charged.

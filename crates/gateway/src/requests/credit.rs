@@ -1,7 +1,15 @@
 //! The gateway's admission credit: what it may admit while its plans are late.
 
+use std::collections::BTreeMap;
+
 use kvfleet_model::compute_context_factor;
 use kvfleet_protocol::{AdmissionCredit, NodeId, Precedence, TenantId, Timestamp};
+
+/// A shed tenant may use credit while schedulers refuse less than this share of its first attempts.
+/// Refusing every request whose plan is late would then mostly refuse those that a scheduler accepts.
+const MAX_REFUSED_SHARE: f64 = 0.4;
+/// The weight of one decision in that share.
+const DECISION_WEIGHT: f64 = 1.0 / 32.0;
 
 /// The gateway does not know what is cached, so a request is charged its whole prompt, both as
 /// prefill and as decode memory. A token counts by its prefill time, which grows with its position.
@@ -11,7 +19,8 @@ pub(super) struct CreditAccount {
     expires_at: Timestamp,
     granted_tokens: u64,
     prefill_context_tokens: u32,
-    shed_tenants: Vec<TenantId>,
+    /// Each with the share of its recent first attempts that were refused.
+    shed_tenants: BTreeMap<TenantId, f64>,
     /// Charged to requests that have no plan yet. A grant does not know of them.
     unplanned_tokens: u64,
     /// Charged to requests that were planned after the last grant.
@@ -25,7 +34,16 @@ impl CreditAccount {
         self.expires_at = now + credit.valid_for.min(AdmissionCredit::LIFETIME);
         self.granted_tokens = credit.prefill_tokens.min(credit.decode_tokens);
         self.prefill_context_tokens = credit.prefill_context_tokens;
-        self.shed_tenants = credit.shed_tenants;
+        // A tenant that has just been shed has no credit until it has had about 20 plans.
+        let get_share = |tenant| {
+            *self
+                .shed_tenants
+                .get(tenant)
+                .unwrap_or(&(2.0 * MAX_REFUSED_SHARE))
+        };
+        self.shed_tenants = (credit.shed_tenants.iter())
+            .map(|tenant| (*tenant, get_share(tenant)))
+            .collect();
         self.planned_tokens = 0;
     }
 
@@ -50,12 +68,28 @@ impl CreditAccount {
         self.unplanned_tokens > 0
     }
 
-    /// Half of a grant is reserved for first attempts.
+    pub fn is_shed(&self, tenant: TenantId) -> bool {
+        self.shed_tenants.contains_key(&tenant)
+    }
+
+    /// A scheduler has decided on a new request.
+    pub fn record_decision(&mut self, tenant: TenantId, precedence: Precedence, is_refused: bool) {
+        if precedence == Precedence::FirstAttempt
+            && let Some(share) = self.shed_tenants.get_mut(&tenant)
+        {
+            *share += (f64::from(is_refused) - *share) * DECISION_WEIGHT;
+        }
+    }
+
+    /// Half of a grant is reserved for the first attempts of tenants that are not shed.
     pub fn can_admit(&self, now: Timestamp, tenant: TenantId, precedence: Precedence) -> bool {
+        let is_first_attempt = precedence == Precedence::FirstAttempt;
+        let has_spare_half = self.unplanned_tokens + self.planned_tokens < self.granted_tokens / 2;
         self.has_balance(now)
-            && !self.shed_tenants.contains(&tenant)
-            && (precedence == Precedence::FirstAttempt
-                || self.unplanned_tokens + self.planned_tokens < self.granted_tokens / 2)
+            && match self.shed_tenants.get(&tenant) {
+                Some(&share) => share < MAX_REFUSED_SHARE && is_first_attempt && has_spare_half,
+                None => is_first_attempt || has_spare_half,
+            }
     }
 
     /// A charge shows that a stall began before `now`, so the grant need not outlast that stall.

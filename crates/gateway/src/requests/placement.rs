@@ -132,7 +132,7 @@ impl<C> RequestManager<C> {
         // With credit, a request can wait for a scheduler's stall to end. Retries only probe.
         let can_wait = match self.requests[slot].is_admitted() {
             true => self.requests[slot].attempt.id.number == 1,
-            false => self.can_use_credit(now, slot),
+            false => self.can_wait_on_credit(now, slot),
         };
         let link_timeout = (self.requests[slot].attempt.placement.as_mut()).and_then(|placement| {
             (self.schedulers).ask_next_scheduler(now, placement, can_wait, &mut self.commands)
@@ -159,7 +159,7 @@ impl<C> RequestManager<C> {
         // Credit admits to the default version, which may lack the session's blocks.
         let needs_credit = !request.is_admitted();
         if needs_credit
-            && !(request.submission.other_versions.is_empty() && self.can_use_credit(now, slot))
+            && !(request.submission.other_versions.is_empty() && self.can_wait_on_credit(now, slot))
         {
             return None;
         }
@@ -243,6 +243,12 @@ impl<C> RequestManager<C> {
         let narrow_fits = budget.mul_f64(OVERDUE_PLAN_BUDGET_SHARE)..budget;
         if !matches!(reply.result, Err(RefusalReason::Unavailable)) {
             self.client_retries.end_outage();
+            let asked = &placement.plan_request;
+            if !asked.is_admitted
+                && let Some(credit) = self.credits.get_mut(&asked.deployment)
+            {
+                credit.record_decision(asked.tenant, asked.precedence, reply.result.is_err());
+            }
         }
         let is_flex = request.submission.service_tier.is_flex();
         match reply.result {

@@ -184,3 +184,25 @@ fn a_paused_gateway_without_credit_refuses_nothing_after_50_milliseconds() {
         "refused after {latency:?}"
     );
 }
+
+#[test]
+fn a_shed_tenant_has_half_of_the_credit_while_few_of_its_requests_are_refused() {
+    for (refusal_interval, expected_count) in [(10, 2), (2, 0)] {
+        let mut harness = Harness::new();
+        for request in (100..200).map(RequestId) {
+            grant_credit(&mut harness, 0, 4, &[TenantId::default()]);
+            harness.submit(request);
+            let attempt = AttemptId { request, number: 1 };
+            match request.0 % refusal_interval {
+                0 => harness.receive_refusal(0, attempt, RefusalReason::OverFairShare),
+                _ => harness.accept_attempt(attempt, 0),
+            }
+            harness.manager.cancel(harness.now, request);
+        }
+        (0..4).for_each(|id| harness.submit(RequestId(id)));
+        harness.advance_milliseconds(40);
+        let counters = harness.manager.get_counters();
+        assert_eq!(counters.credited_count, expected_count);
+        assert!(counters.hedge_count >= 4);
+    }
+}

@@ -177,9 +177,11 @@ fn a_stalled_gateway_waits_for_a_plan_in_transit_unless_that_risks_a_timely_refu
         harness.submit(REQUEST);
         harness.now += Duration::from_millis(stall);
         harness.advance_milliseconds(2);
+        harness.submit(RequestId(8));
+        let ranks = list_asked_ranks(&harness);
         harness.accept_attempt(get_attempt(1), 0);
         assert_eq!(harness.events, [expected], "a stall of {stall} ms");
-        assert_eq!(list_asked_ranks(&harness), [0], "a stall of {stall} ms");
+        assert_eq!(ranks, [0, 0], "a stall of {stall} ms");
     }
 }
 
