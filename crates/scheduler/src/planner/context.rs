@@ -247,6 +247,8 @@ pub struct PlanContext<'a> {
     pub is_backlogged: bool,
     pub fleet: FleetView<'a>,
     pub links: &'a SharedLinks,
+    /// The gateway's zone, if the decode worker should be in it.
+    pub preferred_zone: Option<AreaIndex>,
     pub sources: &'a ChainSources<'a>,
     pub sampled_workers: &'a [WorkerIndex],
     /// A worker is a candidate only if its weight exceeds this.

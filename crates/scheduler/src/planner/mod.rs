@@ -10,6 +10,7 @@ mod context;
 pub mod control;
 mod flex;
 mod flex_shares;
+mod gateway_zones;
 mod links;
 mod load;
 mod near_sources;
@@ -44,6 +45,7 @@ use context::{ChainSources, Delays, PlanContext, SAMPLED_WORKERS_PER_ROLE};
 use control::DemandTotals;
 pub use control::Headroom;
 use flex_shares::FlexShares;
+use gateway_zones::GatewayZones;
 use links::{LinkIndex, SharedLinks};
 use load::{DeploymentLoad, Fleet, FleetView, Targets};
 use policies::{CacheAwarePolicy, KvfleetPolicy, LeastLoadedPolicy};
@@ -150,6 +152,7 @@ pub struct Planner {
     prediction_errors: PredictionErrors,
     fleet: Fleet,
     links: SharedLinks,
+    gateway_zones: GatewayZones,
     bookings: Bookings,
     /// Apart from `bookings`, so that only flex requests wait for these blocks in flight.
     flex_bookings: Bookings,
@@ -187,6 +190,7 @@ impl Planner {
             prediction_errors: PredictionErrors::default(),
             fleet: Fleet::new(config.policy.name == PolicyName::Kvfleet, rng.random()),
             links: SharedLinks::new(config.requests.first_token_target.as_secs_f64() / 2.0),
+            gateway_zones: GatewayZones::default(),
             bookings: Bookings::default(),
             flex_bookings: Bookings::default(),
             reported_prewarms: VecDeque::new(),
@@ -355,6 +359,8 @@ impl Planner {
             is_backlogged,
             fleet,
             links: &self.links,
+            preferred_zone: (located.gateway_zone)
+                .filter(|&zone| self.gateway_zones.record_request(zone, &self.links)),
             sources: &sources,
             sampled_workers: &sampled_workers,
             min_weight: min_weight.ok_or(RefusalReason::Unavailable)?,

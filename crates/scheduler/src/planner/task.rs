@@ -45,6 +45,7 @@ pub struct LocatedRequest {
     pub received_at: Timestamp,
     pub excluded: ExcludedWorkers,
     pub lookup: ChainLookup,
+    pub gateway_zone: Option<AreaIndex>,
 }
 
 /// The planner sets the fields from `result` on.
@@ -79,6 +80,7 @@ impl LocatedRequest {
             received_at,
             excluded,
             lookup,
+            gateway_zone: None,
         }
     }
 }

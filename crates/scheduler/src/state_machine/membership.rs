@@ -78,7 +78,7 @@ impl Scheduler {
     pub(super) fn handle_disconnection(&mut self, peer: NodeId) {
         self.gateways.remove(peer);
         self.refused_workers.remove(&peer);
-        self.fleet.get_gateway_exclusions_mut().remove_gateway(peer);
+        self.fleet.remove_gateway(peer);
         if let Some(worker) = self.fleet.get_workers().find_index(peer) {
             self.fleet.handle_disconnection(worker);
             (self.handovers).decline_lost_offers(self.fleet.get_workers(), &mut self.outputs);
@@ -87,9 +87,7 @@ impl Scheduler {
 
     fn add_gateway(&mut self, now: Timestamp, peer: &NodeInfo) {
         self.gateways.insert(peer.id);
-        self.fleet
-            .get_gateway_exclusions_mut()
-            .remove_gateway(peer.id);
+        self.fleet.add_gateway(peer);
         let update = MembershipUpdate {
             added: self
                 .fleet

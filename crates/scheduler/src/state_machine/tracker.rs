@@ -13,6 +13,7 @@ use kvfleet_protocol::{
     Distance, INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeId, NodeInfo, PlanRequest,
     RemoteSource, Role, Timestamp, WorkerReport,
 };
+use rustc_hash::FxHashMap;
 
 use super::Outputs;
 use super::index_feed::IndexFeed;
@@ -26,6 +27,7 @@ use crate::index::{SharedIndex, StreamEvents};
 use crate::planner::{Decision, LocatedRequest, PlannerTask};
 use crate::prefetch::{PrefetchStage, prefetch_value};
 use crate::status::Totals;
+use crate::topology::AreaIndex;
 use crate::workers::{DeploymentTable, Suspension, WorkerMap, WorkerTable};
 
 /// Beyond this backlog of one worker, a resync is cheaper than catching up.
@@ -46,6 +48,7 @@ pub(super) struct FleetTracker {
     index_feed: IndexFeed,
     tasks: Vec<PlannerTask>,
     health: HealthMonitor,
+    gateway_zones: FxHashMap<NodeId, AreaIndex>,
 }
 
 impl FleetTracker {
@@ -58,6 +61,7 @@ impl FleetTracker {
             index_feed: IndexFeed::new(config.pool.get_min_stripe_blocks(), now),
             tasks: Vec::new(),
             health: HealthMonitor::new(seed),
+            gateway_zones: FxHashMap::default(),
         }
     }
 
@@ -67,6 +71,17 @@ impl FleetTracker {
 
     pub fn get_deployments(&self) -> &DeploymentTable {
         &self.deployments
+    }
+
+    pub fn add_gateway(&mut self, gateway: &NodeInfo) {
+        self.remove_gateway(gateway.id);
+        let location = self.workers.topology.add_location(&gateway.location);
+        self.gateway_zones.insert(gateway.id, location.zone);
+    }
+
+    pub fn remove_gateway(&mut self, gateway: NodeId) {
+        self.get_gateway_exclusions_mut().remove_gateway(gateway);
+        self.gateway_zones.remove(&gateway);
     }
 
     pub fn are_pools_partitioned(&self) -> bool {
@@ -162,6 +177,7 @@ impl FleetTracker {
             excluded,
             &self.get_index().read(),
         );
+        located.gateway_zone = self.gateway_zones.get(&gateway).copied();
         if let Some(block_count) = assumed_blocks {
             located.lookup.assume_prefix(block_count);
         }

@@ -92,6 +92,7 @@ pub struct SharedLinks {
     links: Vec<SharedLink>,
     /// The domains that have a worker.
     domain_count: u32,
+    worker_count: f64,
 }
 
 impl Index<LinkIndex> for SharedLinks {
@@ -114,12 +115,19 @@ impl SharedLinks {
             window_seconds,
             links: Vec::new(),
             domain_count: 0,
+            worker_count: 0.0,
         }
     }
 
     /// Returns whether no transfer crosses a shared link.
     pub fn is_flat(&self) -> bool {
         self.domain_count <= 1
+    }
+
+    /// Returns the share of all workers that are in `area`.
+    pub fn get_worker_share(&self, area: AreaIndex) -> f64 {
+        let link = self.links.get(LinkIndex::leaving(area).0 as usize);
+        link.map_or(0.0, |link| link.worker_count / self.worker_count.max(1.0))
     }
 
     /// `link_rate` is the worker's nominal one, in bytes per second.
@@ -150,6 +158,7 @@ impl SharedLinks {
 
     /// `sign` is 1 or -1.
     fn add_to_totals(&mut self, location: LocationIndex, link_rate: f64, sign: f64) {
+        self.worker_count += sign;
         for (area, level) in location.get_areas().into_iter().zip(1..) {
             for index in [LinkIndex::leaving(area), LinkIndex::entering(area)] {
                 let link = &mut self[index];

@@ -35,6 +35,7 @@ use super::{Decision, LocatedRequest, Planner, PlannerTask};
 use crate::WorkerIndex;
 use crate::index::SharedIndex;
 use crate::replication::Pool;
+use crate::topology::AreaIndex;
 use crate::workers::{Severity, Suspension, WorkerState, WorkerTable};
 
 const LIMITS: OutputLimits = OutputLimits {
@@ -63,6 +64,8 @@ struct Harness {
     pool: Pool,
     /// That of the workers that are added next.
     location: Location,
+    /// That of the gateway that sends the next requests.
+    gateway_zone: Option<AreaIndex>,
     now: Timestamp,
     request_count: u64,
     prefill_tokens_per_second: f64,
@@ -95,6 +98,7 @@ impl Harness {
             pool: Pool::new(config, 2),
             now: Timestamp::ZERO + Duration::from_secs(100),
             location: Location::default(),
+            gateway_zone: None,
             request_count: 0,
             prefill_tokens_per_second: config
                 .hardware
@@ -186,13 +190,11 @@ impl Harness {
 
     fn locate_request(&mut self, request: &PlanRequest) -> LocatedRequest {
         let excluded = request.excluded_workers.iter().copied().collect();
-        LocatedRequest::new(
-            request.clone().into(),
-            0,
-            self.now,
-            excluded,
-            &self.index.read(),
-        )
+        let (request, index) = (request.clone().into(), self.index.read());
+        LocatedRequest {
+            gateway_zone: self.gateway_zone,
+            ..LocatedRequest::new(request, 0, self.now, excluded, &index)
+        }
     }
 
     fn decide_request(&mut self, request: &PlanRequest) -> Box<Decision> {

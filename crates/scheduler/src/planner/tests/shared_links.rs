@@ -306,3 +306,39 @@ fn only_the_first_reader_of_a_hot_prefix_on_a_decode_worker_has_fetch_steps() {
     }
     assert!(readers.len() > 12, "{readers:?}");
 }
+
+/// Plans 40 requests on a nearly idle fleet, from gateways in the zones of `gateway_domains` in turn.
+/// Returns how many of the last 20 decode in their gateway's zone.
+fn count_local_streams(
+    gateway_domains: &[u32],
+    create_request: impl Fn(&mut Harness, u64) -> PlanRequest,
+) -> usize {
+    let mut harness = create_harness();
+    let are_local = (0..40)
+        .zip(gateway_domains.iter().cycle())
+        .map(|(document, domain)| {
+            harness.advance_time(Duration::from_millis(100));
+            let zone = harness.workers[domain * DOMAIN_SIZE].location.zone;
+            harness.gateway_zone = Some(zone);
+            let request = create_request(&mut harness, document);
+            let decode = get_index(harness.plan(&request).unwrap().decode.worker);
+            harness.workers[decode].location.zone == zone
+        });
+    let are_local = Vec::from_iter(are_local);
+    are_local[20..].iter().filter(|&&is_local| is_local).count()
+}
+
+#[test]
+fn a_new_document_goes_to_its_gateways_zone_unless_that_zone_sends_most_requests() {
+    let create_upload = |harness: &mut Harness, document| harness.create_request(document, 20_000);
+    assert_eq!(count_local_streams(&[0, 2], create_upload), 20);
+    assert_eq!(count_local_streams(&[2, 0], create_upload), 20);
+    let local_count = count_local_streams(&[0], create_upload);
+    assert!((5..=15).contains(&local_count), "{local_count}");
+}
+
+#[test]
+fn a_follow_up_stays_with_its_blocks_whatever_its_gateways_zone() {
+    let create_follow_up = |harness: &mut Harness, document| harness.create_follow_up(document, 3);
+    assert_eq!(count_local_streams(&[0, 2], create_follow_up), 10);
+}

@@ -24,6 +24,9 @@ const PACKING_PROMPT_COUNT: f64 = 1.5;
 /// The share of the longest prompt's length that is remembered at each further request.
 const LONGEST_PROMPT_RETENTION: f64 = 0.9995;
 
+/// The cost of a stream from another zone than its gateway's, as a share of the first-token target.
+const REMOTE_ZONE_TARGET_SHARE: f64 = 0.05;
+
 /// A deadline within this many first-token targets goes before other tenants' shares and before
 /// interrupted answers. A later one could keep them from its worker for hours.
 pub const NEAR_DEADLINE_TARGETS: f64 = 15.0;
@@ -223,6 +226,7 @@ impl DecodePlacer {
             * work.step_count
             * view.decode.predict_full_step_seconds();
         self.price_memory(context, work, worker, sharing)
+            + price_remote_zone(context, worker)
             + prices.price_delay(0.0, SAFE_DEVIATIONS * wait_seconds)
     }
 
@@ -423,6 +427,7 @@ impl DecodePlacer {
             is_too_slow: overrun_share > 0.0,
             cost: prices.price_first_token(safe_start_time + first_step_seconds)
                 + self.price_memory(context, work, worker, sharing)
+                + price_remote_zone(context, worker)
                 // A preemption is the last resort, short of a refusal.
                 + f64::from(dominant_tenant.is_some() || delays_others) * prices.price_delay(0.0, 2.0 * context.first_token_target)
                 + f64::from(is_infeasible) * prices.price_first_token(prices.latest_time.max(context.now) + context.first_token_target)
@@ -487,6 +492,14 @@ fn has_failover_capacity(context: &PlanContext, worker: WorkerIndex, sharing: Sh
         || fleet.count_workers(Role::Decode) <= 1.0
         || shared_tokens <= fleet.totals.decode_step_headroom_tokens - view.step_headroom_tokens
         || !is_over_memory_share(context, worker, &[])
+}
+
+/// Returns the cost of a stream from `worker` to a gateway in another zone. The loss of either zone
+/// interrupts it, and so does a cut between them.
+fn price_remote_zone(context: &PlanContext, worker: WorkerIndex) -> f64 {
+    let is_remote =
+        (context.preferred_zone).is_some_and(|zone| zone != context.get_location(worker).zone);
+    f64::from(is_remote) * REMOTE_ZONE_TARGET_SHARE * context.first_token_target
 }
 
 /// Returns what the flex sequences on `worker` add to the cost of a new sequence.

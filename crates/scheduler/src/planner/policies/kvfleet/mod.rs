@@ -39,7 +39,7 @@ use cost::{Device, PlanHistory, Prices};
 use decode::{DecodeChoice, DecodePlacer, DecodeWork};
 use demand::Resource;
 use paths::DomainHoldings;
-use prefill::{Candidates, PrefillPlacer};
+use prefill::{Candidates, PrefillPlacer, find_preferred_domain};
 use routes::{Router, Routes, count_routed_blocks, iter_deliveries};
 
 use pipeline::Pipeline;
@@ -85,12 +85,14 @@ impl KvfleetPolicy {
         ]
         .map(|(role, device)| self.history.get_slow_link_seconds(role, device));
         let holdings = DomainHoldings::new(context);
-        let prefill = Candidates::find(context, search, holdings.get_largest(), egress_seconds)
+        let home =
+            (holdings.get_largest()).or_else(|| find_preferred_domain(context, egress_seconds));
+        let prefill = Candidates::find(context, search, home, egress_seconds)
             .ok_or(RefusalReason::PrefillOverload)?;
         let mut decode = self
             .decode_placer
             .find_candidates(context, search, ingress_seconds);
-        let home = (holdings.get_largest()).unwrap_or(context.get_location(prefill.earliest));
+        let home = home.unwrap_or(context.get_location(prefill.earliest));
         if !context.links.is_flat() {
             (self.decode_placer).add_near_candidates(
                 &mut decode,

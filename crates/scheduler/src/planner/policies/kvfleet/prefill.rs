@@ -60,6 +60,16 @@ pub fn find_earliest_worker(context: &PlanContext, slow_link_seconds: f64) -> Op
         .or_else(|| iter_ranked().next())
 }
 
+/// Returns the domain that should get a prompt without cached blocks, if a zone is preferred.
+pub fn find_preferred_domain(
+    context: &PlanContext,
+    slow_link_seconds: f64,
+) -> Option<LocationIndex> {
+    let ranked = context.iter_least_loaded_in(Role::Prefill, context.preferred_zone?);
+    let worker = skip_stragglers(context, ranked, slow_link_seconds).next()?;
+    Some(context.get_location(worker))
+}
+
 /// Returns `count` workers that are free first in the domain of `location`, and half as many in its zone.
 fn iter_near_workers(
     context: &PlanContext,
@@ -77,7 +87,7 @@ fn iter_near_workers(
 }
 
 impl Candidates {
-    /// `home` is the domain that holds the most of the prompt.
+    /// `home` is the domain that holds the most of the prompt, or that should get it.
     pub fn find(
         context: &PlanContext,
         search: Search,
