@@ -184,7 +184,7 @@ impl KvfleetPolicy {
 
     /// A split costs compute, and pins the prompt on several workers. An overloaded pool with no idle
     /// worker pays for that with refusals, so it splits only a prompt that is too long for one worker,
-    /// or whose length lacks its share.
+    /// whose length lacks its share, or that is stalled and would be deferred again.
     fn should_try_split(
         &self,
         context: &PlanContext,
@@ -200,6 +200,7 @@ impl KvfleetPolicy {
                 context.predict_compute_seconds(worker, count_routed_blocks(&options.routes));
             compute_seconds > context.first_token_target * MAX_UNSPLIT_TARGET_SHARE
                 || !self.admission.has_prompt_length_share(context)
+                || context.is_stalled()
         };
         self.can_split && !context.is_flex && (!is_saturated || unsplit.is_late && is_needed())
     }
@@ -220,6 +221,11 @@ impl KvfleetPolicy {
         };
         let placer = options.create_placer(context, &options.routes);
         let mut best = (improve(&placer, unsplit), options.routes.clone());
+        if (self.admission.stalled_budget).must_read_ssd(context, options.work.step_count)
+            && options.routes.iter().any(|route| route.is_from_ssd)
+        {
+            return best;
+        }
         // A request that leaves its blocks, or may have to, can compute them in place of a transfer.
         let (home, destination) = (options.holdings.get_largest(), best.0.destination);
         let remote_worker = (options.prefill.list.iter())
@@ -399,6 +405,7 @@ impl KvfleetPolicy {
             && (self.admission.stalled_budget).would_fill_dram(
                 context,
                 options.work.step_count,
+                explanation.ssd_blocks > 0,
                 pins,
             )
         {

@@ -67,6 +67,10 @@ impl KvfleetPolicy {
         }
         let mut options = self.find_options(context, Search::Wide)?;
         explanation.first_token_budget_seconds = options.budget.target_seconds as f32;
+        let ssd_queue_seconds = (options.routes.iter().filter(|route| route.is_from_ssd))
+            .map(|route| fleet[route.source].ssd.get_backlog_seconds(now))
+            .fold(0.0, f64::max);
+        (self.admission.stalled_budget).check_ssd_queue(context, &demand, ssd_queue_seconds)?;
         let unsplit = options.place_unsplit(context, &self.router);
         let plan = self.place_request(context, &mut options, unsplit, rng, explanation)?;
         self.charge_stalled_plan(now, fleet, prefill, request, &plan);

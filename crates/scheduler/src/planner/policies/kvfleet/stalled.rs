@@ -18,6 +18,8 @@ const SUSTAINED_SHARE: f64 = 0.02;
 /// The share that refills the bucket, which covers a crash every few seconds. An overdraft is repaid
 /// only at `SUSTAINED_SHARE`.
 const REFILL_SHARE: f64 = 0.1;
+/// A backlog adds no read to an SSD whose queue exceeds this share of the first-token target.
+const MAX_SSD_QUEUE_TARGET_SHARE: f64 = 0.25;
 /// In seconds of the whole pool.
 const BURST_SECONDS: f64 = 3.0;
 /// Beyond this share of the decode memory, a large backlog competes with new requests for the rest.
@@ -109,10 +111,36 @@ impl StalledBudget {
             && self.is_contended(now, context.fleet, demand.wait_seconds)
             && !self.has_balance(now)
         {
-            self.backlog_end_time = now + self.first_token_target;
-            return Err(RefusalReason::PrefillOverload);
+            return self.defer_request(now);
         }
         Ok(())
+    }
+
+    /// Defers a request of a backlog that would read from an SSD with a queue of `queue_seconds`. Its
+    /// reads overtake those of new requests, which would then compute their blocks or be refused.
+    pub fn check_ssd_queue(
+        &mut self,
+        context: &PlanContext,
+        demand: &StalledDemand,
+        queue_seconds: f64,
+    ) -> Result<(), RefusalReason> {
+        match queue_seconds > MAX_SSD_QUEUE_TARGET_SHARE * self.first_token_target
+            && self.must_read_ssd(context, demand.output_tokens)
+        {
+            true => self.defer_request(context.now),
+            false => Ok(()),
+        }
+    }
+
+    fn defer_request(&mut self, now: f64) -> Result<(), RefusalReason> {
+        self.backlog_end_time = now + self.first_token_target;
+        Err(RefusalReason::PrefillOverload)
+    }
+
+    /// Returns whether a stalled request must read its blocks from an SSD, however long that takes.
+    /// A backlog is short of prefill time, which `check_request` has granted only for uncached blocks.
+    pub fn must_read_ssd(&self, context: &PlanContext, output_tokens: f64) -> bool {
+        context.is_stalled() && self.has_backlog(context.now) && !is_urgent(context, output_tokens)
     }
 
     /// Records that a new request was refused while every prefill worker had a queue.
@@ -139,13 +167,15 @@ impl StalledBudget {
 
     /// Returns whether a stalled request must wait before it pins these block counts on these workers.
     /// Workers reject new requests once pins fill their DRAM, so a large backlog gets only its share of that.
+    /// Pins last while their request waits for an SSD, so with `reads_ssd` that holds for any backlog.
     pub fn would_fill_dram(
         &self,
         context: &PlanContext,
         output_tokens: f64,
+        reads_ssd: bool,
         mut pins: impl Iterator<Item = (WorkerIndex, u32)>,
     ) -> bool {
-        self.is_backlog_large(context.now)
+        (self.is_backlog_large(context.now) || reads_ssd && self.has_backlog(context.now))
             && !is_urgent(context, output_tokens)
             && pins.any(|(worker, block_count)| {
                 let predict_share =
