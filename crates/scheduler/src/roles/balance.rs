@@ -3,7 +3,7 @@
 //! These functions keep no state, so a decision depends on the present fleet and not on its history.
 
 use super::decode_memory::START_MARGIN;
-use super::estimate::{DemandEstimate, POOLS, PerPool};
+use super::estimate::{DemandEstimate, POOLS, PerPool, add_margin};
 use super::view::FleetView;
 
 /// A pool grows to at most this multiple of its need, or of its size if it has its need. The other pool
@@ -83,7 +83,13 @@ pub fn find_pool_shortage(
         && is_move_useful(min_share, count, other_count);
     let lacks_spare = count == 1 && other_count > min_donor_pool_size;
     (is_short || lacks_spare).then(|| {
-        let max_count = (needed[pool].max(count as f64) * MAX_GROWTH_FACTOR).ceil() as usize;
+        let mut max_workers = needed[pool].max(count as f64) * MAX_GROWTH_FACTOR;
+        if !is_refusing && !lacks_spare {
+            // The donor's demand may return, so spare workers come only from those that it has not needed.
+            let surplus = other_count as f64 - add_margin(estimate.peak_workers[1 - pool]);
+            max_workers = max_workers.min(needed[pool].max(count as f64 + surplus));
+        }
+        let max_count = max_workers.ceil() as usize;
         let mut donors = view.list_donors(1 - pool, false);
         donors.truncate(targets[pool].min(max_count) - count);
         let [name, other_name] = [pool, 1 - pool].map(|pool| POOLS[pool].as_str());

@@ -36,13 +36,18 @@ pub struct DemandEstimate {
     pub busy_workers: PerPool,
     /// The possible error of the prefill pool's share of them.
     pub share_tolerance: f64,
+    /// Each pool's highest mean demand over any window, which outlasts a lull.
+    pub peak_workers: PerPool,
+}
+
+/// Returns the workers that serve the demand of `busy_workers` within the latency targets.
+pub fn add_margin(busy_workers: f64) -> f64 {
+    busy_workers * (1.0 + PROPORTIONAL_MARGIN) + SQUARE_ROOT_MARGIN * busy_workers.sqrt()
 }
 
 impl DemandEstimate {
-    /// Returns the workers that serve the demand within the latency targets.
     pub fn compute_needed_workers(&self) -> PerPool {
-        (self.busy_workers)
-            .map(|busy| busy * (1.0 + PROPORTIONAL_MARGIN) + SQUARE_ROOT_MARGIN * busy.sqrt())
+        self.busy_workers.map(add_margin)
     }
 
     /// Returns the share of the fleet that should do prefill.

@@ -169,8 +169,25 @@ impl Forecast {
         });
         let total = totals.fold(0.0, f64::max);
         let share = fit.predict_share(self.lead_seconds);
+        let compute_pool_mean = |pool: usize, length: usize| {
+            compute_mean(&samples[..length.min(samples.len())], |sample| sample[pool])
+        };
+        let peak_workers = [0, 1].map(|pool| {
+            let means = lengths
+                .iter()
+                .map(|&length| compute_pool_mean(pool, length));
+            means.fold(0.0, f64::max)
+        });
+        // A fall of one pool's demand changes the mix, but is no demand for the other pool. So a pool's
+        // demand is forecast to grow by no more than it has grown within the time that the forecast spans.
+        let base_length = 2 * (fit.length + self.lead_seconds) as usize;
+        let busy_workers = [(0, share), (1, 1.0 - share)].map(|(pool, share)| {
+            let growth = (peak_workers[pool] - compute_pool_mean(pool, base_length)).max(0.0);
+            (share * total).min(peak_workers[pool] + growth)
+        });
         Some(DemandEstimate {
-            busy_workers: [share * total, (1.0 - share) * total],
+            busy_workers,
+            peak_workers,
             share_tolerance: SIGNIFICANT_DEVIATIONS * fit.noise
                 / fit.length.sqrt()
                 / fit.mean_total,

@@ -195,6 +195,17 @@ fn both_controllers_follow_a_step_of_the_mix() {
 }
 
 #[test]
+fn a_lull_of_one_pool_gives_the_other_only_the_workers_that_it_lacks() {
+    let groups = [(62, Role::Prefill, true), (38, Role::Decode, true)];
+    let mut fleet = TestFleet::new(RoleControllerName::Forecast, &groups);
+    fleet.run_seconds(300, |_| [57.0, 34.0]);
+    assert_eq!(fleet.switch_count, 0);
+    // A hot prefix saves a quarter of the prefill, and has longer prompts.
+    fleet.run_seconds(45, |second| [57.0 - (2.0 * second).min(14.0), 36.0]);
+    assert!(fleet.switch_count <= 4, "{}", fleet.switch_count);
+}
+
+#[test]
 fn forecast_stays_ahead_of_a_drift() {
     let mut fleet = TestFleet::create_elastic(RoleControllerName::Forecast);
     // A trend needs a minute of samples to be told from a step.
@@ -349,6 +360,7 @@ fn sequences_migrate_early_once_refusals_outnumber_them() {
         manager.estimate = Some(DemandEstimate {
             busy_workers: [2.0, decode_demand],
             share_tolerance: 0.0,
+            peak_workers: [2.0, decode_demand],
         });
         let seconds = (1..10).filter(|&second| {
             if second <= 6 {
