@@ -26,6 +26,8 @@ OUTAGE_START, OUTAGE_END = 15, 25
 LOSS_START, LOSS_END = 60, 120
 PAUSE_START = 30
 RELIEF_START = 85
+EVENT_START, EVENT_END = 60, 90
+EVENT_INTERVAL_SECONDS = 5
 # Under 90% of what two thirds of the workers can prefill once a third of the documents are lost.
 RELIEF_LOAD = 0.35
 
@@ -103,6 +105,25 @@ def describe_loss(report: Report) -> str:
     )
 
 
+def describe_event(report: Report) -> str:
+    starts = range(EVENT_START, EVENT_END + 20, EVENT_INTERVAL_SECONDS)
+    shares = (
+        compute_good_share(report, start, start + EVENT_INTERVAL_SECONDS)
+        for start in starts
+    )
+    good_tokens, offered_tokens = (
+        sum_counts(report, name, EVENT_START, EVENT_END)
+        for name in ("good_input_tokens", "offered_input_tokens")
+    )
+    recovery = report["recovery"]
+    return (
+        f"good in each {EVENT_INTERVAL_SECONDS} s {' '.join(f'{share:.0%}' for share in shares)}, "
+        f"{good_tokens / offered_tokens:.1%} of the tokens in {EVENT_END - EVENT_START} s, "
+        f"{count_failed(report['total'])} failed, "
+        f"stalls p50 {recovery['stall']['p50']:.1f} p99 {recovery['stall']['p99']:.1f} s"
+    )
+
+
 def describe_relief(report: Report) -> str:
     share = compute_good_share(report, RELIEF_START + RECOVERY_SECONDS, LOSS_END)
     return f"new arrivals {share:.2%} good, {count_live_failures(report)} failed"
@@ -169,6 +190,17 @@ def create_scenarios(prefill_count: int) -> dict[str, Scenario]:
         ),
         "overload": Scenario("--load 2 --duration 40s", describe_overload),
     }
+    # Workers go to the zones in round-robin order, the prefill workers first.
+    names = [f"prefill-{index}" for index in range(prefill_count)]
+    names += [f"decode-{index}" for index in range(prefill_count * 3 // 2)]
+    event = f"--zones 3 --load 0.9 --retries 2 --duration {EVENT_END + 20}s"
+    for name, fault in {
+        "zone-workers": f"kill:{'+'.join(names[::3])}:{EVENT_END - EVENT_START}s",
+        "zone-cut": f"partition:zone-0:{EVENT_END - EVENT_START}s",
+        "restart": "kill:workers:4s",
+    }.items():
+        flags = f"{event} --fault {EVENT_START}s:{fault}"
+        scenarios[name] = Scenario(flags, describe_event)
     for name, flags in (("zone", zone), ("striped", striped)):
         scenarios[name] = Scenario(flags, describe_loss)
         scenarios[f"{name}-relief"] = Scenario(

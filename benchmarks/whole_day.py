@@ -55,6 +55,8 @@ PHASE_HOURS = {
 RETRY_COUNT = 2
 # Requests/s at load 1, whatever the split between the roles.
 RATE_PER_WORKER = 3
+# The time after the loss of the zone that the summary also shows by itself.
+FIRST_LOSS_SECONDS = 15
 RUN_LABELS = {"kvfleet": "kvfleet", "mooncake": "mooncake in each domain"}
 
 
@@ -196,6 +198,23 @@ def print_table(reports: dict[str, Report]) -> None:
                 print("|", " | ".join([phase, name, *cells]), "|")
 
 
+def print_loss(name: str, report: Report) -> None:
+    faults = (report["recovery"] or {}).get("faults", [])
+    loss = next((fault for fault in faults if "power" in fault["description"]), None)
+    if loss is None:
+        return
+    start = int(loss["start"])
+    seconds = report["by_second"][start : start + FIRST_LOSS_SECONDS]
+    failed_count = sum(
+        counts["offered"] - counts["completed"] - counts["refused"]
+        for counts in (period["requests"] for period in report["by_period"])
+    )
+    print(
+        f"{name}: {compute_percentage(seconds, 'good', 'offered'):.1f}% good in the "
+        f"{FIRST_LOSS_SECONDS} s after the loss, {failed_count} failed in the day"
+    )
+
+
 def plot_day(reports: dict[str, Report], path: Path) -> None:
     from matplotlib import pyplot  # type: ignore[import-not-found, unused-ignore]
 
@@ -252,6 +271,8 @@ def summarize_reports(args: argparse.Namespace) -> None:
     if not reports:
         sys.exit(f"{args.directory} has no report")
     print_table(reports)
+    for name, report in reports.items():
+        print_loss(name, report)
     if args.svg:
         plot_day(reports, args.svg)
     for name, report in reports.items():
