@@ -89,6 +89,19 @@ impl Client {
         })
     }
 
+    /// Like [`Self::post`], for a test that expects a 503. Only a stalled gateway's 429 is repeated.
+    pub fn post_past_gateway_overload(&self, path: &str, body: &Value) -> Reply {
+        wait_until("the gateway is not overloaded", || {
+            let reply = self.send("POST", path, body.to_string()).unwrap();
+            if reply.status != 429 {
+                return Some(reply);
+            }
+            let error = reply.read_error(429, "request_refused");
+            assert_eq!(error["code"], "gateway_overload");
+            None
+        })
+    }
+
     /// Connects and sends the headers of a completion request with a body of `content_length`.
     pub fn start_upload(&self, content_length: usize) -> TcpStream {
         let mut stream = self.connect();

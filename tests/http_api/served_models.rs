@@ -168,8 +168,9 @@ fn a_gateway_learns_a_second_model_and_its_tokenizer_from_the_workers() {
     wait_until("the model is no longer listed", || {
         (list_names(&client) == ["kvfleet-sim"]).then_some(())
     });
-    let reply = client.send("POST", COMPLETIONS, r#"{"model": "second", "prompt": [1]}"#);
-    reply.unwrap().read_error(503, "request_refused");
+    let body = json!({"model": "second", "prompt": [1]});
+    let reply = client.post_past_gateway_overload(COMPLETIONS, &body);
+    reply.read_error(503, "request_refused");
     assert_eq!(complete_document(&client, 0, None), 0);
 }
 

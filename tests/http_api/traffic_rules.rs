@@ -163,7 +163,7 @@ fn a_model_without_workers_is_unavailable_at_a_new_gateway_and_does_not_withdraw
     wait_for_health(&clients[1]);
     let complete = |client: &Client, model: &str| {
         let body = json!({"model": model, "prompt": [1], "max_tokens": 1});
-        client.send("POST", COMPLETIONS, body.to_string()).unwrap()
+        client.post_past_gateway_overload(COMPLETIONS, &body)
     };
     complete(&clients[1], "c").read_json(404);
     wait_until("the scheduler has noticed the loss", || {

@@ -1,6 +1,7 @@
 """The Helm chart. `helm`, `prometheus`, `promtool`, `curl` and `jq` must be on PATH."""
 
 import json
+import os
 import re
 import signal
 import socket
@@ -215,17 +216,20 @@ def test_deletions_survive_the_removal_of_two_schedulers_in_one_upgrade(tmp_path
         wait_until(lambda: fleet.send_request("DELETE", "/v1/cache").status_code == 200)
         pods = [fleet.pods[f"kvfleet-scheduler-{index}"] for index in range(5)]
         upgraded = render_chart({})["StatefulSet", "kvfleet-scheduler"]
-        # The rolling update starts while the surplus pods still run. After SIGTERM, timing decides
-        # whether one of those is the witness of the stop. SIGKILL always leaves no witness.
-        pods[2].process.kill()
+        # The rolling update starts while the surplus pods still run. The pause makes one of those
+        # the witness of the stop, which timing would decide otherwise.
+        for pod in pods[:2]:
+            pod.process.send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, pod.process.pid, os.WSTOPPED)
+        pods[2].process.terminate()
         pods[2].process.wait()
-        pods[2].process = None
+        for pod in pods[:2]:
+            pod.process.send_signal(signal.SIGCONT)
         for pod in pods[3:]:
             pod.process.terminate()
             pod.process.wait()
         for pod in reversed(pods[:3]):
-            if pod.process:
-                pod.process.terminate()
+            pod.process.terminate()
             pod.spec = upgraded["spec"]["template"]["spec"]
             fleet.start_pod(pod, {})
             fleet.wait_until_ready(pod)
