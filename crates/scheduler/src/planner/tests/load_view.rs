@@ -5,7 +5,7 @@ use super::*;
 use crate::planner::PlannerRng;
 use crate::planner::load::{Calendar, OutputLengths, Transfer};
 
-fn create_queue_report(attempt: AttemptId, remaining_tokens: u32) -> WorkerReport {
+pub(super) fn create_queue_report(attempt: AttemptId, remaining_tokens: u32) -> WorkerReport {
     let prefill_queue = vec![QueuedPrefill {
         attempt,
         remaining_tokens,

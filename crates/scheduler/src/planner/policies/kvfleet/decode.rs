@@ -97,6 +97,12 @@ impl DecodeChoice {
         self.safe_start_time > self.block_time
     }
 
+    /// Returns the latest start that is certain to give a first token by `first_token_time`. The sequence
+    /// waits for half a step on average, and for a whole one at most.
+    pub fn get_latest_start_time(&self, first_token_time: f64) -> f64 {
+        first_token_time - self.first_step_seconds - self.step_seconds / 2.0
+    }
+
     /// Returns whether it preempts a tenant or risks a deadline.
     pub fn is_fallback(&self) -> bool {
         self.is_too_slow || self.delays_others || self.dominant_tenant.is_some()

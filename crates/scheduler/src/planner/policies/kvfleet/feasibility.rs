@@ -21,9 +21,7 @@ impl KvfleetPolicy {
         let is_decode_idle = context.fleet[decode.worker].decode.get_sequence_count() == 0;
         // No later plan would be faster, so only the deadline can refuse such a request.
         let is_fleet_idle = context.booking_count == 0 && is_decode_idle;
-        // The sequence waits for half a step on average, and for a whole one at most.
-        let latest_start_time =
-            now + budget.safe_seconds - decode.first_step_seconds - decode.step_seconds / 2.0;
+        let latest_start_time = decode.get_latest_start_time(now + budget.safe_seconds);
         if request.is_credited {
             // It cannot be refused, so the gateway repeats a plan request that gets an error.
             return match decode.is_inadmissible {

@@ -334,7 +334,7 @@ impl KvfleetPolicy {
         let is_expected = options.holdings.get_largest().is_none_or(|home| {
             pipeline.destination != Some(home) || context.get_location(decode.worker) == home
         });
-        let slow_time = context.now.midpoint(options.prices.latest_time);
+        let slow_time = options.get_slow_time(context, &decode);
         if options.search.is_wide()
             || decode.safe_start_time <= slow_time && !decode.is_fallback() && is_expected
         {

@@ -145,6 +145,17 @@ impl Options {
         (self.create_placer(context, &self.routes)).place_unsplit(&self.prefill)
     }
 
+    /// Returns the latest start of `decode` that needs no wider search. No search avoids the shortest
+    /// prefill queue, so a planner that is behind discounts that wait, unless the plan would be refused.
+    pub fn get_slow_time(&self, context: &PlanContext, decode: &DecodeChoice) -> f64 {
+        let slow_time = context.now.midpoint(self.prices.latest_time);
+        match context.is_backlogged {
+            true => (slow_time + self.prefill.get_wait_seconds(context))
+                .min(decode.get_latest_start_time(self.prices.latest_time)),
+            false => slow_time,
+        }
+    }
+
     /// Returns what the request would use, in seconds of workers of the mean speed.
     pub fn measure_demand(&self, context: &PlanContext, unsplit: &Segment) -> RequestDemand {
         let (fleet, totals) = (context.fleet, &context.fleet.totals);
