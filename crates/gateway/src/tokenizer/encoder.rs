@@ -4,7 +4,7 @@ use tokenizers::pipeline::PreTokenize;
 use tokenizers::{DecodeOptions, Token};
 
 use super::control_tokens::{ControlTokens, TextSegment};
-use super::pipeline::Pipeline;
+use super::pipeline::{Pipeline, WordCache};
 use crate::error::ApiError;
 
 pub(super) const SEGMENT_BYTES: usize = 8 << 10;
@@ -110,20 +110,35 @@ impl Encoder {
     }
 
     pub fn create_request_encoder(&self) -> RequestEncoder<'_> {
+        self.resume_request_encoder(None, 0)
+    }
+
+    /// Continues with the `word_cache` of the same request's last encoder, or else creates one for a
+    /// text of `text_bytes`.
+    pub fn resume_request_encoder(
+        &self,
+        word_cache: Option<WordCache>,
+        text_bytes: usize,
+    ) -> RequestEncoder<'_> {
+        let word_cache = word_cache.unwrap_or_else(|| WordCache::new(&self.tokenizer, text_bytes));
         RequestEncoder {
             encoder: self,
-            pipeline: Pipeline::new(&self.tokenizer),
+            pipeline: Pipeline::new(&self.tokenizer, word_cache),
         }
     }
 }
 
-/// Encodes the text of one request. Its word cache ends with it.
+/// Encodes the text of one request. Its word cache serves no other request.
 pub(super) struct RequestEncoder<'a> {
     encoder: &'a Encoder,
     pipeline: Pipeline<'a>,
 }
 
 impl RequestEncoder<'_> {
+    pub fn into_word_cache(self) -> WordCache {
+        self.pipeline.word_cache
+    }
+
     pub fn encode_segment(&mut self, segment: &str, kind: TextKind) -> Result<Vec<u32>, ApiError> {
         if segment.len() > MAX_SEGMENT_BYTES {
             return Err(ApiError::reject_length(format!(

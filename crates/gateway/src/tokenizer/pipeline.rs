@@ -17,35 +17,51 @@ use tokenizers::{Result, Token, Tokenizer};
 
 use super::normal_form::PythonNormalizer;
 
-/// The library's default takes longer to allocate than a short prompt takes to tokenize.
-const BPE_CACHE_WORDS: usize = 2048;
+/// The capacities of a BPE word cache. The library's default takes longer to allocate than a short
+/// prompt takes to tokenize.
+const BPE_CACHE_WORDS: [usize; 2] = [2048, 16_384];
+/// A text of this size gets the larger cache, which takes 0.5 MB.
+const MIN_LARGE_TEXT_BYTES: usize = 96 << 10;
 
 /// Holds the words that it has encoded, so it must serve only one request.
+pub(super) struct WordCache(Box<ModelScratch>);
+
+impl WordCache {
+    /// `text_bytes` is the size of the text that it will serve.
+    pub fn new(tokenizer: &Tokenizer, text_bytes: usize) -> Self {
+        /// Only a model can create a scratch, which depends on nothing but its cache's capacity.
+        static SCRATCH_MODELS: LazyLock<[BPE; 2]> = LazyLock::new(|| {
+            BPE_CACHE_WORDS.map(|word_count| {
+                let mut config = BpeConfig::default();
+                config.vocab.insert("a".into(), 0);
+                config.cache_capacity = word_count;
+                BPE::from_config(config).expect("the model is valid")
+            })
+        });
+        let scratch_model = &SCRATCH_MODELS[usize::from(text_bytes >= MIN_LARGE_TEXT_BYTES)];
+        Self(Box::new(match tokenizer.get_model() {
+            Model::BPE(_) => ModelScratch::BPE(scratch_model.init_scratch()),
+            model => model.init_scratch(),
+        }))
+    }
+}
+
 pub(super) struct Pipeline<'a> {
     tokenizer: &'a Tokenizer,
     normalizers: Vec<PythonNormalizer<'a>>,
-    model_scratch: ModelScratch,
+    pub word_cache: WordCache,
     split_scratch: PreTokenizerScratch,
     words: Vec<Span>,
 }
 
 impl<'a> Pipeline<'a> {
-    pub fn new(tokenizer: &'a Tokenizer) -> Self {
-        /// Only a model can create a scratch, which depends on nothing but its cache's capacity.
-        static SCRATCH_MODEL: LazyLock<BPE> = LazyLock::new(|| {
-            let mut config = BpeConfig::default();
-            config.vocab.insert("a".into(), 0);
-            config.cache_capacity = BPE_CACHE_WORDS;
-            BPE::from_config(config).expect("the model is valid")
-        });
+    /// `word_cache` must be one of `tokenizer`.
+    pub fn new(tokenizer: &'a Tokenizer, word_cache: WordCache) -> Self {
         let normalizers = tokenizer.get_normalizers().iter();
         Self {
             tokenizer,
             normalizers: normalizers.map(PythonNormalizer).collect(),
-            model_scratch: match tokenizer.get_model() {
-                Model::BPE(_) => ModelScratch::BPE(SCRATCH_MODEL.init_scratch()),
-                model => model.init_scratch(),
-            },
+            word_cache,
             split_scratch: PreTokenizerScratch::default(),
             words: Vec::new(),
         }
@@ -92,7 +108,7 @@ impl<'a> Pipeline<'a> {
         pre_tokenizer.pre_tokenize(&piece, &mut self.split_scratch, &mut self.words)?;
         let model = self.tokenizer.get_model();
         (self.words.iter()).try_for_each(|word| {
-            model.tokenize(&piece[word.range()], &mut self.model_scratch, tokens)
+            model.tokenize(&piece[word.range()], &mut self.word_cache.0, tokens)
         })
     }
 }
@@ -131,11 +147,11 @@ mod tests {
             tokenizers::from_str(&definition.to_string()).unwrap()
         };
         let (first, second) = (build_tokenizer(["a", "b"]), build_tokenizer(["b", "c"]));
-        let mut pipeline = Pipeline::new(&first);
+        let mut pipeline = Pipeline::new(&first, WordCache::new(&first, 0));
         assert_eq!(pipeline.encode_text("abc", false).unwrap(), [3, 2]);
         pipeline.tokenizer = &second;
         assert_eq!(pipeline.encode_text("abc", false).unwrap(), [3, 2]);
-        let mut pipeline = Pipeline::new(&first);
+        let mut pipeline = Pipeline::new(&first, WordCache::new(&first, 0));
         pipeline.tokenizer = &second;
         assert_eq!(pipeline.encode_text("abc", false).unwrap(), [0, 3]);
     }

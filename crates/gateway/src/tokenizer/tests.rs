@@ -218,6 +218,23 @@ fn step_ends_at_its_limit_and_an_unbounded_word_is_an_error() {
 }
 
 #[test]
+fn a_word_cache_lasts_from_the_first_step_of_a_text_to_its_last() {
+    let builder = &BUILT_IN.prompt_builder;
+    let text = "unquantifiable Kvfleet blocks ".repeat(4000);
+    let input = TextInput::new(text.clone(), TextKind::Raw, true);
+    let mut prompt = builder.start_prompt(input, Namespace([8; 32]), Default::default());
+    assert!(!prompt.has_word_cache());
+    while (builder.advance_prompt(&mut prompt, 10_000).unwrap()).is_none() {
+        assert!(prompt.has_word_cache());
+    }
+    assert!(!prompt.has_word_cache());
+    assert_eq!(
+        Vec::from_iter(prompt.get_token_ids()),
+        encode_whole(&REFERENCE, &text)
+    );
+}
+
+#[test]
 fn length_bound_never_exceeds_the_token_count() {
     let words = [
         "a",

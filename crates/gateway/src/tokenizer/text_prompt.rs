@@ -13,6 +13,7 @@ use twox_hash::XxHash3_128;
 
 use super::deletion_history::DeletionHistory;
 use super::encoder::{Encoder, SEGMENT_BYTES, TextKind};
+use super::pipeline::WordCache;
 use super::text_estimate::{TextEstimate, estimate_text};
 use crate::error::ApiError;
 
@@ -106,6 +107,8 @@ pub(crate) struct TextPrompt {
     cacheable_id_count: usize,
     /// The cache key of the last segment.
     key: PrefixKey,
+    /// Present between two steps.
+    word_cache: Option<WordCache>,
     /// [`TextPromptBuilder::count_deletion_batches`] when the request arrived.
     pub deletion_batch_count: u64,
     /// Set by [`TextPromptBuilder::estimate_prompt`].
@@ -113,6 +116,11 @@ pub(crate) struct TextPrompt {
 }
 
 impl TextPrompt {
+    #[cfg(test)]
+    pub fn has_word_cache(&self) -> bool {
+        self.word_cache.is_some()
+    }
+
     pub fn get_total_bytes(&self) -> usize {
         self.text.len()
     }
@@ -256,6 +264,7 @@ impl TextPromptBuilder {
             max_cached_bytes,
             cacheable_id_count: 0,
             estimate: None,
+            word_cache: None,
             deletion_batch_count: self.count_deletion_batches(),
             key: PrefixKey {
                 namespace,
@@ -299,10 +308,12 @@ impl TextPromptBuilder {
         max_bytes: usize,
     ) -> Result<Option<Prompt>, ApiError> {
         let start = prompt.encoded_bytes;
-        let mut encoder = self.encoder.create_request_encoder();
+        let mut encoder = (self.encoder)
+            .resume_request_encoder(prompt.word_cache.take(), prompt.get_remaining_bytes());
         while prompt.get_remaining_bytes() > 0 {
             let step_bytes = prompt.encoded_bytes - start;
             if step_bytes > 0 && step_bytes + prompt.next_segment_bytes > max_bytes {
+                prompt.word_cache = Some(encoder.into_word_cache());
                 return Ok(None);
             }
             let key = self.compute_next_key(prompt);
