@@ -36,12 +36,14 @@ pub(crate) const POOL_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// fetches from a given peer about once a minute.
 pub(crate) const FETCH_REQUEST_TIMEOUT: Duration = Duration::from_secs(1800);
 const READ_BUFFER_BYTES: usize = 32 << 10;
-/// An empty write buffer keeps at most this capacity.
-const RETAINED_WRITE_BYTES: usize = 1 << 10;
+/// A larger write buffer is freed once it is empty.
+const MAX_SPARE_WRITE_BYTES: usize = 128 << 10;
 
 thread_local! {
     /// The read buffer that this thread's connections pass on to each other.
     static SPARE_READ_BUFFER: Cell<BytesMut> = Cell::default();
+    /// The same for writes. Growing a buffer for each write would copy and wipe it several times.
+    static SPARE_WRITE_BUFFER: Cell<Vec<u8>> = Cell::default();
 }
 
 pub struct Connection {
@@ -70,7 +72,7 @@ fn create_closed_error() -> io::Error {
 impl Connection {
     /// Queues the preamble.
     pub(crate) fn new(stream: Stream) -> Self {
-        let mut write_buffer = Vec::with_capacity(RETAINED_WRITE_BYTES);
+        let mut write_buffer = Vec::new();
         encode_preamble(&mut write_buffer);
         Self {
             stream,
@@ -306,11 +308,27 @@ impl Connection {
 
     /// Appends a frame to the write buffer, for the next flush.
     pub fn queue_frame<T: Serialize>(&mut self, value: &T) -> io::Result<()> {
-        Ok(encode_frame(value, &mut self.write_buffer)?)
+        Ok(encode_frame(value, self.acquire_write_buffer())?)
+    }
+
+    fn acquire_write_buffer(&mut self) -> &mut Vec<u8> {
+        if self.write_buffer.capacity() == 0 {
+            self.write_buffer = SPARE_WRITE_BUFFER.take();
+        }
+        &mut self.write_buffer
+    }
+
+    /// The buffer must be empty and wiped. The thread keeps the larger of it and its spare one.
+    fn release_write_buffer(&mut self) {
+        let buffer = std::mem::take(&mut self.write_buffer);
+        if (1..=MAX_SPARE_WRITE_BYTES).contains(&buffer.capacity()) {
+            let spare = SPARE_WRITE_BUFFER.take();
+            SPARE_WRITE_BUFFER.set(std::cmp::max_by_key(buffer, spare, Vec::capacity));
+        }
     }
 
     pub(crate) fn queue_bytes(&mut self, bytes: &[u8]) {
-        self.write_buffer.extend_from_slice(bytes);
+        self.acquire_write_buffer().extend_from_slice(bytes);
     }
 
     /// Like [`Self::flush`], but the kernel holds the last packet for the bytes that must follow.
@@ -333,7 +351,7 @@ impl Connection {
     /// Writes what is queued and then `slices`. Small slices are only queued.
     pub(crate) async fn write_slices(&mut self, slices: &[IoSlice<'_>]) -> io::Result<()> {
         if slices.iter().all(|slice| slice.len() < MIN_DIRECT_BYTES) {
-            self.write_buffer
+            self.acquire_write_buffer()
                 .reserve(slices.iter().map(|slice| slice.len() + 8).sum());
             slices.iter().for_each(|slice| self.queue_bytes(slice));
             if self.get_queued_byte_count() > CHUNK_BYTES {
@@ -391,7 +409,7 @@ impl Connection {
             )?;
         }
         self.remove_sent_bytes();
-        self.write_buffer.shrink_to(RETAINED_WRITE_BYTES);
+        self.release_write_buffer();
         Pin::new(self.stream.as_writer()).poll_flush(context)
     }
 
@@ -449,6 +467,32 @@ mod tests {
                 assert!(result.is_err(), "bit {bit_index}: {result:?}");
             }
         }
+    }
+
+    #[tokio::test]
+    async fn connections_take_turns_with_one_wiped_write_buffer() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut addresses = Vec::new();
+        for _ in 0..3 {
+            let socket = TcpStream::connect(listener.local_addr().unwrap()).await;
+            let mut connection = Connection::new(Stream::Plain(socket.unwrap()));
+            connection.flush().await.unwrap();
+            connection.queue_frame(&vec![7; 5000]).unwrap();
+            let (address, byte_count) = (
+                connection.write_buffer.as_ptr(),
+                connection.write_buffer.len(),
+            );
+            addresses.push(address);
+            connection.flush().await.unwrap();
+            assert_eq!(connection.write_buffer.capacity(), 0);
+            let spare = SPARE_WRITE_BUFFER.take();
+            assert_eq!(spare.as_ptr(), address);
+            // SAFETY: the frame has initialized these bytes of the allocation.
+            let bytes = unsafe { std::slice::from_raw_parts(spare.as_ptr(), byte_count) };
+            assert!(bytes.iter().all(|&byte| byte == 0));
+            SPARE_WRITE_BUFFER.set(spare);
+        }
+        assert_eq!(addresses, [addresses[0]; 3]);
     }
 
     #[tokio::test]
