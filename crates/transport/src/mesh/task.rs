@@ -79,6 +79,8 @@ pub(super) struct ConnectionTask {
     pending_writes: VecDeque<PendingWrite>,
     /// When the first request since the last received frame was sent.
     unanswered_since: Option<Instant>,
+    /// The last poll left its frames in the write buffer, and the next one must send them.
+    is_flush_deferred: bool,
     usage: Arc<Mutex<ConnectionUsage>>,
 }
 
@@ -99,6 +101,7 @@ impl ConnectionTask {
             incoming: FxHashMap::default(),
             pending_writes: VecDeque::new(),
             unanswered_since: None,
+            is_flush_deferred: false,
             usage,
         })
     }
@@ -126,8 +129,17 @@ impl ConnectionTask {
 
     fn poll_exchange(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let _ = self.poll_receive(context)?;
+        let mut has_flow_message = false;
         while let Poll::Ready(Some(command)) = self.commands.poll_recv(context) {
+            has_flow_message |= matches!(command, Command::Flow(_));
             self.handle_command(command)?;
+        }
+        // Blocks pass through their stream's task, so the first ones after a demand, or their grant,
+        // follow one turn of the runtime later. Waiting for it saves a write and the peer's wake-up.
+        self.is_flush_deferred = has_flow_message && !self.is_flush_deferred;
+        if self.is_flush_deferred {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
         }
         loop {
             self.encode_pending_writes()?;
