@@ -419,7 +419,7 @@ fn a_large_fleet_reports_less_often_and_least_to_a_standby() {
     let mut harness = start_fleet();
     harness.advance_time(Duration::from_secs(3));
     assert_eq!(get_interval(&harness), None);
-    (2000..2124).for_each(|port| harness.start_worker(port, Role::Decode));
+    (2000..2060).for_each(|port| harness.start_worker(port, Role::Decode));
     harness.advance_time(Duration::from_secs(2));
     assert_eq!(get_interval(&harness), Some(200));
     for _ in 0..4 {

@@ -11,8 +11,9 @@ const PING_INTERVAL: Duration = Duration::from_secs(1);
 const SLOW_PING_INTERVAL: Duration = Duration::from_millis(200);
 /// The time after which a `Resync` that started no stream is sent again.
 const RESYNC_TIMEOUT: Duration = Duration::from_secs(2);
-/// From this many workers, reports cost more CPU than decisions, so they are requested less often.
-const MIN_LARGE_FLEET_WORKERS: usize = 128;
+/// From this many workers, reports take a noticeable part of a core, so they are requested less often.
+/// See `journal/request-cpu-time.md`.
+const MIN_LARGE_FLEET_WORKERS: usize = 64;
 /// The report interval that a scheduler then asks for while it plans.
 const ACTIVE_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// In a larger fleet, the interval grows to keep this rate, up to a standby's interval.
