@@ -29,9 +29,6 @@ pub(super) const MEASURING_QUANTA: (f64, f64) = (0.5, 1.2);
 /// What a flow may send without waiting for a grant, in quanta. It is at least half
 /// a round trip.
 const ADVANCE_QUANTA: f64 = 0.5;
-/// The same with no bytes in flight, when bursts seldom collide. Most bursts of a handoff then need
-/// neither a demand nor a second slice. See `journal/request-cpu-time.md`.
-const IDLE_ADVANCE_QUANTA: f64 = 1.0;
 /// A flow that delivers nothing for this many window times has stalled, and leaves the window.
 pub(super) const STALL_WINDOW_COUNT: u32 = 2;
 /// A timer that is at most this many quanta late costs no throughput.
@@ -122,7 +119,6 @@ pub(super) struct Window {
     byte_count: u64,
     slice_bytes: u64,
     advance_bytes: u64,
-    idle_advance_bytes: u64,
 }
 
 impl Window {
@@ -144,7 +140,6 @@ impl Window {
             byte_count: 0,
             slice_bytes: 0,
             advance_bytes: 0,
-            idle_advance_bytes: 0,
         };
         window.update_sizes();
         window
@@ -189,10 +184,7 @@ impl Window {
 
     /// Returns what a flow may send without waiting for a grant.
     pub fn get_advance_bytes(&self) -> u64 {
-        match self.segments.is_empty() {
-            true => self.idle_advance_bytes,
-            false => self.advance_bytes,
-        }
+        self.advance_bytes
     }
 
     pub fn get_unit_bytes(&self) -> u64 {
@@ -426,8 +418,5 @@ impl Window {
         let advance_seconds =
             (ADVANCE_QUANTA * quantum_seconds).max(self.latency.get_round_trip_seconds() / 2.0);
         self.advance_bytes = to_bytes(advance_seconds).min(self.get_max_flow_bytes());
-        self.idle_advance_bytes = to_bytes(IDLE_ADVANCE_QUANTA * quantum_seconds)
-            .min(self.get_flow_bytes())
-            .max(self.advance_bytes);
     }
 }
