@@ -15,7 +15,7 @@ pub struct GatewayConfig {
     /// vocabulary.
     pub tokenizer: Option<String>,
     /// Memory for the token ids of recently tokenized text, which a follow-up reuses. 0 disables
-    /// the cache.
+    /// the cache. Each 8 MiB of it also allow a tenant's word cache of 1 to 3 MB, up to 16 of them.
     #[serde(serialize_with = "kvfleet_model::serialize_exact_size")]
     pub tokenizer_cache_size: ByteSize,
     /// The largest request body. A larger one gets status 413.

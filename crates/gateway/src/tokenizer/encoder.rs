@@ -110,17 +110,15 @@ impl Encoder {
     }
 
     pub fn create_request_encoder(&self) -> RequestEncoder<'_> {
-        self.resume_request_encoder(None, 0)
+        self.create_cached_encoder(WordCache::new(&self.tokenizer, false))
     }
 
-    /// Continues with the `word_cache` of the same request's last encoder, or else creates one for a
-    /// text of `text_bytes`.
-    pub fn resume_request_encoder(
-        &self,
-        word_cache: Option<WordCache>,
-        text_bytes: usize,
-    ) -> RequestEncoder<'_> {
-        let word_cache = word_cache.unwrap_or_else(|| WordCache::new(&self.tokenizer, text_bytes));
+    pub fn create_large_word_cache(&self) -> WordCache {
+        WordCache::new(&self.tokenizer, true)
+    }
+
+    /// `word_cache` must have come from this encoder.
+    pub fn create_cached_encoder(&self, word_cache: WordCache) -> RequestEncoder<'_> {
         RequestEncoder {
             encoder: self,
             pipeline: Pipeline::new(&self.tokenizer, word_cache),
@@ -128,7 +126,7 @@ impl Encoder {
     }
 }
 
-/// Encodes the text of one request. Its word cache serves no other request.
+/// Encodes the text of one request.
 pub(super) struct RequestEncoder<'a> {
     encoder: &'a Encoder,
     pipeline: Pipeline<'a>,

@@ -17,6 +17,7 @@ pub(crate) mod tests;
 mod text_estimate;
 mod text_options;
 mod text_prompt;
+mod word_caches;
 
 use std::sync::Arc;
 

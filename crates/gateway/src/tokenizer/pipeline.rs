@@ -17,18 +17,15 @@ use tokenizers::{Result, Token, Tokenizer};
 
 use super::normal_form::PythonNormalizer;
 
-/// The capacities of a BPE word cache. The library's default takes longer to allocate than a short
-/// prompt takes to tokenize.
-const BPE_CACHE_WORDS: [usize; 2] = [2048, 16_384];
-/// A text of this size gets the larger cache, which takes 0.5 MB.
-const MIN_LARGE_TEXT_BYTES: usize = 96 << 10;
+/// The capacities of a small and a large BPE word cache. The large one takes 1 MB, and longer to
+/// allocate than a short prompt takes to tokenize.
+const BPE_CACHE_WORDS: [usize; 2] = [2048, 32_768];
 
-/// Holds the words that it has encoded, so it must serve only one request.
+/// Holds the words that it has encoded, so it must serve only one tenant and salt.
 pub(super) struct WordCache(Box<ModelScratch>);
 
 impl WordCache {
-    /// `text_bytes` is the size of the text that it will serve.
-    pub fn new(tokenizer: &Tokenizer, text_bytes: usize) -> Self {
+    pub fn new(tokenizer: &Tokenizer, is_large: bool) -> Self {
         /// Only a model can create a scratch, which depends on nothing but its cache's capacity.
         static SCRATCH_MODELS: LazyLock<[BPE; 2]> = LazyLock::new(|| {
             BPE_CACHE_WORDS.map(|word_count| {
@@ -38,7 +35,7 @@ impl WordCache {
                 BPE::from_config(config).expect("the model is valid")
             })
         });
-        let scratch_model = &SCRATCH_MODELS[usize::from(text_bytes >= MIN_LARGE_TEXT_BYTES)];
+        let scratch_model = &SCRATCH_MODELS[usize::from(is_large)];
         Self(Box::new(match tokenizer.get_model() {
             Model::BPE(_) => ModelScratch::BPE(scratch_model.init_scratch()),
             model => model.init_scratch(),
@@ -147,11 +144,11 @@ mod tests {
             tokenizers::from_str(&definition.to_string()).unwrap()
         };
         let (first, second) = (build_tokenizer(["a", "b"]), build_tokenizer(["b", "c"]));
-        let mut pipeline = Pipeline::new(&first, WordCache::new(&first, 0));
+        let mut pipeline = Pipeline::new(&first, WordCache::new(&first, false));
         assert_eq!(pipeline.encode_text("abc", false).unwrap(), [3, 2]);
         pipeline.tokenizer = &second;
         assert_eq!(pipeline.encode_text("abc", false).unwrap(), [3, 2]);
-        let mut pipeline = Pipeline::new(&first, WordCache::new(&first, 0));
+        let mut pipeline = Pipeline::new(&first, WordCache::new(&first, false));
         pipeline.tokenizer = &second;
         assert_eq!(pipeline.encode_text("abc", false).unwrap(), [0, 3]);
     }

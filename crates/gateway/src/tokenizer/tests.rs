@@ -218,20 +218,32 @@ fn step_ends_at_its_limit_and_an_unbounded_word_is_an_error() {
 }
 
 #[test]
-fn a_word_cache_lasts_from_the_first_step_of_a_text_to_its_last() {
-    let builder = &BUILT_IN.prompt_builder;
-    let text = "unquantifiable Kvfleet blocks ".repeat(4000);
-    let input = TextInput::new(text.clone(), TextKind::Raw, true);
-    let mut prompt = builder.start_prompt(input, Namespace([8; 32]), Default::default());
-    assert!(!prompt.has_word_cache());
-    while (builder.advance_prompt(&mut prompt, 10_000).unwrap()).is_none() {
-        assert!(prompt.has_word_cache());
+fn long_cacheable_texts_share_a_word_cache_until_a_deletion_or_an_expiry_scan() {
+    let builder = Tokenizer::load(&Config::default()).unwrap().prompt_builder;
+    let count_caches_after = |seed, byte_count, max_cached_bytes| {
+        let text = generate_text(seed, byte_count);
+        let input = TextInput {
+            max_cached_bytes,
+            ..TextInput::new(text.clone(), TextKind::Raw, true)
+        };
+        let mut prompt = builder.start_prompt(input, Namespace::default(), Default::default());
+        while (builder.advance_prompt(&mut prompt, 20_000).unwrap()).is_none() {}
+        assert_eq!(Vec::from_iter(prompt.get_token_ids()), encode_whole(&REFERENCE, &text));
+        builder.count_word_caches()
+    };
+    assert_eq!(count_caches_after(0, 5000, None), 0);
+    assert_eq!(count_caches_after(1, 100_000, Some(50_000)), 0);
+    let removals: [&dyn Fn(); 3] = [
+        &|| builder.forget_scopes(vec![Default::default()]),
+        &|| builder.forget_all_scopes(),
+        &|| builder.expire_segments(100),
+    ];
+    for (seed, remove_caches) in (2..).step_by(2).zip(removals) {
+        assert_eq!(count_caches_after(seed, 100_000, None), 1);
+        assert_eq!(count_caches_after(seed + 1, 100_000, None), 1);
+        remove_caches();
+        assert_eq!(builder.count_word_caches(), 0);
     }
-    assert!(!prompt.has_word_cache());
-    assert_eq!(
-        Vec::from_iter(prompt.get_token_ids()),
-        encode_whole(&REFERENCE, &text)
-    );
 }
 
 #[test]

@@ -12,14 +12,16 @@ use quick_cache::{OptionsBuilder, Weighter};
 use twox_hash::XxHash3_128;
 
 use super::deletion_history::DeletionHistory;
-use super::encoder::{Encoder, SEGMENT_BYTES, TextKind};
-use super::pipeline::WordCache;
+use super::encoder::{Encoder, RequestEncoder, SEGMENT_BYTES, TextKind};
 use super::text_estimate::{TextEstimate, estimate_text};
+use super::word_caches::WordCaches;
 use crate::error::ApiError;
 
 /// The share of the cache for segments that were used again. The rest holds new ones until their first
 /// follow-up, which the library's default of 3% is too small for.
 const REUSED_SHARE: f64 = 0.5;
+/// A shorter text does not repay the allocation of a word cache for later requests.
+const MIN_WORD_CACHE_TEXT_BYTES: usize = 32 << 10;
 
 /// The namespace keeps one tenant from observing, or colliding with, the text of another.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -107,8 +109,6 @@ pub(crate) struct TextPrompt {
     cacheable_id_count: usize,
     /// The cache key of the last segment.
     key: PrefixKey,
-    /// Present between two steps.
-    word_cache: Option<WordCache>,
     /// [`TextPromptBuilder::count_deletion_batches`] when the request arrived.
     pub deletion_batch_count: u64,
     /// Set by [`TextPromptBuilder::estimate_prompt`].
@@ -116,11 +116,6 @@ pub(crate) struct TextPrompt {
 }
 
 impl TextPrompt {
-    #[cfg(test)]
-    pub fn has_word_cache(&self) -> bool {
-        self.word_cache.is_some()
-    }
-
     pub fn get_total_bytes(&self) -> usize {
         self.text.len()
     }
@@ -205,6 +200,7 @@ pub(crate) struct TextPromptBuilder {
     encoder: Encoder,
     block_tokens: u32,
     cache: Cache<PrefixKey, Arc<Segment>, SegmentWeighter>,
+    word_caches: WordCaches,
     deletions: Arc<DeletionHistory>,
     hash_seed: u64,
 }
@@ -233,6 +229,7 @@ impl TextPromptBuilder {
             encoder,
             block_tokens,
             cache,
+            word_caches: WordCaches::new(cache_bytes, deletions.clone()),
             deletions,
             hash_seed: rand::random(),
         }
@@ -264,7 +261,6 @@ impl TextPromptBuilder {
             max_cached_bytes,
             cacheable_id_count: 0,
             estimate: None,
-            word_cache: None,
             deletion_batch_count: self.count_deletion_batches(),
             key: PrefixKey {
                 namespace,
@@ -307,13 +303,33 @@ impl TextPromptBuilder {
         prompt: &mut TextPrompt,
         max_bytes: usize,
     ) -> Result<Option<Prompt>, ApiError> {
+        let owner = (prompt.key.namespace, prompt.key.scope);
+        // Text after a cache breakpoint must leave nothing behind.
+        if prompt.max_cached_bytes.is_none() && self.word_caches.is_enabled() {
+            let (label, cache) = (self.word_caches).take_cache(owner, prompt.deletion_batch_count);
+            let is_long = prompt.get_remaining_bytes() >= MIN_WORD_CACHE_TEXT_BYTES;
+            if let Some(cache) =
+                cache.or_else(|| is_long.then(|| self.encoder.create_large_word_cache()))
+            {
+                let mut encoder = self.encoder.create_cached_encoder(cache);
+                let result = self.encode_segments(&mut encoder, prompt, max_bytes);
+                (self.word_caches).return_cache(label, encoder.into_word_cache());
+                return result;
+            }
+        }
+        self.encode_segments(&mut self.encoder.create_request_encoder(), prompt, max_bytes)
+    }
+
+    fn encode_segments(
+        &self,
+        encoder: &mut RequestEncoder<'_>,
+        prompt: &mut TextPrompt,
+        max_bytes: usize,
+    ) -> Result<Option<Prompt>, ApiError> {
         let start = prompt.encoded_bytes;
-        let mut encoder = (self.encoder)
-            .resume_request_encoder(prompt.word_cache.take(), prompt.get_remaining_bytes());
         while prompt.get_remaining_bytes() > 0 {
             let step_bytes = prompt.encoded_bytes - start;
             if step_bytes > 0 && step_bytes + prompt.next_segment_bytes > max_bytes {
-                prompt.word_cache = Some(encoder.into_word_cache());
                 return Ok(None);
             }
             let key = self.compute_next_key(prompt);
@@ -360,6 +376,7 @@ impl TextPromptBuilder {
 
     pub fn forget_all_scopes(&self) {
         self.deletions.record_all_scopes();
+        self.word_caches.remove_deleted();
         self.cache.retain(|_, _| false);
     }
 
@@ -367,14 +384,16 @@ impl TextPromptBuilder {
     /// have arrived from caching more.
     pub fn forget_scopes(&self, scopes: Vec<CacheScope>) {
         self.deletions.record_scopes(&scopes);
+        self.word_caches.remove_deleted();
         let scopes = HashSet::<_>::from_iter(scopes);
         self.cache.retain(|&PrefixKey { scope, .. }, _| {
             !scopes.contains(&scope) && !scopes.contains(&CacheScope { salt: 0, ..scope })
         });
     }
 
-    /// Removes the segments that no prompt has used during the last `max_scan_count` calls.
+    /// Removes the segments that no prompt has used during the last `max_scan_count` calls, and all words.
     pub fn expire_segments(&self, max_scan_count: u32) {
+        self.word_caches.clear();
         (self.cache).retain(|_, segment| {
             segment.idle_scan_count.fetch_add(1, Ordering::Relaxed) < max_scan_count
         });
@@ -397,6 +416,11 @@ impl TextPromptBuilder {
 
     fn hash_bytes(&self, bytes: &[u8]) -> u128 {
         XxHash3_128::oneshot_with_seed(self.hash_seed, bytes)
+    }
+
+    #[cfg(test)]
+    pub fn count_word_caches(&self) -> usize {
+        self.word_caches.count_idle_caches()
     }
 
     #[cfg(test)]
