@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_config::{Config, NodeOptions};
-use kvfleet_protocol::{Block, BlockKey, FetchReply, FetchRequest, NodeId, Role, Tier};
+use kvfleet_protocol::{
+    Block, BlockKey, FetchReply, FetchRequest, FlowDemand, FlowMessage, NodeId, Role, Tier,
+};
 use kvfleet_transport::{Endpoint, FetchMesh, IncomingFetch, OutgoingFetch};
 use prometheus_client::registry::Registry;
 use tokio::sync::mpsc;
@@ -241,4 +243,34 @@ async fn a_worker_with_a_wrong_address_is_not_fetched_from_over_its_own_connecti
             .unwrap()
             .is_err()
     );
+}
+
+#[tokio::test]
+async fn a_flow_message_is_written_after_the_tasks_that_were_woken_with_it() {
+    let reader_runtime = tokio::runtime::Runtime::new().unwrap();
+    let start_peer =
+        async || Peer::start(&Config::default(), &build_options("127.0.0.1:0", &[])).await;
+    let mut reader = reader_runtime.spawn(start_peer()).await.unwrap();
+    let (sender, mut messages) = mpsc::unbounded_channel();
+    (reader.mesh).set_flow_handler(move |message| _ = sender.send(message));
+    let holder = start_peer().await;
+    fetch_one_block(&holder, &mut reader).await;
+    // The connection's task must not be runnable yet.
+    tokio::task::yield_now().await;
+
+    let message = FlowMessage::Demand(FlowDemand {
+        flow: 1,
+        sent_bytes: 0,
+        ready_bytes: 2048,
+        window_bytes: 2048,
+    });
+    holder.mesh.send_flow_message(reader.get_id(), message);
+    let stream_task = tokio::spawn(async move {
+        std::thread::sleep(Duration::from_millis(200));
+        let was_written = !messages.is_empty();
+        (was_written, timeout(TEST_TIMEOUT, messages.recv()).await)
+    });
+    let result = stream_task.await.unwrap();
+    reader_runtime.shutdown_background();
+    assert_eq!(result, (false, Ok(Some(message))));
 }
