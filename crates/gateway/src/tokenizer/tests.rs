@@ -228,7 +228,10 @@ fn long_cacheable_texts_share_a_word_cache_until_a_deletion_or_an_expiry_scan() 
         };
         let mut prompt = builder.start_prompt(input, Namespace::default(), Default::default());
         while (builder.advance_prompt(&mut prompt, 20_000).unwrap()).is_none() {}
-        assert_eq!(Vec::from_iter(prompt.get_token_ids()), encode_whole(&REFERENCE, &text));
+        assert_eq!(
+            Vec::from_iter(prompt.get_token_ids()),
+            encode_whole(&REFERENCE, &text)
+        );
         builder.count_word_caches()
     };
     assert_eq!(count_caches_after(0, 5000, None), 0);

@@ -317,7 +317,11 @@ impl TextPromptBuilder {
                 return result;
             }
         }
-        self.encode_segments(&mut self.encoder.create_request_encoder(), prompt, max_bytes)
+        self.encode_segments(
+            &mut self.encoder.create_request_encoder(),
+            prompt,
+            max_bytes,
+        )
     }
 
     fn encode_segments(

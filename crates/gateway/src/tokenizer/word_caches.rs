@@ -41,7 +41,8 @@ impl WordCaches {
     pub fn new(cache_bytes: u64, deletions: Arc<DeletionHistory>) -> Self {
         Self {
             idle: Mutex::default(),
-            max_count: (cache_bytes / CACHE_BYTES_PER_WORD_CACHE).min(MAX_WORD_CACHE_COUNT) as usize,
+            max_count: (cache_bytes / CACHE_BYTES_PER_WORD_CACHE).min(MAX_WORD_CACHE_COUNT)
+                as usize,
             deletions,
         }
     }
