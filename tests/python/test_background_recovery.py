@@ -8,7 +8,7 @@ import socket
 import time
 import urllib.request
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager, nullcontext
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
@@ -509,7 +509,8 @@ def test_the_inputs_of_running_responses_may_exceed_the_body_memory(
             wait_until(lambda: list(tmp_path.glob(pattern)))
             input_path = get_object_path(tmp_path, response_id, "input")
             clients[1].delete(response_id)
-            assert not input_path.exists() or input_path.read_bytes() == b""
+            with suppress(FileNotFoundError):
+                assert input_path.read_bytes() == b""
             response = client.create(max_output_tokens=20, **options)
         items = [{"role": "user", "content": DOCUMENT}, *response.output]
         items.append({"role": "user", "content": "Why?"})

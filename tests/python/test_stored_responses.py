@@ -5,7 +5,8 @@ import os
 import signal
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import openai
 import pytest
@@ -86,8 +87,13 @@ def retry_until_available(send_request):
 
 
 def count_document_copies(directory):
-    paths = filter(lambda path: path.is_file(), (directory / "responses").rglob("*"))
-    return sum(path.read_text().count(DOCUMENT) for path in paths)
+    copy_count = 0
+    # A gateway may remove files and directories meanwhile.
+    for parent, _, names in os.walk(directory / "responses"):
+        for name in names:
+            with suppress(FileNotFoundError):
+                copy_count += Path(parent, name).read_text().count(DOCUMENT)
+    return copy_count
 
 
 def test_a_conversation_continues_on_any_gateway_and_after_a_crash(tmp_path):
