@@ -8,7 +8,6 @@ mod deployments;
 mod gateways;
 mod handover;
 mod index_feed;
-mod index_rebuild;
 mod inspection;
 mod labels;
 mod lookups;
@@ -50,7 +49,6 @@ use crate::replication::Pool;
 use deployments::DeploymentControl;
 use gateways::GatewayTable;
 use handover::HandoverRelay;
-use index_rebuild::IndexRebuild;
 use monitoring::Telemetry;
 pub(crate) use plan_queue::{Disposition, RequestClass};
 use plan_queue::{PlanQueue, QueuedRequest};
@@ -93,7 +91,6 @@ pub struct Scheduler {
     rate_ledger: RateLedger,
     estimates: EstimateHistory,
     readiness: Readiness,
-    index_rebuild: IndexRebuild,
     stream_settings: StreamSettings,
     telemetry: Telemetry,
     outputs: Outputs,
@@ -126,7 +123,6 @@ impl Scheduler {
             clock_origin: Duration::ZERO,
             rate_ledger: RateLedger::default(),
             readiness: Readiness::default(),
-            index_rebuild: IndexRebuild::default(),
             stream_settings: StreamSettings::default(),
             telemetry: Telemetry::new(config, now),
             outputs: VecDeque::new(),
@@ -195,9 +191,6 @@ impl Scheduler {
             && (!self.readiness.heartbeat.is_ready || lacks_handoff)
         {
             disposition = Disposition::Refuse(RefusalReason::Unavailable);
-        }
-        if disposition == Disposition::Decide && self.index_rebuild.should_defer(&request) {
-            disposition = Disposition::Refuse(RefusalReason::SchedulerOverload);
         }
         if disposition == Disposition::Decide {
             match self
@@ -495,9 +488,6 @@ impl Scheduler {
             if report.profile.is_some() && fleet.get_session(worker).meter.is_none() {
                 self.readiness.record_join(now);
             }
-            if report.profile.is_some() {
-                self.index_rebuild.record_stream_start(now);
-            }
             (self.readiness).record_peer_worker_count(report.peer_worker_count);
             let deployment = fleet.get_deployments()[fleet.get_workers()[worker].deployment].id;
             let control = self.controls.get(&deployment);
@@ -588,7 +578,6 @@ impl Scheduler {
             }
         }
         (self.handovers).decline_lost_offers(self.fleet.get_workers(), &mut self.outputs);
-        (self.index_rebuild).handle_tick(now, self.fleet.get_workers());
         let has_readiness_changed =
             self.readiness
                 .update_heartbeat(now, self.fleet.get_workers(), overdue_count);
