@@ -4,7 +4,6 @@
 
 On 1,000 workers, 15% of the new requests were good for 15 s after all workers had restarted on their disks, and reports waited
 for seconds. [full-size-recovery.md](full-size-recovery.md) has the run and its limit. This entry is the scheduler's side.
-[resumption-pacing.md](resumption-pacing.md) is the gateway's.
 
 ## Where the time went
 
@@ -14,10 +13,10 @@ From the three schedulers' metrics in each second of that run, on `e4a76537`:
 | --- | --- | --- |
 | The processes start and read their records | 1.4 s | |
 | They connect to the schedulers | 2 s | |
-| Gateways connect to them | 4 s | Each gateway dials at most one worker a millisecond |
+| Gateways connect to them | 4 s | Probably the gateway's pacing of one dial in 1 to 2 ms |
 | Their first reports are applied | 4 to 5 s | The queue of reports, which was 1.3 s long by then |
 | Their deletion logs are verified, so they show their disks | **30 s** | The same queue, 2 to 5 s long, several times in a row |
-| The index has all 24 million blocks | 32 s | 0.5 to 1.1 s after the queue had drained, at up to 8.5 million blocks a second |
+| The index has all 24 million blocks | 32 s | The decision thread, which applied up to 8.5 million blocks a second |
 
 A returning worker has no slow start: only a worker that was degraded has one.
 
@@ -55,6 +54,9 @@ The two queues and the count of messages were not measured apart.
 The cost is the last column: a third fewer resumptions were placed, while twice as many new requests took the same workers. The round trips
 vary with the machine's load, and the 475 ms were not traced. Polling gateways cancel after 100 ms, so 98% of their requests time out with either scheduler.
 
+Starting no resumption while any report waits was tried too, with 2,000 workers, 6,000 requests a second and a paced backlog of 40,000. Reports waited 46, 26, 46
+and 75 ms on average, against 53, 51, 41 and 47, and fewer resumptions were placed in every pair. It was dropped.
+
 The histogram of the wait counted batches and ended at 1 s. It now counts messages and ends at 5 s. It starts when the relay has a message, so it
 omits the time in a socket.
 
@@ -72,7 +74,7 @@ thread took 0.70 and 0.67 s of CPU time, in one run each, which is no measurable
 Not built: a second queue for the log's messages in the relay. They must stay in order with their connection's start and end, or a round could take the
 answer of a dead process for that of its successor.
 
-The remaining 30 messages for each worker are its answers to the pushes of the roster's version, which are limited to 4,000 a second.
+The remaining 30 messages for each worker are probably its answers to the pushes of the roster's version, which are limited to 4,000 a second.
 
 ## Deferring resumptions while the index is incomplete: removed
 
@@ -92,3 +94,28 @@ to a later second, in which more new requests could have been good. A snapshot a
 repair is to shorten the time without an index. For the same reason an unverified worker still counts as indexed: that flag only orders the schedulers, and all of them lack its blocks.
 
 The index itself is no longer the limit at this size. In the load example, 900 workers with 22 million blocks resynced in 2.1 s, with a p99 wait of reports under 20 ms.
+
+## Results
+
+One run on 1,000 workers of `9914ba1f`, which also has the gateway's pacing and other changes, against the one above. Seconds after the restart:
+
+| | `e4a76537` | `9914ba1f` |
+| --- | --- | --- |
+| All workers are active | 4 to 5 | 3 |
+| All disks are in the index | 32 | 5 to 8 |
+| The same when one zone returns | 7 | 3 to 4 |
+| The longest mean wait of reports in one second | 5.4 | 0.17 |
+
+`benchmarks/restart_workers.py --prefill 20 --gateways 3 --warm-up 50 --duration 25 --scheduler-cores 4 --busy-processes 2` does not saturate a scheduler: reports waited
+1 ms or less on average with both commits. It recovered after 6, 7 and 7 s before, and after 8, 6 and 8 s. The first 5 s were 49, 37 and 51% good before, and 78, 66 and 53% after.
+From 2 s on, 0, 2.4 and 0% of the attempts were `unavailable` before, and 1.8, 3.2 and 2.7% after. The second binary was a debug build, and we did not trace that rise.
+
+## What stands in the way
+
+| Aim | On 1,000 workers | Measurement |
+| --- | --- | --- |
+| The p99 wait of a report is under 100 ms from 2 s on | At most 250 to 500 ms from 2 to 8 s, and 100 ms from 8 to 18 s. Later 20, 100 and 500 ms on the three schedulers | From 2 to 8 s the decision thread spent 30 to 60% of its time on snapshots and ticks, and its 4-core machine was only 14 to 19% idle. The later 500 ms were on a machine whose host took 48% of its CPU time. |
+| Every 5 s is 97% good within 17 s | 65 to 91% from 17 to 48 s | The hosts of three gateways took 43 to 57% of their CPU time, and those served 26 to 61% well. The others served 83 to 98%. Most refusals were a gateway's own. |
+| Under 1% of the attempts are refused for a late scheduler | About 10% were `unavailable` from 8 to 23 s, and under 1% `scheduler_overload` | We did not separate the schedulers' lateness from that of the starved gateways. |
+
+The next step for the first row would be to apply snapshots on the relay's thread, as live events are.
