@@ -270,26 +270,44 @@ struct Stream {
 /// Offers cold prompts to 100 prefill workers for 30 s, and returns each stream's admitted share in
 /// the last 20 s. Answers are one token long, so decode is not the bottleneck.
 fn measure_admitted_shares<const N: usize>(streams: [Stream; N]) -> [f64; N] {
+    measure_shares_at_schedulers(1, streams)
+}
+
+/// The same, with each request planned by a random one of the schedulers, and shared with the others.
+fn measure_shares_at_schedulers<const N: usize>(
+    scheduler_count: usize,
+    streams: [Stream; N],
+) -> [f64; N] {
     const TICK_SECONDS: f64 = 0.0005;
-    let mut harness = Harness::new(PolicyName::Kvfleet, 100, 100);
+    let mut harnesses =
+        Vec::from_iter((0..scheduler_count).map(|_| Harness::new(PolicyName::Kvfleet, 100, 100)));
+    let mut scheduler_rng = PlannerRng::seed_from_u64(2);
     let mut rng = PlannerRng::seed_from_u64(1);
     let mut counts = [(0.0, 0.0); N];
     for tick in 0..60_000 {
-        harness.advance_time(Duration::from_secs_f64(TICK_SECONDS));
-        harness.send_report(100 + tick % 100, Duration::ZERO, &WorkerReport::default());
+        for harness in &mut harnesses {
+            harness.advance_time(Duration::from_secs_f64(TICK_SECONDS));
+            harness.send_report(100 + tick % 100, Duration::ZERO, &WorkerReport::default());
+        }
         for (stream, (offered, admitted)) in streams.iter().zip(&mut counts) {
             if !rng.random_bool(
                 stream.load * 100.0 * 160_000.0 / f64::from(stream.prompt_tokens) * TICK_SECONDS,
             ) {
                 continue;
             }
-            let mut request = harness.create_request(rng.random(), stream.prompt_tokens);
+            let mut request = harnesses[0].create_request(rng.random(), stream.prompt_tokens);
             (request.tenant, request.priority, request.limits.max_tokens) =
                 (TenantId(stream.tenant), stream.priority, 1);
-            let is_admitted = harness.plan(&request).is_ok();
+            let author = scheduler_rng.random_range(0..scheduler_count);
+            let result = harnesses[author].plan(&request);
+            if let Ok(plan) = &result {
+                for index in (0..scheduler_count).filter(|&index| index != author) {
+                    harnesses[index].share_plan(&request, plan);
+                }
+            }
             if tick >= 20_000 {
                 *offered += 1.0;
-                *admitted += f64::from(is_admitted);
+                *admitted += f64::from(result.is_ok());
             }
         }
     }
@@ -312,6 +330,23 @@ fn nothing_is_shed_below_capacity() {
         }]),
         [1.0]
     );
+}
+
+#[test]
+fn schedulers_that_divide_the_requests_shed_like_one() {
+    let [light, heavy] = [(0, 0.3), (1, 1.2)].map(|(tenant, load)| Stream {
+        tenant,
+        load,
+        ..STREAM
+    });
+    let shares = measure_shares_at_schedulers(3, [light, heavy]);
+    assert!(shares[0] > 0.99, "{shares:?}");
+    assert_close(0.3 * shares[0] + 1.2 * shares[1], 1.0, 0.04);
+    let below_capacity = Stream {
+        load: 0.92,
+        ..STREAM
+    };
+    assert_eq!(measure_shares_at_schedulers(3, [below_capacity]), [1.0]);
 }
 
 #[test]

@@ -70,6 +70,8 @@ const EXTENDED_QUEUE_SHARE: f64 = 0.25;
 const MIN_REFUSAL_BALANCE: f64 = 0.002;
 /// At this multiple of the capacity, the demand of worse priorities or larger tenants yields instead.
 const CLEAR_OVERLOAD_FACTOR: f64 = 1.25;
+/// A standby that gets only hedges counts on this share of the fleet, so its averages stay valid for a failover.
+const MIN_PLANNED_SHARE: f64 = 0.2;
 
 /// The backlog that a resource would have if every request were admitted.
 #[derive(Clone, Copy, Debug, Default)]
@@ -129,6 +131,9 @@ pub struct Admission {
     retry_forecast: RetryForecast,
     /// The share of the fleet that admitted retries use.
     retry_share: DecayingRate,
+    /// The new requests that this scheduler judges, and those that other schedulers have placed.
+    own_requests: DecayingRate,
+    shared_requests: DecayingRate,
     prompt_lengths: RecentSamples,
     /// 1 for each admitted request and 0 for each refused one.
     outcomes: RecentSamples,
@@ -171,6 +176,8 @@ impl Admission {
             stalled_budget: StalledBudget::new(first_token_target),
             retry_forecast: RetryForecast::default(),
             retry_share: DecayingRate::new(MAX_RETRY_AFTER.as_secs_f64() / 4.0),
+            own_requests: DecayingRate::new(first_token_target),
+            shared_requests: DecayingRate::new(first_token_target),
             prompt_lengths: RecentSamples::default(),
             outcomes: RecentSamples::default(),
             refusal_balance: RecentSamples::default(),
@@ -264,7 +271,9 @@ impl Admission {
             };
             *pool_pressure = pool_pressure.max(pressure as f32);
             let rank = self.demand.get_rank(resource, request.tenant, class, draw);
-            let admitted_rank = pressure.powi(-2).clamp(MIN_ADMITTED_RANK, f32::MAX.into());
+            // The other schedulers' refusals are unknown, so `capacity` is too high while they plan.
+            let min_rank = MIN_ADMITTED_RANK * self.get_planned_share(now);
+            let admitted_rank = pressure.powi(-2).clamp(min_rank, f32::MAX.into());
             explanation.demand_rank = (rank.request / capacity) as f32;
             explanation.admitted_rank = admitted_rank as f32;
             if rank.tenant > capacity && rank.request > admitted_rank * capacity {
@@ -467,12 +476,25 @@ impl Admission {
         self.target * OVERLOAD_QUEUE_SHARE + DEMAND_WINDOW_REQUESTS * costs.fold(0.0, f64::max)
     }
 
-    /// Returns the workers that `resource` has for new requests.
+    /// Counts a new request that another scheduler has placed.
+    pub fn record_shared_request(&mut self, now: f64) {
+        self.shared_requests.add_amount(now, 1.0);
+    }
+
+    /// Returns this scheduler's share of the new requests. It counts its own refusals, so that shedding
+    /// does not lower the share and cause more shedding.
+    fn get_planned_share(&self, now: f64) -> f64 {
+        let own_rate = self.own_requests.predict_rate(now, 1.0);
+        (own_rate / (own_rate + self.shared_requests.predict_rate(now, 0.0))).max(MIN_PLANNED_SHARE)
+    }
+
+    /// Returns the workers that `resource` has for this scheduler's new requests. Gateways can divide
+    /// an overload among the schedulers, each of which then sees less demand than the fleet's capacity.
     fn get_capacity(&self, now: f64, fleet: FleetView, resource: Resource) -> f64 {
         let worker_count = fleet.count_workers(get_role(resource));
         let stalled_share =
             f64::from(resource == Resource::PrefillTime) * self.stalled_budget.get_used_share(now);
-        worker_count * (1.0 - stalled_share)
+        worker_count * (1.0 - stalled_share) * self.get_planned_share(now)
     }
 
     /// Returns the backlog of a resource over the level at which it is held at `overload`, from 0 to 1.

@@ -515,9 +515,9 @@ impl Policy for KvfleetPolicy {
         request: &PlanRequest,
         plan: &Plan,
     ) {
-        if request.is_resumed()
-            && let Some(earliest) = fleet.prefill_ranking.iter().next()
-        {
+        if !request.is_resumed() {
+            self.admission.record_shared_request(now);
+        } else if let Some(earliest) = fleet.prefill_ranking.iter().next() {
             self.charge_stalled_plan(now, fleet, earliest, request, plan);
         }
     }

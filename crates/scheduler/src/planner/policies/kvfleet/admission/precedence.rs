@@ -126,6 +126,7 @@ impl Admission {
     }
 
     fn record_attempt(&mut self, context: &PlanContext, demand: &RequestDemand) {
+        self.own_requests.add_amount(context.now, 1.0);
         let (request, window_seconds) = (context.request, self.compute_demand_window());
         let class = Class {
             priority: request.priority,
