@@ -26,3 +26,19 @@ with seeds 1, 2 and 3. Nothing was tuned.
 
 **Cost.** An upload holds decode memory while it waits for prefill. In the 12 s in which the change matters most, on 16+24 workers, good input tokens fell by 3 to 5% on three seeds.
 In a lasting overload of `rated` prefill is the limit, and the results at loads 1.5, 2 and 3 on 12+18 workers are identical. `decode-bound` at load 2 goes from 75.7 to 75.4% good.
+
+## An overload that is divided among the schedulers
+
+In a run on 1,000 workers with noisy hosts, late replies spread the gateways over all three schedulers. Each saw a third of the demand, less than the fleet's capacity, so none shed: there were 5 to 14
+`over_fair_share` refusals a second beside hundreds for infeasibility. Queues stayed at 2 s, every decision widened its search, and the slow decisions kept the gateways spread.
+
+A scheduler now takes as its capacity its share of the new requests: those that it judges, against those that the others' shared plans show. It does not learn of their refusals, so that share is too high in overload. Using only its own admissions
+would be exact, but shedding would then lower the share and cause more shedding; that was not built. So the least admitted rank falls with the share instead, and the queue's length does the rest.
+
+Three planners with 100 prefill workers get a tenant at 0.3 of the capacity and one at 1.2 (`schedulers_that_divide_the_requests_shed_like_one`):
+
+| | The light tenant's admitted share |
+| --- | --- |
+| Before | 65% |
+| With the share of the capacity | 91% |
+| And with the lower least rank (chosen) | Over 99% |
