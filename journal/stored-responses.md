@@ -45,9 +45,11 @@ A time limit inside the object, checked against the store's own timestamp, fails
 | --- | --- | --- |
 | Telling the client | An `error` event without `response.failed`, as a background stream already had | A new error code is unknown to clients' retry rules. A broken connection is no outcome. |
 | Keeping that case rare | The turn and the commit are separate calls, so a failure before the commit is a known one. After an error, or three quarters of its time, the writer races its commit with a create-only tombstone. | Erasing a response that has landed late: a reader may have seen it. |
-| Making a 404 final | A reader that finds a turn and no response waits 1 s, and then creates the same tombstone. | Only the writer's tombstone: it may be dead, or cut off while the reader is not. A retryable error until the writer settles it never ends after a kill. Without the wait, a client that polls its own stream would fail it. |
+| Making a 404 final | A reader that finds a turn and no response waits for the writer's whole timeout, 10 s on its own monotonic clock, and then creates the same tombstone. | Only the writer's tombstone: it may be dead, or cut off while the reader is not. A wait of 1 s was built first, and [failed slow saves](bugs/review-data-polling-fails-slow-save.md). A fence at the id's deadline: a fast wall clock would fail the response. |
+| No turn yet | Until the id's deadline the reader waits, and then gives a retryable error. A stream that ends without a commit writes the tombstone, so its 404 comes at once. | A 404 [was not final](bugs/review-data-404-after-broken-connection-is-not-final.md). A fence would let a read fail the response. A record of each response in progress would add writes before every first event. |
 
-A read during a restore can write that tombstone too, if the turn is restored over 1 s before the response. It erases nothing, and the restore overwrites it.
+A read during a restore can write that tombstone too, if the turn is restored over 10 s before the response. It erases nothing, and the restore overwrites it.
+The writer's own fence also erases the turn, which a gateway of 0.5.0 would continue without a look at the response.
 
 ## Checksums
 

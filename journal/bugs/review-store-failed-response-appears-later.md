@@ -14,12 +14,11 @@ store answers neither in time, the stream says that the outcome is unknown, and 
 `a_writer_reports_the_winner_of_its_commit_and_its_fence`, and
 `test_a_stream_reports_a_failed_save_only_if_it_cannot_take_effect`.
 
-**Cost.** A 404 takes one more request to the store, and 1 s the first time after an interrupted save. A save whose last
-write takes over 1 s fails if its response is read meanwhile.
+**Cost.** A 404 takes two more requests to the store, and 10 s the first time after an interrupted save.
 
-**Script.** The original still exits 1. Its proxy delays every write of that object, so the first `GET` cannot fence the commit and
-gives 502, which the script counts as a state. A copy that ignores a 502 exits 0, also with `--control`, and exits 1 without the
-fix. Someone else has yet to check that change.
+**Script.** It exits 0 since a reader [waits for the writer's timeout](review-data-polling-fails-slow-save.md). Before that it exited 1
+(502, then 200), and a copy that ignored a 502 was used. A second developer (a model) found that copy less strict: it
+passes whatever follows a first 502. It is no longer needed.
 
 **History checker.** The four seeds pass, and so do 9711 to 9715 and 9717. While the machine was overloaded, 9206, 9208, 9521 and 9712
 each failed once with "no outcome". The cases that were examined were connections refused by a killed gateway that took over the

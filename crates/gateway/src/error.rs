@@ -121,6 +121,16 @@ impl ApiError {
         }
     }
 
+    /// The error of a read or follow-up of a response without `background` that may still be stored.
+    pub fn report_undecided_response() -> Self {
+        Self {
+            message: "the response has no outcome yet: it is in progress, or its gateway was lost; repeat \
+                      `GET /v1/responses/ID`, or end the response with `DELETE`"
+                .into(),
+            ..Failure::StoreFailed.into()
+        }
+    }
+
     pub fn is_unknown_outcome(&self) -> bool {
         self.message == UNKNOWN_OUTCOME_MESSAGE
     }

@@ -201,6 +201,15 @@ impl ResponseStore {
         Ok(self.load_size(tenant, id, RESPONSE).await?.is_some())
     }
 
+    /// Unlike [`Self::has_outcome`], it returns false for a tombstone.
+    pub async fn has_final_response(
+        &self,
+        tenant: String,
+        id: ResponseId,
+    ) -> Result<bool, ApiError> {
+        Ok(self.load_size(tenant, id, RESPONSE).await? > Some(0))
+    }
+
     pub async fn load_events_size(
         &self,
         tenant: String,

@@ -2,7 +2,7 @@
 //!
 //! A write that has timed out can still take effect. A tombstone that is created only if the response is
 //! absent fences it: whichever of the two arrives first is the outcome. The writer tries that before its
-//! timeout, and so does each reader that finds a turn without a response.
+//! timeout, and when its stream ends without a commit. A reader does so only after the writer's timeout.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -22,11 +22,74 @@ use crate::clock::get_unix_time;
 use crate::error::ApiError;
 use crate::requests::Failure;
 
-/// A reader fences a commit after this many polls, so that it does not fail a save that is about to succeed.
-const COMMIT_POLL_COUNT: u32 = 10;
-const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum CommitState {
+    Committed,
+    /// No commit can take effect, or the response was deleted.
+    Precluded,
+    Undecided,
+}
+
+/// Fences a response whose id a client has, unless it is committed. Otherwise its readers could not tell it
+/// from one in progress before its deadline.
+pub(crate) struct CommitGuard {
+    store: Arc<ResponseStore>,
+    tenant: String,
+    id: ResponseId,
+    pub may_have_turn: bool,
+    pub is_committed: bool,
+}
+
+impl Drop for CommitGuard {
+    fn drop(&mut self) {
+        if self.is_committed {
+            return;
+        }
+        let (tenant, id) = (std::mem::take(&mut self.tenant), self.id);
+        let may_have_turn = self.may_have_turn;
+        let fencing = self
+            .store
+            .run_task(STORE_TIMEOUT, move |records| async move {
+                (records.abandon_response(&tenant, id, may_have_turn, get_unix_time())).await
+            });
+        self.store.runtime.spawn(fencing);
+    }
+}
 
 impl ResponseStore {
+    pub fn create_commit_guard(self: &Arc<Self>, tenant: String, id: ResponseId) -> CommitGuard {
+        CommitGuard {
+            store: self.clone(),
+            tenant,
+            id,
+            may_have_turn: false,
+            is_committed: false,
+        }
+    }
+
+    /// Follows a read that has missed the response. Returns true if that read must be repeated, and false if
+    /// its miss is final. It fences the commit only if `max_wait` is at least [`STORE_TIMEOUT`].
+    pub(super) async fn wait_for_commit(
+        &self,
+        tenant: String,
+        id: ResponseId,
+        max_wait: Duration,
+    ) -> Result<bool, ApiError> {
+        let now = get_unix_time();
+        if id.is_background() || now > id.expires_at || !id.is_bound_to_tenant(&tenant) {
+            return Ok(false);
+        }
+        let waiting = self.run_task(2 * max_wait, move |records| async move {
+            (records.wait_for_commit(&tenant, id, now, max_wait, STORE_TIMEOUT)).await
+        });
+        match waiting.await? {
+            CommitState::Undecided => Err(ApiError::report_undecided_response()),
+            state => Ok(state == CommitState::Committed),
+        }
+    }
+
     /// Returns the JSON of the response once it is durable, and fails by `deadline`. After any error but
     /// [`ApiError::report_unknown_outcome`], the response is never stored.
     pub async fn commit_response(
@@ -96,29 +159,53 @@ impl Records {
         (self.create_object(&get_path(tenant, id, RESPONSE), PutPayload::new())).await
     }
 
-    /// Returns the object of the response, which may be a tombstone. `None` means that no commit has been sent,
-    /// unless it is a background response, which is pending until then.
-    pub async fn read_settled_response(
+    /// Fences the commit, and erases the turn unless the commit has preceded the fence.
+    pub async fn abandon_response(
         &self,
         tenant: &str,
         id: ResponseId,
-    ) -> Result<Option<Bytes>> {
-        let [path, turn_path] = [RESPONSE, TURN].map(|kind| get_path(tenant, id, kind));
-        let response = self.read_content(&path).await?;
-        if response.is_some()
-            || id.is_background()
-            || self.objects.read_size(&turn_path).await?.is_none()
-        {
-            return Ok(response);
+        may_have_turn: bool,
+        now: u64,
+    ) -> Result<()> {
+        self.mark_tombstone(tenant, id, now).await?;
+        if self.fence_commit(tenant, id).await?.is_none() && may_have_turn {
+            let path = get_path(tenant, id, TURN);
+            self.objects.put(&path, PutPayload::new()).await?;
         }
-        for _ in 0..COMMIT_POLL_COUNT {
-            sleep(COMMIT_POLL_INTERVAL).await;
-            if let Some(response) = self.read_content(&path).await? {
-                return Ok(Some(response));
+        Ok(())
+    }
+
+    /// Polls the outcome of a response without `background` for `max_wait`. It then fences the commit if
+    /// the turn has existed for `writer_timeout`.
+    pub async fn wait_for_commit(
+        &self,
+        tenant: &str,
+        id: ResponseId,
+        now: u64,
+        max_wait: Duration,
+        writer_timeout: Duration,
+    ) -> Result<CommitState> {
+        let [path, turn_path] = [RESPONSE, TURN].map(|kind| get_path(tenant, id, kind));
+        let has_turn = self.objects.read_size(&turn_path).await?.is_some();
+        // A writer sends its commit after its turn, and before its deadline.
+        let may_commit = has_turn
+            || (id.get_deadline(self.retention_seconds)).is_some_and(|deadline| now <= deadline);
+        let started_at = Instant::now();
+        loop {
+            match self.objects.read_size(&path).await? {
+                Some(1..) => return Ok(CommitState::Committed),
+                None if may_commit && started_at.elapsed() >= max_wait => break,
+                None if may_commit => sleep(COMMIT_POLL_INTERVAL).await,
+                _ => return Ok(CommitState::Precluded),
             }
         }
-        Ok(Some(
-            self.fence_commit(tenant, id).await?.unwrap_or_default(),
-        ))
+        // The writer's timeout has started before its turn existed, so no wall clock takes part.
+        if !has_turn || started_at.elapsed() < writer_timeout {
+            return Ok(CommitState::Undecided);
+        }
+        Ok(match self.fence_commit(tenant, id).await? {
+            Some(_) => CommitState::Committed,
+            None => CommitState::Precluded,
+        })
     }
 }

@@ -86,6 +86,14 @@ impl ResponseId {
         (remaining_ms <= crate::http::MAX_TIMEOUT_MS).then(|| Duration::from_millis(remaining_ms))
     }
 
+    /// Returns the deadline in seconds since the Unix epoch, rounded up. It is `None` for an id of release 0.5.0,
+    /// and for one that was created with another retention than `retention_seconds`.
+    pub(super) fn get_deadline(self, retention_seconds: u64) -> Option<u64> {
+        let deadline = self.expires_at.checked_sub(retention_seconds)?;
+        let remainder = self.get_time_to_deadline(deadline.checked_sub(1)? * 1000)?;
+        (remainder <= Duration::from_secs(1)).then_some(deadline)
+    }
+
     pub fn derive_stream_key(self, tenant: &str) -> StreamKey {
         derive_stream_key(tenant, (self.secret >> 64) as u64, 0)
     }

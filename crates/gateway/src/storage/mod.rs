@@ -31,6 +31,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) use self::background::ResponseState;
 pub(crate) use self::claims::ClaimHolder;
+pub(crate) use self::commit::CommitGuard;
 use self::id::compose_secret;
 pub(crate) use self::id::{ResponseId, derive_stream_key};
 use self::objects::Objects;
@@ -175,10 +176,17 @@ impl ResponseStore {
         tenant: String,
         id: ResponseId,
     ) -> Result<Option<History>, ApiError> {
-        self.run_task(HISTORY_TIMEOUT, move |records| async move {
-            records.read_history(&tenant, id, get_unix_time()).await
-        })
-        .await
+        let read_history = |tenant: String| {
+            self.run_task(HISTORY_TIMEOUT, move |records| async move {
+                records.read_history(&tenant, id, get_unix_time()).await
+            })
+        };
+        match read_history(tenant.clone()).await? {
+            None if (self.wait_for_commit(tenant.clone(), id, HISTORY_TIMEOUT / 2)).await? => {
+                read_history(tenant).await
+            }
+            history => Ok(history),
+        }
     }
 
     pub async fn load_state(
@@ -186,10 +194,19 @@ impl ResponseStore {
         tenant: String,
         id: ResponseId,
     ) -> Result<ResponseState, ApiError> {
-        self.run_task(STORE_TIMEOUT, move |records| async move {
-            records.read_state(&tenant, id, get_unix_time()).await
-        })
-        .await
+        let read_state = |tenant: String| {
+            self.run_task(STORE_TIMEOUT, move |records| async move {
+                records.read_state(&tenant, id, get_unix_time()).await
+            })
+        };
+        match read_state(tenant.clone()).await? {
+            ResponseState::Absent
+                if (self.wait_for_commit(tenant.clone(), id, STORE_TIMEOUT)).await? =>
+            {
+                read_state(tenant).await
+            }
+            state => Ok(state),
+        }
     }
 
     /// Returns whether the response existed. One that is in progress can no longer be stored.

@@ -253,7 +253,7 @@ impl Records {
         if now > id.expires_at {
             return Ok(Outcome::Removed);
         }
-        let response = match self.read_settled_response(tenant, id).await? {
+        let response = match self.read_content(&get_path(tenant, id, RESPONSE)).await? {
             None => return Ok(Outcome::Missing),
             Some(response) if response.is_empty() => return Ok(Outcome::Removed),
             Some(response) => VerifiedObject::decode(id, response)?.content,
@@ -295,7 +295,7 @@ impl Records {
             return Ok(None);
         }
         let check_outcome = async {
-            match self.read_settled_response(tenant, id).await? {
+            match self.read_content(&get_path(tenant, id, RESPONSE)).await? {
                 Some(object) if !object.is_empty() => {
                     let response = VerifiedObject::decode(id, object)?.content;
                     Ok(ResponseStatus::parse(&response)?.is_complete())
@@ -367,16 +367,24 @@ impl Records {
             {
                 return Ok(false);
             }
-            let expires_at = id.expires_at.clamp(now, now + TOMBSTONE_SECONDS);
-            self.mark_conversation(tenant, id, expires_at).await?;
+            self.mark_tombstone(tenant, id, now).await?;
             (self
                 .objects
                 .put_if_absent(&response_path, PutPayload::new()))
             .await?;
         }
+        // The fence of a closed stream has no turn beside it, and is no deletion.
+        let is_first_deletion =
+            response_size != Some(0) || self.objects.read_size(&turn_path).await?.is_none();
         // A repetition completes an interrupted deletion.
         self.erase_objects(tenant, id).await?;
-        Ok(response_size != Some(0))
+        Ok(is_first_deletion)
+    }
+
+    /// Precedes the tombstone of a response that may have no other object, so that it expires.
+    pub async fn mark_tombstone(&self, tenant: &str, id: ResponseId, now: u64) -> Result<()> {
+        let expires_at = id.expires_at.clamp(now, now + TOMBSTONE_SECONDS);
+        self.mark_conversation(tenant, id, expires_at).await
     }
 
     /// A directory's store syncs a write, but not a removal, so this writes tombstones.

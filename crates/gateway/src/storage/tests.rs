@@ -6,6 +6,7 @@ use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStoreExt, PutPayload};
 use serde_json::json;
 
+use super::commit::CommitState;
 use super::expiry::{BATCH_MARKERS, REMOVAL_DELAY_SECONDS, remove_expired};
 use super::records::{
     EVENTS, LATE_WRITE_SECONDS, MAX_LISTED_ANCESTORS, Outcome, PENDING, RESPONSE,
@@ -632,27 +633,98 @@ async fn the_retention_counts_from_the_save_that_commits() {
     assert!(!is_stored(&records, id, 4 * DAY + 1).await);
 }
 
+/// Returns the id of a response without `background`, whose `deadline` is in seconds.
+fn create_id_with_deadline(deadline: u64) -> ResponseId {
+    ResponseId {
+        secret: compose_secret(rand::random(), deadline * 1000 - 500),
+        ..create_id(1, deadline + DAY)
+    }
+    .bind_to_tenant("tenant", false)
+}
+
 #[tokio::test]
 async fn a_commit_cannot_take_effect_after_a_reader_has_missed_it() {
     let (records, input) = (
         create_bucket_records(Duration::ZERO),
         create_background_response().1,
     );
-    let [read_id, continued_id, unread_id] = [1, 2, 3].map(|index| create_id(index, DAY));
-    // Before its turn is written, no commit of a response is in flight.
-    assert!(!is_stored(&records, unread_id, 0).await);
-    for id in [read_id, continued_id, unread_id] {
+    for (writer_timeout, expected) in [
+        (Duration::ZERO, CommitState::Precluded),
+        (Duration::MAX, CommitState::Undecided),
+    ] {
+        let id = create_id_with_deadline(60);
         (records.write_turn("tenant", id, &input, &[], 0).await).unwrap();
-    }
-    let (state, history) = tokio::join!(
-        records.read_state("tenant", read_id, 0),
-        read_history(&records, continued_id, 0)
-    );
-    assert!(state.unwrap() == ResponseState::Absent && history.is_none());
-    for (id, expected) in [(read_id, false), (continued_id, false), (unread_id, true)] {
+        let waiting = records.wait_for_commit("tenant", id, 0, Duration::ZERO, writer_timeout);
+        assert_eq!(waiting.await.unwrap(), expected);
+        let may_commit = expected == CommitState::Undecided;
         let committing = records.commit_or_fence("tenant", id, COMPLETED.into(), STORE_TIMEOUT);
-        assert_eq!(committing.await.unwrap(), expected);
-        assert_eq!(is_stored(&records, id, 0).await, expected);
+        assert_eq!(committing.await.unwrap(), may_commit);
+        assert_eq!(is_stored(&records, id, 0).await, may_commit);
+    }
+}
+
+#[tokio::test]
+async fn a_reader_does_not_fence_a_commit_within_the_timeout_of_its_writer() {
+    let (records, input) = (
+        create_bucket_records(Duration::ZERO),
+        create_background_response().1,
+    );
+    // The second reader's wall clock is an hour fast.
+    for now in [0, 3600] {
+        let id = create_id_with_deadline(60);
+        (records.write_turn("tenant", id, &input, &[], 0).await).unwrap();
+        let commit_late = async {
+            sleep(Duration::from_millis(1500)).await;
+            (records.commit_or_fence("tenant", id, COMPLETED.into(), STORE_TIMEOUT)).await
+        };
+        let waiting = records.wait_for_commit("tenant", id, now, STORE_TIMEOUT, STORE_TIMEOUT);
+        let results = tokio::try_join!(waiting, commit_late).unwrap();
+        assert_eq!(results, (CommitState::Committed, true));
+    }
+}
+
+#[tokio::test]
+async fn a_miss_is_final_only_after_the_deadline_or_a_fence() {
+    let (records, id) = (
+        create_bucket_records(Duration::ZERO),
+        create_id_with_deadline(60),
+    );
+    let read_state = async |id, now| {
+        let waiting = records.wait_for_commit("tenant", id, now, Duration::ZERO, Duration::ZERO);
+        waiting.await.unwrap()
+    };
+    assert_eq!(read_state(id, 60).await, CommitState::Undecided);
+    // The deadline's bits in the id repeat after 24.9 days.
+    for now in [61, 20 * DAY] {
+        assert_eq!(read_state(id, now).await, CommitState::Precluded);
+    }
+    let old_id = ResponseId {
+        secret: compose_secret(1, DAY * 1000),
+        ..id
+    };
+    assert_eq!(read_state(old_id, 0).await, CommitState::Precluded);
+    (records.abandon_response("tenant", id, false, 0).await).unwrap();
+    assert_eq!(read_state(id, 0).await, CommitState::Precluded);
+    for expected in [true, false] {
+        let deleting = records.delete_response("tenant", id, 0);
+        assert_eq!(deleting.await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
+async fn an_abandoned_response_keeps_its_turn_only_if_it_is_committed() {
+    let ((records, directory), input) = (create_records(), create_background_response().1);
+    for is_committed in [false, true] {
+        let id = create_id(1, DAY);
+        (records.write_turn("tenant", id, &input, &[], 0).await).unwrap();
+        if is_committed {
+            let committing = records.commit_or_fence("tenant", id, COMPLETED.into(), STORE_TIMEOUT);
+            committing.await.unwrap();
+        }
+        (records.abandon_response("tenant", id, true, 0).await).unwrap();
+        let turn = std::fs::read(get_file(&directory, id, TURN)).unwrap();
+        assert_eq!(!turn.is_empty(), is_committed);
+        assert_eq!(is_stored(&records, id, 0).await, is_committed);
     }
 }
 
@@ -772,5 +844,25 @@ fn an_id_has_its_deadline_to_the_millisecond() {
             );
         }
         assert_eq!(id.get_time_to_deadline(deadline_ms + 1), None);
+    }
+}
+
+/// A gateway of release 0.5.0 that has resumed the answer saves it too, and reports a cancellation unless the
+/// stored turn and events equal its own.
+#[tokio::test]
+#[should_panic(expected = "differs from that of release 0.5.0")]
+async fn known_issue_release_0_5_0_can_repeat_the_save_of_a_background_response() {
+    let (records, (id, input, output)) = (
+        create_bucket_records(Duration::ZERO),
+        create_background_response(),
+    );
+    let turn = concat!(r#"{"version":1,"salt":7,"ancestors":[]}"#, "\n[1]");
+    let objects = [(EVENTS, output.events.clone()), (TURN, turn.into())];
+    let writing = records.write_response("tenant", id, &input, output, 0);
+    writing.await.unwrap();
+    for (kind, content) in objects {
+        let path = get_path("tenant", id, kind);
+        let other = records.create_object(&path, content.into()).await.unwrap();
+        assert_eq!(other, None, "ID.{kind} differs from that of release 0.5.0");
     }
 }

@@ -39,6 +39,10 @@ const READER_BACKOFF: Backoff = Backoff {
 };
 /// How long a read waits for an outcome that is due. The loss of a gateway shows within this time.
 const OUTCOME_WAIT: Duration = Duration::from_secs(4);
+/// A resumption that is still open this long before the deadline checks whether it is a replay.
+const REPLAY_CHECK_LEAD: Duration = Duration::from_secs(1);
+/// That check may take this long even if the deadline passes meanwhile.
+const MIN_REPLAY_CHECK_WAIT: Duration = Duration::from_millis(125);
 
 /// A response of one tenant, which may not exist.
 pub(in crate::http) struct StoredResponse<'a> {
@@ -54,7 +58,7 @@ enum CurrentState {
 }
 
 fn reject_id() -> ApiError {
-    let message = "the response was not stored, has expired or was deleted, or is in progress without `background`";
+    let message = "the response was not stored, has expired or was deleted";
     ApiError::reject(StatusCode::NOT_FOUND, "response_not_found", message)
 }
 
@@ -150,9 +154,24 @@ impl StoredResponse<'_> {
 
     /// Returns the time that remains for the status line of a resumption, or `None` after the deadline. It needs
     /// no store, which may be what delays the resumption.
-    pub fn get_resumption_timeout(&self) -> Option<Duration> {
+    fn get_resumption_timeout(&self) -> Option<Duration> {
         let now_ms = to_unix_milliseconds(Instant::now() - NOTICE_MARGIN);
         self.id.get_time_to_deadline(now_ms)
+    }
+
+    /// Returns at the deadline, unless that has passed or the response has ended. A replay has no deadline.
+    pub async fn wait_for_resumption_deadline(&self) {
+        let Some(max_wait) = self.get_resumption_timeout() else {
+            return std::future::pending().await;
+        };
+        let deadline = Instant::now() + max_wait;
+        sleep(max_wait.saturating_sub(REPLAY_CHECK_LEAD)).await;
+        let checking = self.store.has_final_response(self.tenant.clone(), self.id);
+        let check_wait = (deadline - Instant::now()).max(MIN_REPLAY_CHECK_WAIT);
+        match timeout(check_wait, checking).await {
+            Ok(Ok(true)) => std::future::pending().await,
+            _ => sleep(deadline - Instant::now()).await,
+        }
     }
 
     /// Streams the events from the sequence number `first_number` on. Waits while the answer has no token
@@ -171,7 +190,7 @@ impl StoredResponse<'_> {
         let (sender, receiver) = create_relay(first_number);
         let (mut reader, mut search_count, mut may_have_moved) = (Some(sender), 0, false);
         while let Some(sender) = &reader {
-            let max_wait = self.get_resumption_timeout().unwrap_or(OUTCOME_WAIT);
+            let max_wait = (self.get_resumption_timeout().unwrap_or_default()).max(OUTCOME_WAIT);
             let state = timeout(max_wait, self.load_state()).await;
             let pending = match state.map_err(|_| ApiError::report_unknown_outcome())?? {
                 CurrentState::Pending(pending) => *pending,

@@ -21,6 +21,7 @@ use crate::http::pace::get_transfer_time;
 use crate::http::record::RequestRecord;
 use crate::monitoring::CountGuard;
 use crate::requests::Failure;
+use crate::storage::CommitGuard;
 
 /// Ends only after the last event of its API or an error. It is dropped when the client disconnects, and is
 /// not polled while the client is not reading.
@@ -50,6 +51,7 @@ struct AnswerStream {
     unsaved: Option<Box<UnsavedResponse>>,
     /// Replaces `unsaved` after the last token and the first `recording`.
     saving: Option<BoxFuture<'static, Result<Bytes, ApiError>>>,
+    commit_guard: Option<Box<CommitGuard>>,
     /// A usage record precedes `saving`, and another the last event.
     recording: Option<BoxFuture<'static, ()>>,
     /// The last tokens, which wait for `recording`, since a client may stop reading after them.
@@ -69,6 +71,9 @@ pub(super) fn build_stream_response(
         writer,
         record,
         tokens: Vec::new(),
+        commit_guard: (unsaved.as_ref()).map(|unsaved| {
+            Box::new((unsaved.store).create_commit_guard(unsaved.tenant.clone(), unsaved.id))
+        }),
         unsaved,
         saving: None,
         recording: None,
@@ -177,6 +182,9 @@ impl AnswerStream {
             match self.unsaved.take() {
                 Some(unsaved) => {
                     (self.recording, self.saving) = (None, Some(unsaved.save(&self.writer)));
+                    if let Some(guard) = &mut self.commit_guard {
+                        guard.may_have_turn = true;
+                    }
                     context.waker().wake_by_ref();
                 }
                 None => self.writer.write_end(&mut output),
@@ -226,6 +234,9 @@ impl AnswerStream {
             && saving.as_mut().poll(context)?.is_pending()
         {
             return Ok(());
+        }
+        if let Some(guard) = &mut self.commit_guard {
+            guard.is_committed = true;
         }
         self.recording = Some(Box::pin(self.record.record_completion(self.writer.usage)));
         Ok(())

@@ -87,3 +87,16 @@ impl StoredResponse<'_> {
             .is_some())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_deadline_leaves_most_of_its_time_for_another_version() {
+        for (remaining_seconds, expected_seconds) in [(9, 3), (600, 12)] {
+            let wait = get_version_wait(Duration::from_secs(remaining_seconds));
+            assert_eq!(wait, Duration::from_secs(expected_seconds));
+        }
+    }
+}

@@ -10,7 +10,7 @@ use http_body_util::Either;
 use kvfleet_protocol::LeaseKind;
 use serde::Deserialize;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::{Router, require_full_access};
@@ -54,7 +54,6 @@ impl Router {
         let is_resumption = head.method == Method::GET
             && parse_read_parameters(&head.uri).is_ok_and(|parameters| parameters.stream);
         let stored = self.completions.find_stored_response(&tenant, id)?;
-        let max_wait = stored.get_resumption_timeout().filter(|_| is_resumption);
         let (router, id, head) = (
             self.clone(),
             id.to_owned(),
@@ -69,9 +68,13 @@ impl Router {
                 .run_stored_operation(&tenant, &id, head, &disconnection)
                 .await
         });
-        (timeout(max_wait.unwrap_or(Duration::MAX), serving).await)
-            .map_err(|_| ApiError::report_unknown_outcome())?
-            .map_err(|_| Failure::StoreFailed)?
+        tokio::select! {
+            biased;
+            result = serving => result.map_err(|_| Failure::StoreFailed)?,
+            () = stored.wait_for_resumption_deadline(), if is_resumption => {
+                Err(ApiError::report_unknown_outcome())
+            }
+        }
     }
 
     async fn run_stored_operation(
