@@ -19,3 +19,5 @@ progress takes up to 10 s instead of giving 404. After the loss of its gateway i
 **Limit.** The id has only 31 bits of its deadline, which are random in 0.5.0, so a reader trusts them only if they match the id's
 expiry less its own retention. For an id of 0.5.0 or of another retention, and on a wall clock that is past the deadline, a
 response without a turn still gives 404.
+`test_a_gateway_with_another_retention_waits_for_a_response` is expected to fail. So is `test_an_interrupted_save_leaves_no_text`:
+only the writer erases the turn of a fenced response.
