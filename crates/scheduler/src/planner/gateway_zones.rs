@@ -1,24 +1,12 @@
 //! Decides whether a plan prefers the zone of its gateway. See journal/recovery-policy.md.
 
 use super::links::SharedLinks;
-use super::load::FleetView;
 use crate::average::RecentSamples;
 use crate::topology::AreaIndex;
 
 /// A zone is not preferred while its gateways' share of the requests exceeds its share of the workers
 /// by this factor. It would get more than its share of the documents, and leave the other caches unused.
 const MAX_REQUEST_SHARE_FACTOR: f64 = 1.25;
-
-/// No zone is preferred while every prefill queue exceeds this share of the first-token target. Uneven
-/// queues would then cause refusals.
-const MAX_QUEUE_TARGET_SHARE: f64 = 0.05;
-
-/// Returns whether the prefill pool has the spare time for a preference.
-pub fn has_short_queue(now: f64, fleet: FleetView) -> bool {
-    let max_time = now + MAX_QUEUE_TARGET_SHARE * fleet.targets.first_token_seconds;
-    (fleet.prefill_ranking.iter().next())
-        .is_some_and(|worker| fleet[worker].prefill.get_free_time(now) <= max_time)
-}
 
 #[derive(Default)]
 pub struct GatewayZones {

@@ -360,8 +360,7 @@ impl Planner {
             fleet,
             links: &self.links,
             preferred_zone: (located.gateway_zone)
-                .filter(|&zone| self.gateway_zones.record_request(zone, &self.links))
-                .filter(|_| gateway_zones::has_short_queue(now.as_secs_f64(), fleet)),
+                .filter(|&zone| self.gateway_zones.record_request(zone, &self.links)),
             sources: &sources,
             sampled_workers: &sampled_workers,
             min_weight: min_weight.ok_or(RefusalReason::Unavailable)?,

@@ -342,20 +342,3 @@ fn a_follow_up_stays_with_its_blocks_whatever_its_gateways_zone() {
     let create_follow_up = |harness: &mut Harness, document| harness.create_follow_up(document, 3);
     assert_eq!(count_local_streams(&[0, 2], create_follow_up), 10);
 }
-
-#[test]
-fn no_zone_is_preferred_while_every_prefill_worker_has_a_queue() {
-    let create_upload = |harness: &mut Harness, document| {
-        // Prompts without a gateway keep the 16 queues at about 0.3 s.
-        let zone = harness.gateway_zone.take();
-        for index in 0..if document == 0 { 128 } else { 24 } {
-            let mut request = harness.create_request(1000 * (document + 1) + index, 10_000);
-            request.limits.max_tokens = 1;
-            harness.plan(&request).unwrap();
-        }
-        harness.gateway_zone = zone;
-        harness.create_request(document, 10_000)
-    };
-    let local_count = count_local_streams(&[0, 2], create_upload);
-    assert!(local_count <= 15, "{local_count}");
-}
