@@ -109,9 +109,7 @@ impl StalledBudget {
         if demand.compute_seconds > context.delays.hop_seconds
             && (is_futile || !self.check_exemption(context, demand.output_tokens))
             && self.is_contended(now, context.fleet, demand.wait_seconds)
-            && (!self.has_balance(now)
-                || demand.wait_seconds > 0.4 * self.first_token_target
-                    && self.get_used_share(now) >= 0.2)
+            && !self.has_balance(now)
         {
             return self.defer_request(now);
         }
