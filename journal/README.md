@@ -8,6 +8,7 @@ constants of their mechanism at one commit. Single bugs are in [bugs/](bugs).
 
 - [cost-model](cost-model.md): Separate thresholds fitted one workload and lost 80 of 256 random runs to a baseline. One calendar and one price for each resource replaced them.
 - [admission](admission.md): Refusing only what would be late starves long prompts. Shedding must keep the queues short.
+- [overload-recovery](overload-recovery.md): Prefill time that an overload leaves idle must be made up afterwards, and schedulers that divide the requests must divide the capacity.
 - [flex-tier](flex-tier.md): Interactive plans ignore batch work, and workers make it yield. Resource shares of 3:1 give tokens of 4:1.
 - [admission-credit](admission-credit.md): Only a refusal has to be quick, so a gateway may admit on credit while a plan is late.
 - [load-view](load-view.md): A report is a thousand decisions old, so the planner replays its own bookings on top of it.
@@ -46,6 +47,8 @@ constants of their mechanism at one commit. Single bugs are in [bugs/](bugs).
 
 ## Faults and recovery
 
+- [full-size-recovery](full-size-recovery.md): Where the time goes on 1,000 workers, in the steady state and after four events, beside the limits.
+- [recovery-policy](recovery-policy.md): After a zone's loss prefill is the limit, and after a restart the SSDs are. New requests gain only what interrupted answers lose.
 - [request-state-machine](request-state-machine.md): One state machine gives each request one outcome, whichever node fails.
 - [seeded-faults](seeded-faults.md): The check of recovery found more bugs than the checks of safety.
 - [rate-limits](rate-limits.md): A replicated ledger lets each gateway refuse alone, and output needs a prediction that follows the answer.
@@ -87,6 +90,7 @@ constants of their mechanism at one commit. Single bugs are in [bugs/](bugs).
 ## Scheduler process
 
 - [scheduler-driver](scheduler-driver.md): Waking threads cost more than the work.
+- [restart-of-all-workers](restart-of-all-workers.md): Restarted workers hid their disks for 30 s, because the log's rounds waited behind reports.
 - [scheduler-budget](scheduler-budget.md): The profile is flat, because all that is kept for each worker is a cache miss.
 - [scheduler-cold-decisions](scheduler-cold-decisions.md): The slowest decisions had page faults, small pages, a held lock or a cold CPU.
 - [scheduler-resync-pauses](scheduler-resync-pauses.md): The stalls of a resync were the allocator's collections, not a regression.

@@ -11,7 +11,7 @@ docs/performance.md gives figures without their builds. After 89f84fb3, only the
 | Pool throughput | The changes of [interface-costs.md](interface-costs.md), before their rebase to 9472f9f8 | |
 | `random` | e1eaf0d7; see [shared-prefixes.md](shared-prefixes.md) | 48500 to 48599 |
 | Rollouts | 846ef806 with the forecast of 8f321933; see [rollouts.md](rollouts.md) | 42, 43, 41 and 45 |
-| The whole day | b85badd8; see [whole-day.md](whole-day.md) | 7303 and 7301; 7302 on ada8d773 |
+| The whole day | A build shortly before 3bd43e02, and 4dbde009 for the baseline; see [recovery-policy.md](recovery-policy.md). The day on real workers: [whole-day.md](whole-day.md) | 9411 to 9413 |
 
 ## The runs behind the capacities
 
