@@ -4,7 +4,7 @@
 use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
-use crate::requests::REFUSAL_CUTOFF;
+use crate::requests::{REFUSAL_CUTOFF, REFUSAL_TIME_LIMIT};
 
 /// A shorter wait is no sign of a queue. It is also the longest wait in overload, where a queue as
 /// long as the cutoff would leave no request the time for a plan.
@@ -110,9 +110,18 @@ impl Backlog {
         has_credit: bool,
         is_exempt: impl FnOnce() -> bool,
     ) -> bool {
-        // Credit can admit a request after the cutoff.
-        self.record_request(now, cpu_time, wait) && !is_exempt()
-            || wait >= MAX_BURST_TIME && !has_credit
+        let is_overloaded = self.record_request(now, cpu_time, wait);
+        // Credit can admit a request after the cutoff. So can a scheduler, once a refusal would be late anyway.
+        let can_be_admitted = wait < MAX_BURST_TIME
+            || has_credit
+            || wait >= REFUSAL_TIME_LIMIT
+                && self.has_idle_time()
+                && self.work_wait < MIN_OVERLOAD_WORK_WAIT;
+        is_overloaded && !is_exempt() || !can_be_admitted
+    }
+
+    fn has_idle_time(&self) -> bool {
+        self.idle_share.share >= MIN_IDLE_SHARE
     }
 
     /// Returns whether the request is part of an overload. A thread with idle time catches up after
@@ -125,8 +134,8 @@ impl Backlog {
             true => MIN_QUEUE_WAIT,
             false => MIN_OVERLOAD_WORK_WAIT,
         };
-        let is_overloaded = is_standing
-            && (self.idle_share.share < MIN_IDLE_SHARE || self.work_wait >= min_work_wait);
+        let is_overloaded =
+            is_standing && (!self.has_idle_time() || self.work_wait >= min_work_wait);
         if is_overloaded {
             self.overloaded_until = now + OVERLOAD_HOLD_TIME;
         }
@@ -221,6 +230,17 @@ mod tests {
     fn a_standing_queue_sheds_no_exempt_request() {
         assert_eq!(list_shed_times(&[(15, 8), (30, 8)], false, false), [30]);
         assert!(list_shed_times(&[(15, 8), (30, 8)], false, true).is_empty());
+    }
+
+    #[test]
+    fn without_credit_a_thread_with_idle_time_refuses_after_a_pause_only_while_that_is_timely() {
+        let start = Instant::now();
+        let mut backlog = Backlog::new(start);
+        let decisions = [(80, 70), (81, 55), (82, 40), (83, 20)].map(|(time, wait)| {
+            let [time, wait] = [time, wait].map(Duration::from_millis);
+            backlog.should_shed(start + time, Duration::ZERO, wait, false, || false)
+        });
+        assert_eq!(decisions, [false, false, true, false]);
     }
 
     const TICK: Duration = Duration::from_micros(100);

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{RefusalReason, Timestamp};
+use kvfleet_protocol::{AdmissionCredit, RefusalReason, Timestamp};
 
 use super::request::{Admission, Phase, PromptState, Request};
 use super::round_trip::{MAX_REFUSAL_CUTOFF, MIN_PLACEMENT_TIME};
@@ -14,7 +14,7 @@ use super::{REFUSAL_CUTOFF, Refusal, RequestManager, Resumption, Submission};
 /// started after 1 s.
 const ESTIMATE_RENEWAL_INTERVAL: Duration = Duration::from_millis(750);
 /// The promised time of a refusal.
-const REFUSAL_TIME_LIMIT: Duration = Duration::from_millis(50);
+pub(crate) const REFUSAL_TIME_LIMIT: Duration = Duration::from_millis(50);
 /// A timer that fires this late shows a stall of the gateway.
 const MIN_STALL: Duration = Duration::from_millis(3);
 /// The longest wait for a plan after such a stall.
@@ -65,11 +65,30 @@ impl<C> RequestManager<C> {
         } else if let Some(delay) = remaining_delay {
             let refusal = Refusal::Scheduler(RefusalReason::OverFairShare);
             self.finish_request(now, slot, QueuedEvent::Refused(refusal, delay));
-        } else if is_past_cutoff {
+        } else if is_past_cutoff && !self.restart_cutoff(now, slot) {
             self.handle_cutoff(now, slot);
         } else {
             self.request_plan(now, slot);
         }
+    }
+
+    /// A request that a stall has made too late for a timely refusal loses nothing by asking a scheduler. The
+    /// retry budget keeps a saturated gateway from asking for all. Returns whether the request has a new cutoff.
+    fn restart_cutoff(&mut self, now: Timestamp, slot: usize) -> bool {
+        let request = &self.requests[slot];
+        let age = now - request.submission.arrived_at;
+        if !(REFUSAL_TIME_LIMIT..AdmissionCredit::MAX_STALL).contains(&age)
+            || request.is_flex()
+            || self.can_use_credit(now, slot)
+            || !self.retry_budget.can_replace_plan()
+        {
+            return false;
+        }
+        self.retry_budget.record_speculation();
+        if let Admission::Pending { cutoff_at, .. } = &mut self.requests[slot].admission {
+            *cutoff_at = now + self.round_trip.get_refusal_cutoff();
+        }
+        true
     }
 
     /// A timer that fires late shows that the gateway has stalled, so the plan may be waiting in a socket or in

@@ -54,6 +54,7 @@ use kvfleet_protocol::{
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+pub(crate) use admission::REFUSAL_TIME_LIMIT;
 use client_retries::ClientRetries;
 pub(crate) use client_retries::draw_base_retry_delay;
 use credit::CreditAccount;

@@ -123,9 +123,41 @@ fn a_gateway_that_stalled_past_the_cutoff_admits_only_within_its_credit() {
         harness.manager.submit(harness.now, submission, ());
     }
     harness.collect_outputs();
-    let refusal = Observed::Refused(Refusal::GatewayOverload);
-    assert_eq!(harness.events, [Observed::Admitted, refusal]);
-    assert!(harness.get_last_plan_request().1.is_credited);
+    assert_eq!(harness.events, [Observed::Admitted]);
+    let request = harness.get_last_plan_request().1;
+    assert!(request.attempt.request == RequestId(8) && !request.is_admitted);
+    harness.advance_milliseconds(40);
+    assert!(matches!(
+        harness.events[..],
+        [Observed::Admitted, Observed::Refused(_)]
+    ));
+}
+
+#[test]
+fn without_credit_only_requests_that_are_too_late_for_a_refusal_ask_a_scheduler() {
+    for (stall_milliseconds, asking_count) in [(40, 0), (60, 32), (500, 0)] {
+        let mut harness = Harness::new();
+        let submissions =
+            Vec::from_iter((7..47).map(|id| harness.create_submission(RequestId(id))));
+        harness.now += Duration::from_millis(stall_milliseconds);
+        for submission in submissions {
+            harness.manager.submit(harness.now, submission, ());
+        }
+        harness.collect_outputs();
+        let refusals = (asking_count..40).map(|_| Observed::Refused(Refusal::GatewayOverload));
+        assert_eq!(harness.events, Vec::from_iter(refusals));
+    }
+}
+
+#[test]
+fn a_request_that_is_too_late_for_a_refusal_is_admitted_by_its_workers() {
+    let mut harness = Harness::new();
+    let submission = harness.create_submission(REQUEST);
+    harness.now += Duration::from_millis(60);
+    harness.manager.submit(harness.now, submission, ());
+    harness.advance_milliseconds(5);
+    harness.accept_attempt(get_attempt(1), 0);
+    assert_eq!(harness.events, [Observed::Admitted]);
 }
 
 #[test]
@@ -176,7 +208,7 @@ fn a_paused_gateway_without_credit_refuses_nothing_after_50_milliseconds() {
     let arrived_at = submission.arrived_at;
     harness.now += Duration::from_millis(200);
     harness.manager.submit(harness.now, submission, ());
-    harness.collect_outputs();
+    harness.receive_refusal(0, get_attempt(1), RefusalReason::PrefillOverload);
     let is_refused = matches!(harness.events[..], [Observed::Refused(_)]);
     let latency = harness.last_event_at - arrived_at;
     assert!(
