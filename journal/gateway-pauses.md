@@ -28,3 +28,58 @@ arrivals. A pause adds no CPU time, so the result is the wait on a machine witho
 
 At first an overload began when that wait reached 25 ms. The latest refusal of a burst of 150 then came after 42 and 64 ms, against
 36 and 37 ms, since the arrivals of a burst are not quite simultaneous. It now begins at 15 ms.
+
+## Results
+
+Release builds on four cores of a busy machine; "before" is e4a76537. With `--prefill 24`, which is 180 requests/s:
+
+| Seed | Good before | Refused for CPU time | Good after |
+| --- | --- | --- | --- |
+| 1, with the first version | 97.54% | 135 | 100% |
+| 5 | 97.25% | 148 | 100% |
+| 6 | 98.42% | 82 | 100% |
+
+Without refusals the gateway has no reason to withdraw, so that rule is unchanged. Pauses of single threads were not tried.
+
+A saturated gateway, with one HTTP thread on one core and bodies of 350 KB from the `http_load` example, in three alternating runs:
+
+| Load | Before | After |
+| --- | --- | --- |
+| 500 connections: completed/s; latest refusal | 716, 817, 437; 13, 31, 9 ms | 904, 952, 1,004; 9, 19, 13 ms |
+| Bursts of 150: admitted; latest refusal | 25, 36, 38; 61, 27, 29 ms | 61, 31, 62; 84, 39, 39 ms |
+
+So a burst is shed about 10 ms later on a machine whose other programs take the core at times. Both versions had a late refusal in their first run.
+
+On 1,000 workers at load 1.0, these shares of a gateway's requests were refused for CPU time, in one run each:
+
+| The host's share of the gateway's machine | Before | After |
+| --- | --- | --- |
+| Up to 21% | 0 to 0.13% | Under 0.01% |
+| 27 to 31% | 0.72% | 0.13 and 1.8% |
+| 46 to 49% | 5.4% | 0.79% |
+
+The second run's hosts seem to have paused for longer: at 31%, uploads took 34 and 46 ms at p99, against 11 ms at 27% in the first. On its three
+noisiest gateways, 6 to 12% of the streams had a gap of over 250 ms, against at most 0.03% before. I did not trace those gaps, nor the remaining refusals.
+
+## Late refusals
+
+In overload a tenant has no credit. A request that had waited out a pause was then refused at once, even after 50 ms, when a refusal is
+late anyway and a scheduler would have admitted most. That was our share of the late refusals.
+
+A request that is 50 to 400 ms old when it first reaches the state machine, and has no credit, now gets a new cutoff. An HTTP thread passes it
+on only while it has idle time, and each one is charged to the retry budget. Without those limits, a saturated gateway would keep a queue of 400 ms.
+
+With `--prefill 16 --load 1.4 --max-pause 0.08 --share 0.2`, one run each of 5,142 requests:
+
+| | Good | Refusals after 50 ms |
+| --- | --- | --- |
+| Before | 85.6% | 118 |
+| The thread's own wait | 86.5% | 120 |
+| That, and the new cutoff | 87.4% | 19 |
+
+Of the 19, 13 were a scheduler's refusals of requests that a pause had delayed. Those are the host's share: no gateway can refuse while it is
+paused, and admitting them would overload the fleet. Another 280 requests without credit were refused in time after shorter pauses. Asking
+for them would serve most, but make the other refusals late.
+
+The new cutoff changed the history of the frozen seed 5505181, which then failed on an earlier commit of the scheduler. That seed is marginal: on a later commit it passed
+with all of 24 latencies 1 us apart, and failed with one of them without the new cutoff.

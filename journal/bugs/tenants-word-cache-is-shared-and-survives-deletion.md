@@ -17,3 +17,5 @@ script's timing shows the bug there. `test_every_kind_of_tokenizer_gives_the_ids
 (three alternating runs of debug builds with opt-level 2, on a busy machine). A Unigram or WordPiece tokenizer also allocates 2 MB
 for each step, which was not timed. The module uses items that the library hides from its
 documentation, so an upgrade of the library may need changes.
+
+A [cache for each tenant and salt](../word-cache.md) has since won back about half of that time.
