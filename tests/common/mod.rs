@@ -2,9 +2,11 @@
 #![allow(dead_code, reason = "each test binary uses a part of this module")]
 
 use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use nix::libc;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
@@ -85,28 +87,54 @@ impl TestCluster {
     }
 
     pub fn stop(&mut self) -> std::process::ExitStatus {
-        if self.up.try_wait().unwrap().is_none() {
-            kill(Pid::from_raw(self.up.id() as i32), Signal::SIGTERM).unwrap();
-        }
-        let status = self.up.wait().unwrap();
+        self.copy_reservations();
+        let status = self.terminate_up();
         self.reserve_addresses();
         status
     }
 
-    /// The reservations of `up` end with it. A parallel test could then get a node's port as an
-    /// ephemeral one, and the node could not restart.
-    fn reserve_addresses(&mut self) {
+    fn terminate_up(&mut self) -> std::process::ExitStatus {
+        if self.up.try_wait().unwrap().is_none() {
+            kill(Pid::from_raw(self.up.id() as i32), Signal::SIGTERM).unwrap();
+        }
+        self.up.wait().unwrap()
+    }
+
+    fn list_addresses(&self) -> Vec<SocketAddr> {
         let list_entries = |key| self.manifest[key].as_array().into_iter().flatten();
         let urls = list_entries("processes")
             .flat_map(|process| [&process["address"], &process["admin_url"]])
             .chain(list_entries("gateway_urls"));
-        for url in urls {
-            let text = url.as_str().unwrap().rsplit('/').next().unwrap();
-            let address: SocketAddr = text.parse().unwrap();
+        urls.map(|url| url.as_str().unwrap().rsplit('/').next().unwrap())
+            .map(|text| text.parse().unwrap())
+            .collect()
+    }
+
+    /// The reservations of `up` end with it. A parallel test could then get a node's port as an
+    /// ephemeral one, and the node could not restart. A copy of each socket leaves no such interval.
+    fn copy_reservations(&mut self) {
+        if self.up.try_wait().unwrap().is_some() {
+            return;
+        }
+        let addresses = self.list_addresses();
+        let sockets = copy_sockets(self.up.id()).into_iter().map(Socket::from);
+        self.reserved_sockets.extend(sockets.filter(|socket| {
+            let address = socket.local_addr().ok().and_then(|any| any.as_socket());
+            address.is_some_and(|address| addresses.contains(&address))
+        }));
+    }
+
+    /// Reserves the addresses whose sockets could not be copied, as after the exit of `up`.
+    fn reserve_addresses(&mut self) {
+        let reserved_addresses = Vec::from_iter(
+            (self.reserved_sockets.iter())
+                .filter_map(|socket| socket.local_addr().ok()?.as_socket()),
+        );
+        for address in self.list_addresses() {
             let socket = Socket::new(Domain::for_address(address), Type::STREAM, None).unwrap();
             socket.set_reuse_address(true).unwrap();
             // This fails for a node that the test has restarted, which holds its address itself.
-            if socket.bind(&address.into()).is_ok() {
+            if !reserved_addresses.contains(&address) && socket.bind(&address.into()).is_ok() {
                 self.reserved_sockets.push(socket);
             }
         }
@@ -115,8 +143,34 @@ impl TestCluster {
 
 impl Drop for TestCluster {
     fn drop(&mut self) {
-        self.stop();
+        self.terminate_up();
     }
+}
+
+/// Returns a copy of each socket of the process `pid`, or none if the kernel does not permit that.
+fn copy_sockets(pid: u32) -> Vec<OwnedFd> {
+    // SAFETY: a result that is not negative is a new descriptor, which nothing else owns.
+    let take_result =
+        |result| (result >= 0).then(|| unsafe { OwnedFd::from_raw_fd(result as i32) });
+    // SAFETY: the call takes only integers.
+    let Some(process) = take_result(unsafe { libc::syscall(libc::SYS_pidfd_open, pid, 0) }) else {
+        return Vec::new();
+    };
+    let entries = std::fs::read_dir(format!("/proc/{pid}/fd"))
+        .into_iter()
+        .flatten();
+    let copy_entry = |entry: std::fs::DirEntry| {
+        entry
+            .path()
+            .read_link()
+            .ok()?
+            .to_str()?
+            .strip_prefix("socket:")?;
+        let number: i32 = entry.file_name().to_str()?.parse().ok()?;
+        // SAFETY: the call takes only integers.
+        take_result(unsafe { libc::syscall(libc::SYS_pidfd_getfd, process.as_raw_fd(), number, 0) })
+    };
+    entries.flatten().filter_map(copy_entry).collect()
 }
 
 /// After SIGSTOP, a process runs until one of its threads handles the signal, so this waits for all of them.
