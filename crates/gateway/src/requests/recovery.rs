@@ -252,7 +252,13 @@ impl<C> RequestManager<C> {
         }
         let (submission, is_refused) = (&request.submission, request.history.is_refused);
         let queue = self.retry_budget.get_queue(submission.deployment);
-        queue.insert(now, submission.id, request.get_failure_time(), is_refused);
+        queue.insert(
+            now,
+            submission.id,
+            request.get_failure_time(),
+            submission.count_prompt_tokens(),
+            is_refused,
+        );
         (self.requests).enter_phase(now, slot, Phase::Queued, Timestamp::MAX);
     }
 

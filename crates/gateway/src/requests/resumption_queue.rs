@@ -14,10 +14,31 @@ pub(super) const MAX_TURN_COUNT: u32 = 256;
 /// The turns that a placement earns. The rate grows while more than one turn in this many is placed.
 pub(super) const TURNS_PER_PLACEMENT: u32 = 3;
 
+#[derive(Clone, Copy)]
+enum Order {
+    /// A scheduler exempts an answer from its budget once the deadline is near.
+    EarliestDeadline,
+    /// Finds the cached prompts behind long ones.
+    LongestWait,
+    /// Uses the capacity that is too small for the others.
+    ShortestPrompt,
+}
+
+/// The orders of successive turns. The first two each have over one in [`TURNS_PER_PLACEMENT`], so that
+/// its placements alone raise the rate.
+const ORDERS: [Order; 5] = [
+    Order::EarliestDeadline,
+    Order::LongestWait,
+    Order::ShortestPrompt,
+    Order::EarliestDeadline,
+    Order::LongestWait,
+];
+
 struct QueueEntry {
     /// Its key in `by_arrival`.
     arrival_key: (bool, u64),
     deadline: Timestamp,
+    prompt_tokens: u32,
     queued_at: Timestamp,
 }
 
@@ -27,8 +48,10 @@ pub(super) struct ResumptionQueue {
     /// By whether the request has been refused since its last attempt started, and then by `insertion_count`.
     by_arrival: BTreeMap<(bool, u64), RequestId>,
     by_deadline: BTreeSet<(Timestamp, RequestId)>,
+    by_length: BTreeSet<(u32, RequestId)>,
     insertion_count: u64,
-    is_deadline_turn: bool,
+    /// The index in [`ORDERS`] of the last turn.
+    order_index: usize,
     /// When the queue has [`MAX_TURN_COUNT`] turns again.
     refilled_at: Timestamp,
     /// When a request found no scheduler or no worker, if none has been placed or deferred since.
@@ -37,15 +60,24 @@ pub(super) struct ResumptionQueue {
 }
 
 impl ResumptionQueue {
-    pub fn insert(&mut self, now: Timestamp, id: RequestId, deadline: Timestamp, is_refused: bool) {
+    pub fn insert(
+        &mut self,
+        now: Timestamp,
+        id: RequestId,
+        deadline: Timestamp,
+        prompt_tokens: u32,
+        is_refused: bool,
+    ) {
         self.insertion_count += 1;
         let entry = QueueEntry {
             arrival_key: (is_refused, self.insertion_count),
             deadline,
+            prompt_tokens,
             queued_at: now,
         };
         self.by_arrival.insert(entry.arrival_key, id);
         self.by_deadline.insert((deadline, id));
+        self.by_length.insert((prompt_tokens, id));
         self.entries.insert(id, entry);
     }
 
@@ -54,6 +86,7 @@ impl ResumptionQueue {
         let entry = self.entries.remove(&id)?;
         self.by_arrival.remove(&entry.arrival_key);
         self.by_deadline.remove(&(entry.deadline, id));
+        self.by_length.remove(&(entry.prompt_tokens, id));
         Some(entry.queued_at)
     }
 
@@ -63,16 +96,14 @@ impl ResumptionQueue {
     }
 
     /// Spends a turn. Returns its request, and for how long that has waited while the fleet was available.
-    ///
-    /// Requests that have not been refused go first. The others alternate between the earliest deadline,
-    /// which a scheduler exempts from its budget once it is near, and the longest wait, so that long
-    /// prompts do not block cached ones.
+    /// Requests that have not been refused go first.
     pub fn take_turn(&mut self, now: Timestamp) -> Option<(RequestId, Duration)> {
         let (&(is_refused, _), &first_id) = self.by_arrival.first_key_value()?;
-        self.is_deadline_turn = is_refused && !self.is_deadline_turn;
-        let id = match self.is_deadline_turn {
-            true => self.by_deadline.first()?.1,
-            false => first_id,
+        self.order_index = (self.order_index + 1) % ORDERS.len();
+        let id = match ORDERS[self.order_index] {
+            Order::EarliestDeadline if is_refused => self.by_deadline.first()?.1,
+            Order::ShortestPrompt if is_refused => self.by_length.first()?.1,
+            _ => first_id,
         };
         (self.refilled_at, self.last_turn_at) = (self.refilled_at.max(now) + PROBE_INTERVAL, now);
         let queued_at = self.remove(id)?;

@@ -19,10 +19,16 @@ struct Backlog {
 impl Backlog {
     /// Answer `id` has a timeout of `get_timeout_seconds(id)`.
     fn new(answer_count: u64, get_timeout_seconds: impl Fn(u64) -> u64) -> Self {
+        Self::with_submissions(answer_count, |submission| {
+            submission.timeout = Duration::from_secs(get_timeout_seconds(submission.id.0))
+        })
+    }
+
+    fn with_submissions(answer_count: u64, edit_submission: impl Fn(&mut Submission)) -> Self {
         let mut harness = Harness::new();
         for request in (0..answer_count).map(RequestId) {
             let mut submission = harness.create_submission(request);
-            submission.timeout = Duration::from_secs(get_timeout_seconds(request.0));
+            edit_submission(&mut submission);
             harness.manager.submit(harness.now, submission, ());
             let attempt = AttemptId { request, number: 1 };
             harness.prefill_attempt(attempt, 0);
@@ -203,4 +209,18 @@ fn a_cancelled_answer_leaves_the_queue() {
     }
     backlog.serve_requests(10, |_, _| None);
     backlog.harness.assert_idle();
+}
+
+#[test]
+fn short_prompts_get_the_capacity_that_is_too_small_for_a_large_backlog() {
+    let mut backlog = Backlog::with_submissions(2000, |submission| {
+        if submission.id.0 % 200 != 199 {
+            submission.prompt = Arc::new(create_prompt(&[0; 100]));
+        }
+    });
+    backlog.serve_requests(2000, |_, _| DEFERRAL);
+    backlog.serve_requests(1500, |_, request| {
+        DEFERRAL.filter(|_| request.prompt_tokens > PROMPT_TOKENS + 1)
+    });
+    assert_eq!(backlog.placed_ids.len(), 10);
 }
