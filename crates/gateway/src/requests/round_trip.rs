@@ -97,9 +97,13 @@ impl RoundTripEstimate {
         self.mean >= MAX_REFUSAL_CUTOFF
     }
 
+    pub fn exceeds_refusal_cutoff(&self) -> bool {
+        self.get_required_cutoff() > REFUSAL_CUTOFF
+    }
+
     /// Round trips that fit [`REFUSAL_CUTOFF`] count as equal.
     pub fn is_longer_than(&self, other: &Self) -> bool {
-        self.mean > other.mean && self.get_required_cutoff() > REFUSAL_CUTOFF
+        self.mean > other.mean && self.exceeds_refusal_cutoff()
     }
 
     /// Returns the least time that another plan and its reservations need.

@@ -61,9 +61,9 @@ struct SchedulerLink {
 }
 
 impl SchedulerLink {
-    /// A distant scheduler's replies are late without any stall.
+    /// A scheduler whose mean round trip does not fit the cutoff is late without any stall.
     fn is_noisy(&self, now: Timestamp) -> bool {
-        now < self.noisy_until && !self.round_trip.is_distant()
+        now < self.noisy_until && !self.round_trip.exceeds_refusal_cutoff()
     }
 
     /// `can_wait` is for a request that a late plan cannot refuse. It stays with a noisy scheduler

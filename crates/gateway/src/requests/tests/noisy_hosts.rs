@@ -195,3 +195,15 @@ fn repeated_stalls_postpone_a_refusal_only_once() {
     }
     assert_eq!(harness.events, [REFUSED]);
 }
+
+#[test]
+fn a_gateway_whose_host_delays_every_reply_also_waits_for_a_noisy_scheduler() {
+    let mut harness = create_gateway(false, 0);
+    (200..240).for_each(|id| complete_request(&mut harness, id, 16, 0));
+    complete_request(&mut harness, 240, 29, 0);
+    grant_credit(&mut harness, 0, 9, &[]);
+    harness.commands.clear();
+    harness.submit(REQUEST);
+    harness.advance_milliseconds(60);
+    assert_eq!(list_asked_ranks(&harness), [0]);
+}
