@@ -151,9 +151,16 @@ fn credited_requests_do_not_fail_with_a_scheduler_round_trip_of_450_milliseconds
 #[test]
 #[should_panic(expected = "Failed(RetriesExhausted)")]
 fn credited_requests_do_not_fail_with_a_distant_scheduler_and_silent_standbys() {
-    // Whether a request fails at one delay depends on the phase of the probes.
-    for delay in [300, 280, 320] {
-        count_started_requests_with_credit(250, [delay, 1_000_000, 1_000_000], 0, Some(100));
+    // Whether a request fails depends on the phase of the probes, so one delay and interval can pass by chance.
+    for interval in [250, 20, 50, 100, 500] {
+        for delay in (250..400).step_by(10) {
+            count_started_requests_with_credit(
+                interval,
+                [delay, 1_000_000, 1_000_000],
+                0,
+                Some(100),
+            );
+        }
     }
 }
 
