@@ -5,7 +5,7 @@
 On 1,000 workers on shared machines, standbys planned up to a third of the requests of a healthy scheduler. From load 1.2 on, 1 to 20% of new
 requests got 503 `unavailable`.
 
-The simulator reproduced both with `stalls` faults of 8, 20 and 45 ms at unrelated periods, on each scheduler, the gateway and five groups of workers, for about 30% of
+The simulator showed both, in smaller shares, with `stalls` faults of 8, 20 and 45 ms at unrelated periods, on each scheduler, the gateway and five groups of workers, for about 30% of
 the time (20+30 workers, `--latency 1.5ms`). Temporary counters gave the phase, attempt and budget of each refusal.
 
 ## Standbys

@@ -56,5 +56,8 @@ Only in the chosen row do both the deadline and the wait have over a third of th
 
 ## What remains
 
+On 1,000 real workers, 9914ba1f made at most 8,700 decisions/s after the restart, with client retries and hedges, and 2,100 to 2,700 plan requests
+expired each second at first. That build has other changes of the scheduler too, and its hosts were much noisier than those of the first run.
+
 A deferred answer that becomes cheap, because another request has computed its document, is found only in its next turn. That, and the loss of the
 preference for short prompts, are the likely causes of the higher median stall. It was not measured with the chosen order on 60+90.
