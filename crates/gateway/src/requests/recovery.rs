@@ -6,7 +6,7 @@ use kvfleet_protocol::{AbortReason, AttemptId, Backoff, NodeId, RefusalReason, T
 use rand::Rng;
 
 use super::request::Phase;
-use super::resumption_queue::TURNS_PER_PLACEMENT;
+use super::resumption_queue::{QueueEntry, TURNS_PER_PLACEMENT};
 use super::{Failure, Refusal, RequestManager};
 
 /// Consecutive started attempts that yield no token before the request fails. Their backoffs total
@@ -250,15 +250,15 @@ impl<C> RequestManager<C> {
         if request.history.started_attempt_count == 0 || request.is_flex() {
             return self.request_plan(now, slot);
         }
-        let (submission, is_refused) = (&request.submission, request.history.is_refused);
-        let queue = self.retry_budget.get_queue(submission.deployment);
-        queue.insert(
-            now,
-            submission.id,
-            request.get_failure_time(),
-            submission.count_prompt_tokens(),
-            is_refused,
-        );
+        let submission = &request.submission;
+        let entry = QueueEntry {
+            tenant: submission.scope.tenant,
+            deadline: request.get_failure_time(),
+            prompt_tokens: submission.count_prompt_tokens(),
+            is_refused: request.history.is_refused,
+            queued_at: now,
+        };
+        (self.retry_budget.get_queue(submission.deployment)).insert(submission.id, entry);
         (self.requests).enter_phase(now, slot, Phase::Queued, Timestamp::MAX);
     }
 

@@ -2,9 +2,10 @@
 //! the turns, so the rate of plan requests does not grow with the backlog. See `journal/resumption-pacing.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use kvfleet_protocol::{RequestId, Timestamp};
+use kvfleet_protocol::{RequestId, TenantId, Timestamp};
 use rustc_hash::FxHashMap;
 
 /// The time that earns one turn, which is all that a backlog gets while nothing is placed.
@@ -24,7 +25,7 @@ enum Order {
     ShortestPrompt,
 }
 
-/// The orders of successive turns. The first two each have over one in [`TURNS_PER_PLACEMENT`], so that
+/// The orders of a tenant's turns. The first two each have over one in [`TURNS_PER_PLACEMENT`], so that
 /// its placements alone raise the rate.
 const ORDERS: [Order; 5] = [
     Order::EarliestDeadline,
@@ -34,24 +35,46 @@ const ORDERS: [Order; 5] = [
     Order::LongestWait,
 ];
 
-struct QueueEntry {
-    /// Its key in `by_arrival`.
-    arrival_key: (bool, u64),
-    deadline: Timestamp,
-    prompt_tokens: u32,
-    queued_at: Timestamp,
+pub(super) struct QueueEntry {
+    pub tenant: TenantId,
+    pub deadline: Timestamp,
+    pub prompt_tokens: u32,
+    /// It has been refused since its last attempt started.
+    pub is_refused: bool,
+    pub queued_at: Timestamp,
+}
+
+/// The refused requests of one tenant.
+#[derive(Default)]
+struct TenantQueue {
+    by_arrival: BTreeSet<(u64, RequestId)>,
+    by_deadline: BTreeSet<(Timestamp, RequestId)>,
+    by_length: BTreeSet<(u32, RequestId)>,
+    /// The index in [`ORDERS`] of the last turn.
+    order_index: usize,
+}
+
+impl TenantQueue {
+    fn select_request(&mut self) -> Option<RequestId> {
+        self.order_index = (self.order_index + 1) % ORDERS.len();
+        Some(match ORDERS[self.order_index] {
+            Order::EarliestDeadline => self.by_deadline.first()?.1,
+            Order::LongestWait => self.by_arrival.first()?.1,
+            Order::ShortestPrompt => self.by_length.first()?.1,
+        })
+    }
 }
 
 #[derive(Default)]
 pub(super) struct ResumptionQueue {
-    entries: FxHashMap<RequestId, QueueEntry>,
-    /// By whether the request has been refused since its last attempt started, and then by `insertion_count`.
-    by_arrival: BTreeMap<(bool, u64), RequestId>,
-    by_deadline: BTreeSet<(Timestamp, RequestId)>,
-    by_length: BTreeSet<(u32, RequestId)>,
+    /// Each with the `insertion_count` at its insertion.
+    entries: FxHashMap<RequestId, (u64, QueueEntry)>,
+    unrefused_requests: BTreeSet<(u64, RequestId)>,
+    /// Those with a refused request.
+    tenants: BTreeMap<TenantId, TenantQueue>,
+    /// The last of `tenants` that had a turn.
+    last_tenant: TenantId,
     insertion_count: u64,
-    /// The index in [`ORDERS`] of the last turn.
-    order_index: usize,
     /// When the queue has [`MAX_TURN_COUNT`] turns again.
     refilled_at: Timestamp,
     /// When a request found no scheduler or no worker, if none has been placed or deferred since.
@@ -60,33 +83,31 @@ pub(super) struct ResumptionQueue {
 }
 
 impl ResumptionQueue {
-    pub fn insert(
-        &mut self,
-        now: Timestamp,
-        id: RequestId,
-        deadline: Timestamp,
-        prompt_tokens: u32,
-        is_refused: bool,
-    ) {
+    pub fn insert(&mut self, id: RequestId, entry: QueueEntry) {
         self.insertion_count += 1;
-        let entry = QueueEntry {
-            arrival_key: (is_refused, self.insertion_count),
-            deadline,
-            prompt_tokens,
-            queued_at: now,
-        };
-        self.by_arrival.insert(entry.arrival_key, id);
-        self.by_deadline.insert((deadline, id));
-        self.by_length.insert((prompt_tokens, id));
-        self.entries.insert(id, entry);
+        if entry.is_refused {
+            let queue = self.tenants.entry(entry.tenant).or_default();
+            queue.by_arrival.insert((self.insertion_count, id));
+            queue.by_deadline.insert((entry.deadline, id));
+            queue.by_length.insert((entry.prompt_tokens, id));
+        } else {
+            self.unrefused_requests.insert((self.insertion_count, id));
+        }
+        self.entries.insert(id, (self.insertion_count, entry));
     }
 
     /// Returns when the request was inserted.
     pub fn remove(&mut self, id: RequestId) -> Option<Timestamp> {
-        let entry = self.entries.remove(&id)?;
-        self.by_arrival.remove(&entry.arrival_key);
-        self.by_deadline.remove(&(entry.deadline, id));
-        self.by_length.remove(&(entry.prompt_tokens, id));
+        let (number, entry) = self.entries.remove(&id)?;
+        self.unrefused_requests.remove(&(number, id));
+        if let Some(queue) = self.tenants.get_mut(&entry.tenant) {
+            queue.by_arrival.remove(&(number, id));
+            queue.by_deadline.remove(&(entry.deadline, id));
+            queue.by_length.remove(&(entry.prompt_tokens, id));
+            if queue.by_arrival.is_empty() {
+                self.tenants.remove(&entry.tenant);
+            }
+        }
         Some(entry.queued_at)
     }
 
@@ -96,14 +117,15 @@ impl ResumptionQueue {
     }
 
     /// Spends a turn. Returns its request, and for how long that has waited while the fleet was available.
-    /// Requests that have not been refused go first.
+    /// Requests that have not been refused go first. The other turns rotate among the tenants.
     pub fn take_turn(&mut self, now: Timestamp) -> Option<(RequestId, Duration)> {
-        let (&(is_refused, _), &first_id) = self.by_arrival.first_key_value()?;
-        self.order_index = (self.order_index + 1) % ORDERS.len();
-        let id = match ORDERS[self.order_index] {
-            Order::EarliestDeadline if is_refused => self.by_deadline.first()?.1,
-            Order::ShortestPrompt if is_refused => self.by_length.first()?.1,
-            _ => first_id,
+        let id = match self.unrefused_requests.first() {
+            Some(&(_, id)) => id,
+            None => {
+                let later_tenants = self.tenants.range((Excluded(self.last_tenant), Unbounded));
+                self.last_tenant = *later_tenants.chain(&self.tenants).next()?.0;
+                self.tenants.get_mut(&self.last_tenant)?.select_request()?
+            }
         };
         (self.refilled_at, self.last_turn_at) = (self.refilled_at.max(now) + PROBE_INTERVAL, now);
         let queued_at = self.remove(id)?;

@@ -224,3 +224,19 @@ fn short_prompts_get_the_capacity_that_is_too_small_for_a_large_backlog() {
     });
     assert_eq!(backlog.placed_ids.len(), 10);
 }
+
+#[test]
+fn the_deferred_backlog_of_one_tenant_does_not_delay_another_tenant() {
+    let small_tenant = TenantId::from_name("small");
+    let mut backlog = Backlog::with_submissions(1230, |submission| {
+        submission.timeout = Duration::from_secs(600);
+        if submission.id.0 % 41 == 40 {
+            submission.scope.tenant = small_tenant;
+        }
+    });
+    backlog.serve_requests(2000, |_, _| DEFERRAL);
+    backlog.serve_requests(500, |_, request| {
+        DEFERRAL.filter(|_| request.tenant != small_tenant)
+    });
+    assert_eq!(backlog.placed_ids.len(), 30);
+}
