@@ -417,6 +417,9 @@ fn write_released_log(directory: &Path, entries: &[Vec<u8>]) {
 #[test]
 fn released_directories_are_hidden_until_the_roster_is_confirmed() {
     let (mut cluster, client) = start_with_salted_documents();
+    // A request exempts the unsalted blocks that it uses, so each of the two checks has its own document.
+    complete_document(&client, 3, None);
+    wait_for_disk_blocks(&cluster, 4 * DOCUMENT_BLOCKS);
     cluster.stop();
     std::fs::remove_dir_all(get_directory(&cluster, "scheduler-0")).unwrap();
     let encode_join = |name: &[u8]| [&[2; 8][..], &[0; 4], &[1], &[0; 4], name].concat();
@@ -440,7 +443,8 @@ fn released_directories_are_hidden_until_the_roster_is_confirmed() {
             .to_string()
             .contains("--data-dir")
     );
-    assert_eq!(list_hits(&client), [0, 0]);
+    assert_eq!(complete_document(&client, 0, SALT), 0);
+    assert_eq!(complete_document(&client, 3, None), 0);
 
     drop(scheduler);
     let _scheduler = restart_node(&cluster, "scheduler-0");

@@ -15,7 +15,7 @@ fn create_body(max_tokens: u32) -> Vec<u8> {
     ))
 }
 
-/// Repeats the request while it gets a 429 with another code than `expected_code`.
+/// Repeats the request while it gets `unavailable`, or a 429 with another code than `expected_code`.
 /// Returns the status of the last response.
 fn post_gzip(
     client: &mut Client,
@@ -30,8 +30,12 @@ fn post_gzip(
     wait_until("the request gets no unexpected refusal", || {
         let reply = client.send("POST", COMPLETIONS, body).unwrap();
         let status = reply.status;
-        (status != 429 || reply.read_json(429)["error"]["code"].as_str() == expected_code)
-            .then_some(status)
+        let is_repeated = match status {
+            429 => reply.read_json(429)["error"]["code"].as_str() != expected_code,
+            503 => reply.read_json(503)["error"]["code"] == "unavailable",
+            _ => false,
+        };
+        (!is_repeated).then_some(status)
     })
 }
 
@@ -53,7 +57,8 @@ fn a_cached_gzip_prompt_is_planned_as_cached_and_with_its_max_tokens() {
 
 #[test]
 fn an_uncached_gzip_prompt_with_an_infeasible_deadline_is_refused() {
-    let (_cluster, mut client) = start_cluster(&[]);
+    // With this target the deadline gets no credit, which would admit the request if its refusal were late.
+    let (_cluster, mut client) = start_cluster(&["requests.first_token_target=4s"]);
     let body = create_body(4);
     for _ in 0..3 {
         let status = post_gzip(&mut client, &body, 4000, Some("deadline_too_short"));

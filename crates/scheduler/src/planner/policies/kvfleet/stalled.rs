@@ -27,6 +27,9 @@ const CONTENDED_MEMORY_SHARE: f64 = 0.6;
 /// An urgent request is exempt from the bucket for this many first-token targets. A longer time would
 /// let a very large backlog keep new requests out long after the fault.
 const EXEMPTION_TARGETS: f64 = 4.0;
+/// A gateway repeats a plan request within this time, unless it waits there behind a backlog. That wait
+/// uses none of the exemption, which would otherwise end after one refusal.
+const MAX_POLL_SECONDS: f64 = 1.0;
 
 /// What a stalled request would use, as far as that is known without a search.
 pub struct StalledDemand {
@@ -52,7 +55,7 @@ pub struct StalledBudget {
     contention_end_time: f64,
     /// Until this time, a deferred request counts as waiting.
     backlog_end_time: f64,
-    /// The first and the last time at which each urgent request has asked for the plan that it lacks.
+    /// The start of each urgent request's exemption, and the last time that it asked for the plan that it lacks.
     urgent_requests: FxHashMap<RequestId, (f64, f64)>,
     /// The last time at which each request got a plan.
     plan_times: FxHashMap<RequestId, f64>,
@@ -186,15 +189,17 @@ impl StalledBudget {
 
     /// Returns whether a stalled request with `output_tokens` to go may overdraw the bucket.
     pub fn check_exemption(&mut self, context: &PlanContext, output_tokens: f64) -> bool {
-        let (now, request, target) = (context.now, context.request, self.first_token_target);
-        let exemption_seconds = EXEMPTION_TARGETS * target;
-        self.prune_requests(now);
-        if !is_urgent(context, output_tokens) {
-            return false;
-        }
-        let times = (self.urgent_requests.entry(request.attempt.request)).or_insert((now, now));
+        self.prune_requests(context.now);
+        is_urgent(context, output_tokens)
+            && self.use_exemption(context.now, context.request.attempt.request)
+    }
+
+    /// Returns whether an urgent request that asks at `now` has some of its exemption left.
+    fn use_exemption(&mut self, now: f64, request: RequestId) -> bool {
+        let times = self.urgent_requests.entry(request).or_insert((now, now));
+        times.0 += (now - times.1 - MAX_POLL_SECONDS).max(0.0);
         times.1 = now;
-        now - times.0 < exemption_seconds
+        now - times.0 < EXEMPTION_TARGETS * self.first_token_target
     }
 
     fn prune_requests(&mut self, now: f64) {
@@ -253,6 +258,18 @@ mod tests {
             }
         }
         covered_count
+    }
+
+    #[test]
+    fn a_wait_at_the_gateway_does_not_use_up_the_exemption() {
+        let count_exempt_requests = |interval_seconds: f64| {
+            let mut budget = StalledBudget::new(2.0);
+            (0..100)
+                .map(|index| f64::from(index) * interval_seconds)
+                .filter(|&now| budget.use_exemption(now, RequestId(1)))
+                .count()
+        };
+        assert_eq!([0.5, 5.0].map(count_exempt_requests), [16, 8]);
     }
 
     #[test]
