@@ -110,6 +110,27 @@ One run on 1,000 workers of `9914ba1f`, which also has the gateway's pacing and 
 1 ms or less on average with both commits. It recovered after 6, 7 and 7 s before, and after 8, 6 and 8 s. The first 5 s were 49, 37 and 51% good before, and 78, 66 and 53% after.
 From 2 s on, 0, 2.4 and 0% of the attempts were `unavailable` before, and 1.8, 3.2 and 2.7% after. The second binary was a debug build, and we did not trace that rise.
 
+### 300+450 workers on one machine
+
+`benchmarks/restart_workers.py --prefill 300 --warm-up 120 --duration 50` with seeds 8201 to 8203, release builds, alternately on an otherwise idle 32-core guest.
+**Neither commit recovered within 50 s.**
+
+| | `4dbde009` | `fc1160c3` |
+| --- | --- | --- |
+| Good from 5 to 10 s | 1.6; 0.2; 0.0%* | 10.7; 32.4; 24.1% |
+| Good from 45 to 50 s | 34.9; 13.7; 0.0%* | 4.6; 2.8; 19.7% |
+| Mean wait of reports from 2 s, s | 6.6; 7.4; 5.3* | 0.5; 1.2; 0.5 |
+| Attempts that were `unavailable` from 2 s | 50; 52; 36%* | 34; 36; 28% |
+| Failed requests | 255; 57; 7,978* | 1,451; 403; 0 |
+| CPU time of the run of about 235 s, s | 5,257; 5,170; 3,093* | 5,314; 5,479; 5,305 |
+
+\* The guest's CPUs waited 3,171 s for the host's, against 6 to 307 s in the other runs. That fleet had collapsed before the kill.
+
+The new commit starts better, and its reports wait a tenth as long. But in the two comparable pairs it ended worse and failed more requests, and we traced neither.
+The machine probably lacks the CPU time: a run averages 22 to 23 cores with its idle start and end, and up to 148 workers were suspended
+24 s after the restart. Four runs, two of each commit, also had `invalid_request` violations, whose examples were not kept. A smaller fleet, or schedulers and
+gateways on cores of their own, would tell the product's share from the machine's.
+
 ## What stands in the way
 
 | Aim | On 1,000 workers | Measurement |
