@@ -49,6 +49,8 @@ constants of their mechanism at one commit. Single bugs are in [bugs/](bugs).
 
 - [full-size-recovery](full-size-recovery.md): Where the time goes on 1,000 workers, in the steady state and after four events, beside the limits.
 - [recovery-policy](recovery-policy.md): After a zone's loss prefill is the limit, and after a restart the SSDs are. New requests gain only what interrupted answers lose.
+- [resumption-pacing](resumption-pacing.md): Interrupted answers polled the schedulers. Placements now earn their turns, and short prompts need a share of those.
+- [noisy-hosts](noisy-hosts.md): A request with credit can wait out a scheduler's stall, and in a mild overload a late plan should not be a refusal.
 - [request-state-machine](request-state-machine.md): One state machine gives each request one outcome, whichever node fails.
 - [seeded-faults](seeded-faults.md): The check of recovery found more bugs than the checks of safety.
 - [rate-limits](rate-limits.md): A replicated ledger lets each gateway refuse alone, and output needs a prediction that follows the answer.
@@ -73,6 +75,9 @@ constants of their mechanism at one commit. Single bugs are in [bugs/](bugs).
 
 - [late-refusals](late-refusals.md): Refusals that waited for a 40 ms timer left too little slack for the kernel's scheduling.
 - [gateway-overload](gateway-overload.md): A saturated gateway's own clock misses the time that a request waits in its socket.
+- [gateway-pauses](gateway-pauses.md): A thread with idle time counts only the wait that its own work causes.
+- [word-cache](word-cache.md): A cache for each tenant and salt wins back half of what one for each request cost.
+- [request-cpu-time](request-cpu-time.md): A request's CPU time follows its messages, of which link scheduling added the most.
 - [gateway-tenants](gateway-tenants.md): Tokenizing in steps, least served tenant first, keeps one tenant's prompts from refusing the others'.
 - [gateway-withdrawal](gateway-withdrawal.md): A slow gateway should fail its health check, but only a third of them may at a time.
 - [gateway-cpu-and-memory](gateway-cpu-and-memory.md): Nearly half of a gateway's time was the kernel's write of each chunk.
@@ -91,6 +96,7 @@ constants of their mechanism at one commit. Single bugs are in [bugs/](bugs).
 
 - [scheduler-driver](scheduler-driver.md): Waking threads cost more than the work.
 - [restart-of-all-workers](restart-of-all-workers.md): Restarted workers hid their disks for 30 s, because the log's rounds waited behind reports.
+- [decision-time](decision-time.md): A planner that sleeps runs cold, and overload made most decisions search twice.
 - [scheduler-budget](scheduler-budget.md): The profile is flat, because all that is kept for each worker is a cache miss.
 - [scheduler-cold-decisions](scheduler-cold-decisions.md): The slowest decisions had page faults, small pages, a held lock or a cold CPU.
 - [scheduler-resync-pauses](scheduler-resync-pauses.md): The stalls of a resync were the allocator's collections, not a regression.

@@ -1,12 +1,14 @@
 # The builds behind the figures
 
-docs/performance.md gives figures without their builds. After 89f84fb3, only the handling of version labels and of the roster changed.
+docs/performance.md gives figures without their builds. Those from 89f84fb3 and earlier builds were not repeated after the changes in [full-size-recovery.md](full-size-recovery.md).
 
 | Figures | Build | Seeds |
 | --- | --- | --- |
 | The reference topology, and other networks | 89f84fb3 | 50311 to 50313; 50314 with full SSDs, where `kvfleet`'s run was stopped after 50 minutes |
 | The scheduler, and shaped zone links | 89f84fb3 | |
-| `rated` on real processes | 1a06288c | 50113 to 50115 |
+| `rated` on real processes | See [request-cpu-time.md](request-cpu-time.md) | 81 to 83 |
+| 1,000 workers on separate machines | f69007ed | 8101 and 8102 |
+| The scheduler with 5,000 workers | e864aaaa; see [decision-time.md](decision-time.md) | |
 | Shaped links; full-size blocks; resumed streams; interfaces | ada8d773, before [a change for shared links](shared-links.md) that leaves flat networks alone | 50203 to 50205; 50201 to 50203; the same |
 | Pool throughput | The changes of [interface-costs.md](interface-costs.md), before their rebase to 9472f9f8 | |
 | `random` | e1eaf0d7; see [shared-prefixes.md](shared-prefixes.md) | 48500 to 48599 |
