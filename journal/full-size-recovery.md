@@ -181,7 +181,7 @@ the last run had 0.2%, three quarters of them at one gateway, and the first 0.01
 | The deletion log's rounds bypass the reports | With the two above, the index is whole after 10 s instead of 32 s | The same |
 | Documents decode in their gateway's zone | With sticky sessions a cut interrupts 476 answers instead of 8,725. Simulated without them, a fifth fewer | [recovery-policy](recovery-policy.md) |
 | A backlog fills no SSD queue or DRAM | 12 points more are good just after a simulated restart | The same |
-| Home copies are written early | With full-size caches, 20 s to recover from a simulated restart instead of about 140 s | [demotion-headroom](demotion-headroom.md) |
+| Home copies are written early | With full-size caches, 20 s to recover from a simulated restart instead of 120 to 140 s | [demotion-headroom](demotion-headroom.md) |
 | Prefill stays busy in an overload of decode memory | 95 to 97% of the tokens are good in the next 30 s, from 92% | [overload-recovery](overload-recovery.md) |
 | A planner that is behind widens fewer searches | 85% fewer wide searches in overload | [decision-time](decision-time.md) |
 | A pause of a gateway is no overload | 100% good with pauses, from 97 to 98% | [gateway-pauses](gateway-pauses.md) |
