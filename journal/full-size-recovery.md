@@ -186,6 +186,20 @@ the last run had 0.2%, three quarters of them at one gateway, and the first 0.01
 | A planner that is behind widens fewer searches | 85% fewer wide searches in overload | [decision-time](decision-time.md) |
 | A pause of a gateway is no overload | 100% good with pauses, from 97 to 98% | [gateway-pauses](gateway-pauses.md) |
 
+### Fault seeds
+
+Of the new seeds 32000000 to 32009999, 10 fail on 43dae549 and 7 on 4dbde009, so the aim of no more failures is missed. One more timed out beside other load, and passes alone.
+
+| Failure | Both builds | Only 43dae549 | Only 4dbde009 |
+| --- | --- | --- | --- |
+| Too few complete after healing | 32000719, 32000825 | 32002865, 32007819 | |
+| No arrival is scored after healing | 32002937, 32008370 | | |
+| An answer fails after healing | | | 32008716 |
+| A refusal just below a rate limit | 32006767 | 32009985 | 32008321 |
+| [An outcome after the deadline](bugs/paused-worker-extends-deadline.md) | | 32000545, 32005255 | |
+
+Only the last row was traced.
+
 ## What stands in the way
 
 - **The restart.** For its first 10 s the schedulers apply 24 million blocks of snapshots on their decision threads, on machines that are 75% busy. Plans then miss the 30 ms in which a request without credit must be
