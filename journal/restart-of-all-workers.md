@@ -131,6 +131,24 @@ The machine probably lacks the CPU time: a run averages 22 to 23 cores with its 
 24 s after the restart. Four runs, two of each commit, also had `invalid_request` violations, whose examples were not kept. A smaller fleet, or schedulers and
 gateways on cores of their own, would tell the product's share from the machine's.
 
+### 200+300 workers on one machine
+
+The same with `--prefill 200 --warm-up 75 --duration 40` and seeds 8301 to 8303, which leaves the machine spare CPU time.
+
+| | `4dbde009` | `43dae549` |
+| --- | --- | --- |
+| Good in the first 5 s | 13; 12; 7% | 66; 63; 60% |
+| Good from 5 to 10 s | 43; 35; 29% | 97; 88; 87% |
+| Good from 10 to 15 s | 87; 95; 91% | 96; 92; 77% |
+| Recovered after | 12; 11; 12 s | 12; 13; 18 s |
+| Mean wait of reports from 2 s | 580; 371; 579 ms | 8; 10; 5 ms |
+| Attempts that were `unavailable` from 2 s | 26; 24; 28% | 0.5; 1.1; 0.4% |
+| Late refusals | 7,233; 6,187; 9,694 | 360; 431; 624 |
+| Failed answers | None | None |
+| CPU time | 3,092; 3,105; 3,157 s | 3,139; 3,216; 3,221 s |
+
+Far more requests are good, but the last interval under 97% is no earlier, and in one run 6 s later. About 10% of the attempts are shed as `over_fair_share`.
+
 ## What stands in the way
 
 | Aim | On 1,000 workers | Measurement |
