@@ -104,7 +104,7 @@ fn main() -> anyhow::Result<()> {
         measure_jobs(&args, name, &reads, |job| {
             let blocks = disk.read(job, |length| buffers.allocate(length));
             assert_eq!(
-                blocks.len(),
+                blocks.iter().flatten().count(),
                 job.get_blocks().len(),
                 "a block failed its checksum"
             );

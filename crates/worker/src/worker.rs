@@ -242,8 +242,13 @@ impl<E: Engine> Worker<E> {
         self.apply_input(now, |worker| worker.blocks.handle_outbound_closed(now, id));
     }
 
-    /// `blocks` are the leading blocks of the read that passed their checksums.
-    pub fn handle_ssd_read(&mut self, now: Timestamp, job: SsdReadJob, blocks: Vec<E::Payload>) {
+    /// `blocks` are those of the read. One that failed its checksum is `None`, or beyond their end.
+    pub fn handle_ssd_read(
+        &mut self,
+        now: Timestamp,
+        job: SsdReadJob,
+        blocks: Vec<Option<E::Payload>>,
+    ) {
         self.apply_input(now, |worker| {
             worker.blocks.handle_ssd_read(now, job, blocks)
         });

@@ -158,11 +158,12 @@ impl FileDisk {
         Ok((disk, recovered))
     }
 
-    /// Returns the job's blocks up to the first that cannot be read or fails its checksum.
+    /// Returns the job's blocks, with `None` for each that fails its checksum. The list is empty if
+    /// the slots' records cannot be read.
     ///
     /// `allocate` returns a buffer of exactly the given length. A large block bypasses the page
     /// cache if its buffer is aligned to 4,096 bytes.
-    pub fn read<B>(&self, job: &SsdRead, allocate: impl FnMut(usize) -> B) -> Vec<Block>
+    pub fn read<B>(&self, job: &SsdRead, allocate: impl FnMut(usize) -> B) -> Vec<Option<Block>>
     where
         B: AsRef<[u8]> + AsMut<[u8]> + Send + 'static,
     {
@@ -172,7 +173,7 @@ impl FileDisk {
     }
 
     /// Returns all of a small job's blocks if the page cache holds them. Never waits for the device.
-    pub fn read_cached(&self, job: &SsdRead) -> Option<Vec<Block>> {
+    pub fn read_cached(&self, job: &SsdRead) -> Option<Vec<Option<Block>>> {
         // Each read of a scrub starts the next, so a cached tier would hold the caller until its end.
         if job.used_at.is_none() || job.get_byte_count() >= LARGE_BLOCK_BYTES as u64 {
             return None;
@@ -184,7 +185,7 @@ impl FileDisk {
             .get(&job.slot_bytes)?)
         .clone();
         Some(files.read(job, |length| vec![0; length], ReadWriteFlags::NOWAIT))
-            .filter(|blocks| blocks.len() == job.keys.len())
+            .filter(|blocks| blocks.iter().flatten().count() == job.keys.len())
     }
 
     pub fn write(&self, job: &SsdWrite<Block>) -> io::Result<()> {

@@ -127,8 +127,8 @@ impl<P: Payload> MemoryDisk<P> {
         }
     }
 
-    /// Returns the job's blocks up to the first whose slot is damaged or holds another key.
-    pub fn read(&self, job: &SsdRead) -> Vec<P> {
+    /// Returns the job's blocks, with `None` for each whose slot is damaged or holds another key.
+    pub fn read(&self, job: &SsdRead) -> Vec<Option<P>> {
         let mut payloads = Vec::with_capacity(job.keys.len());
         let mut current_range = None;
         for (key, slot) in job
@@ -139,14 +139,11 @@ impl<P: Payload> MemoryDisk<P> {
             current_range = current_range
                 .filter(|range: &&LiveRange<P>| slot < range.end_slot)
                 .or_else(|| self.find_range(slot));
-            let Some(LiveRange { run, .. }) = current_range else {
-                break;
-            };
-            let offset = (slot - run.first_slot) as usize;
-            if run.keys[offset] != *key || self.damaged_slots.contains(&slot) {
-                break;
-            }
-            payloads.push(run.payloads[offset].clone());
+            payloads.push(current_range.and_then(|LiveRange { run, .. }| {
+                let offset = (slot - run.first_slot) as usize;
+                (run.keys[offset] == *key && !self.damaged_slots.contains(&slot))
+                    .then(|| run.payloads[offset].clone())
+            }));
         }
         payloads
     }

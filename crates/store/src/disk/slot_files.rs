@@ -10,7 +10,7 @@ use std::sync::{Mutex, RwLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kvfleet_protocol::{Block, BlockOwner};
+use kvfleet_protocol::{Block, BlockOwner, Timestamp};
 use nix::libc;
 use nix::sys::uio::pwritev;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
@@ -110,7 +110,7 @@ impl SlotFiles {
         job: &SsdRead,
         mut allocate: impl FnMut(usize) -> B,
         flags: ReadWriteFlags,
-    ) -> Vec<Block>
+    ) -> Vec<Option<Block>>
     where
         B: AsRef<[u8]> + AsMut<[u8]> + Send + 'static,
     {
@@ -122,26 +122,23 @@ impl SlotFiles {
             return Vec::new();
         }
         let slots = job.first_slot..job.first_slot + job.keys.len() as u32;
-        let records = self.read_slot_records(&slots, flags).into_iter();
-        let mut records: Vec<_> = records.map_while(|record| record).collect();
+        let records = self.read_slot_records(&slots, flags);
         if let Some(used_at) = job.used_at
-            && (records.iter()).any(|old| used_at - old.record.last_use > self.renewal_interval)
+            && (records.iter().flatten())
+                .any(|old| used_at - old.record.last_use > self.renewal_interval)
         {
             if flags.contains(ReadWriteFlags::NOWAIT) {
                 return Vec::new();
             }
-            for PayloadRecord { record, .. } in &mut records {
-                record.last_use = record.last_use.max(used_at);
-            }
-            // After a failure the blocks only expire sooner at the next start.
-            _ = self.update_records(job.first_slot, records.iter().copied());
+            self.renew_records(job.first_slot, &records, used_at);
         }
         drop(records_guard);
         let payloads = self
             .split_batches(&job.keys[..records.len()], job.first_slot)
             .flat_map(|(keys, offset)| self.read_batch(keys.len(), offset, &mut allocate, flags));
         (payloads.zip(records).zip(&job.keys))
-            .map_while(|((mut bytes, record), &key)| {
+            .map(|((mut bytes, record), &key)| {
+                let record = record?;
                 // A torn write can leave the bytes of another block in the padding alone.
                 let padding = bytes.get(record.length as usize..)?;
                 let is_padding_zero = padding.iter().fold(0, |union, byte| union | byte) == 0;
@@ -150,6 +147,24 @@ impl SlotFiles {
                     .filter(|block| is_padding_zero && block.verify_checksum(key))
             })
             .collect()
+    }
+
+    /// Raises the last use of the valid `records`, which start at `first_slot`, to `used_at`.
+    fn renew_records(
+        &self,
+        mut first_slot: u32,
+        records: &[Option<PayloadRecord>],
+        used_at: Timestamp,
+    ) {
+        for run in records.split(Option::is_none) {
+            let mut renewed = Vec::from_iter(run.iter().flatten().copied());
+            for PayloadRecord { record, .. } in &mut renewed {
+                record.last_use = record.last_use.max(used_at);
+            }
+            // After a failure the blocks only expire sooner at the next start.
+            _ = self.update_records(first_slot, renewed.into_iter());
+            first_slot += run.len() as u32 + 1;
+        }
     }
 
     /// Returns the record of each of `slots` if it is valid, or nothing if they cannot be read.

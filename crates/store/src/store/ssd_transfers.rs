@@ -171,18 +171,26 @@ impl<P: Payload> Store<P> {
         job
     }
 
-    /// Ends a read whose first `verified_count` blocks passed their checksums. The others leave
-    /// the SSD tier.
-    pub fn finish_ssd_read(&mut self, job: SsdRead, verified_count: u32) {
-        if self.accounting.unscrubbed_bytes > 0 && verified_count > 0 {
-            let mut verified = job.extent_range.clone();
-            verified.blocks.end = verified.blocks.start + verified_count;
-            self.update_spans(&verified, |span| span.needs_scrub = false);
-        }
-        let mut failed = job.extent_range;
-        failed.blocks.start += verified_count;
-        if !failed.blocks.is_empty() {
-            self.update_spans(&failed, |span| span.ssd = SsdState::Damaged);
+    /// Ends a read. `are_verified` says for each block whether it passed its checksum. Those that
+    /// did not, or are beyond its end, leave the SSD tier.
+    pub fn finish_ssd_read(&mut self, job: SsdRead, are_verified: impl IntoIterator<Item = bool>) {
+        let ExtentRange { id, blocks } = job.extent_range;
+        let mut results = (are_verified.into_iter().chain(std::iter::repeat(false)))
+            .take(blocks.len())
+            .peekable();
+        let mut end = blocks.start;
+        while let Some(&is_verified) = results.peek() {
+            let start = end;
+            while results.next_if_eq(&is_verified).is_some() {
+                end += 1;
+            }
+            let blocks = start..end;
+            let run = ExtentRange { id, blocks };
+            if !is_verified {
+                self.update_spans(&run, |span| span.ssd = SsdState::Damaged);
+            } else if self.accounting.unscrubbed_bytes > 0 {
+                self.update_spans(&run, |span| span.needs_scrub = false);
+            }
         }
         self.release(job.reserved);
         self.unpin_without_use(job.pin);

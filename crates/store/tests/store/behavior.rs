@@ -328,8 +328,9 @@ fn damaged_memory_disk_returns_only_right_blocks() {
         let blocks = block_index..block_index + 1;
         if let Some(job) = store.begin_ssd_read(Timestamp::ZERO, &chain, blocks.clone()) {
             let payloads = disk.read(&job);
-            assert!(payloads.is_empty() || payloads == create_blocks(slice_chain(&chain, &blocks)));
-            store.finish_ssd_read(job, payloads.len() as u32);
+            let expected = create_blocks(slice_chain(&chain, &blocks)).pop();
+            assert!(payloads == [None] || payloads == [expected]);
+            store.finish_ssd_read(job, payloads.iter().map(Option::is_some));
         }
     }
     let verified_count = store.get_digest().ssd.block_count;

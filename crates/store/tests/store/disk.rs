@@ -86,7 +86,8 @@ impl Tiers {
     pub fn purge(&mut self) {
         while let Some(job) = self.store.begin_scrub_read(self.now, 1) {
             let blocks = self.disk.read(&job, allocate_aligned);
-            self.store.finish_ssd_read(job, blocks.len() as u32);
+            self.store
+                .finish_ssd_read(job, blocks.iter().map(Option::is_some));
         }
         self.run_erasure();
     }
@@ -111,14 +112,21 @@ impl Tiers {
             };
             let payloads = self.disk.read(&job, allocate_aligned);
             for (payload, &key) in payloads.iter().zip(slice_chain(chain, &job.get_blocks())) {
-                assert!(*payload == create_block(key, self.block_bytes));
+                assert!(
+                    payload
+                        .iter()
+                        .all(|payload| *payload == create_block(key, self.block_bytes))
+                );
             }
             if let Some(cached) = self.disk.read_cached(&job) {
-                assert!(cached == payloads && cached.len() == job.get_blocks().len());
+                assert!(
+                    cached == payloads && cached.iter().flatten().count() == job.get_blocks().len()
+                );
             }
             start = job.get_blocks().end;
-            read_count += payloads.len();
-            self.store.finish_ssd_read(job, payloads.len() as u32);
+            read_count += payloads.iter().flatten().count();
+            self.store
+                .finish_ssd_read(job, payloads.iter().map(Option::is_some));
         }
         read_count
     }
@@ -269,7 +277,13 @@ fn values_of_any_size_survive_a_restart() {
     while let Some(job) =
         (tiers.store).begin_ssd_read(tiers.now, &chain, read_values.len() as u32..end)
     {
-        read_values.extend(tiers.disk.read(&job, allocate_aligned));
+        read_values.extend(
+            tiers
+                .disk
+                .read(&job, allocate_aligned)
+                .into_iter()
+                .flatten(),
+        );
         assert_eq!(read_values.len() as u32, job.get_blocks().end);
         tiers.store.cancel_ssd_read(job);
     }
@@ -546,7 +560,10 @@ fn each_block_of_a_read_has_its_own_buffer() {
         lengths.push(length as u64);
         vec![0; length]
     });
-    assert_eq!((blocks.len(), lengths), (4, vec![BLOCK_BYTES; 4]));
+    assert_eq!(
+        (blocks.iter().flatten().count(), lengths),
+        (4, vec![BLOCK_BYTES; 4])
+    );
 }
 
 /// Inverts one byte of the second of 4 blocks on the SSD, which one read job covers.
@@ -571,16 +588,34 @@ fn create_chain_with_damaged_block(directory: &Path) -> (Tiers, Vec<BlockKey>) {
     (tiers, chain)
 }
 
-/// An open bug: journal/bugs/trace-damaged-value-discards-intact-values.md.
 #[test]
-#[should_panic(expected = "intact blocks have left the SSD tier, which has [(0, 1)]")]
 fn a_read_discards_only_the_damaged_block() {
     let directory = tempdir().unwrap();
     let (mut tiers, chain) = create_chain_with_damaged_block(directory.path());
-    tiers.read_chain(&chain);
+    assert_eq!(tiers.read_chain(&chain), 3);
     let ranges = locate_tier(&tiers.store, &chain, Tier::Ssd);
     assert!(
         ranges == [(0, 1), (2, 4)],
         "intact blocks have left the SSD tier, which has {ranges:?}"
     );
+}
+
+#[test]
+fn a_read_keeps_and_renews_the_records_after_a_damaged_one() {
+    let (directory, options) = (tempdir().unwrap(), create_options(20, 20));
+    let chain = extend_chain(&[], 1, 4);
+    Tiers::open(directory.path(), options).write_chain(&chain);
+    let mut tiers = Tiers::open(directory.path(), options);
+    let read_records = || fs::read(directory.path().join(RECORD_FILE_NAME)).unwrap();
+    let file = open_for_writing(directory.path(), RECORD_FILE_NAME);
+    file.write_all_at(&[0; 96], 96).unwrap();
+    let old_records = read_records();
+    tiers.now += options.max_idle_age / 2;
+    assert_eq!(tiers.read_chain(&chain), 3);
+    let records = read_records();
+    let pairs = records.chunks(96).zip(old_records.chunks(96));
+    let are_renewed = Vec::from_iter(pairs.map(|(new, old)| new != old));
+    assert_eq!(are_renewed, [true, false, true, true]);
+    drop(tiers);
+    assert_eq!(Tiers::open(directory.path(), options).read_chain(&chain), 3);
 }

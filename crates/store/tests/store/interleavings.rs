@@ -46,7 +46,9 @@ impl Owner {
     fn apply_release(&mut self, release: Release) {
         match release {
             Release::Pin(pin) => self.store.unpin(Timestamp::ZERO, pin),
-            Release::Read(job, verified_count) => self.store.finish_ssd_read(job, verified_count),
+            Release::Read(job, verified_count) => self
+                .store
+                .finish_ssd_read(job, vec![true; verified_count as usize]),
         }
     }
 }
@@ -93,7 +95,7 @@ fn race_readers_with_eviction() {
     let expected = create_blocks(&ssd_chain);
     thread::spawn(move || {
         assert_eq!(
-            disk.lock().unwrap().read(&job),
+            Vec::from_iter(disk.lock().unwrap().read(&job).into_iter().flatten()),
             expected,
             "overwritten while pinned"
         );

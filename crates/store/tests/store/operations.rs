@@ -230,8 +230,9 @@ impl Driver {
             }
             Operation::FinishOldestRead { max_verified_count } if !self.reads.is_empty() => {
                 let (target, job) = self.reads.remove(0);
-                assert_eq!(self.disk.read(&job), create_sized_blocks(target.get_keys()));
-                store.finish_ssd_read(job, max_verified_count.min(target.blocks.len() as u32));
+                let blocks = Vec::from_iter(self.disk.read(&job).into_iter().flatten());
+                assert_eq!(blocks, create_sized_blocks(target.get_keys()));
+                store.finish_ssd_read(job, (0..max_verified_count).map(|_| true));
             }
             _ => {}
         }

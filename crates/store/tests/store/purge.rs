@@ -209,7 +209,7 @@ fn a_lasting_pin_keeps_only_its_dram_and_delays_no_later_deletion() {
     delete_scope(&mut tiers, &mut log, scopes[1]);
     assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
 
-    tiers.store.finish_ssd_read(hung_read, 0);
+    tiers.store.finish_ssd_read(hung_read, []);
     tiers.store.unpin(tiers.now, pin);
     tiers.store.apply_deletions();
     assert_eq!(tiers.store.get_digest(), Default::default());
@@ -609,7 +609,8 @@ fn a_probe_read_does_not_delay_expiry() {
 
     let mut tiers = open_tiers(1090);
     let job = tiers.store.begin_probe_read(0, 5).unwrap();
-    assert_eq!(tiers.disk.read(&job, |length| vec![0; length]).len(), 5);
+    let blocks = tiers.disk.read(&job, |length| vec![0; length]);
+    assert_eq!(blocks.iter().flatten().count(), 5);
     drop(tiers);
     open_tiers(1110).purge();
     assert!(!is_on_disk(directory.path(), &chain));

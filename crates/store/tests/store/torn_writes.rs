@@ -171,7 +171,7 @@ fn deletion_expiry_and_eviction_erase_blocks_at_every_stage_of_a_scrub() {
             let mut tiers = Tiers::open_at(directory, options, now);
             for _ in 0..scrubbed_count {
                 let job = tiers.store.begin_scrub_read(now, 1).unwrap();
-                tiers.store.finish_ssd_read(job, 1);
+                tiers.store.finish_ssd_read(job, [true]);
             }
             tiers.run_erasure();
             assert!(
@@ -214,8 +214,8 @@ fn a_scrub_removes_the_torn_writes_of_a_memory_disk() {
 
         let mut store = Store::<Block>::new(options, disk.recover());
         while let Some(job) = store.begin_scrub_read(convert_seconds(3), 4) {
-            let verified_count = disk.read(&job).len() as u32;
-            store.finish_ssd_read(job, verified_count);
+            let blocks = disk.read(&job);
+            store.finish_ssd_read(job, blocks.iter().map(Option::is_some));
         }
         store.apply_deletions();
         disk.erase(&store.begin_erasure(convert_seconds(3)).unwrap());

@@ -52,7 +52,7 @@ fn the_scrub_of_a_large_value_waits_for_dram_and_a_probe_skips_it() {
     store.release(reserved);
     let job = store.begin_scrub_read(now, 1).unwrap();
     assert_eq!(store.get_reserved_bytes(), byte_count);
-    store.finish_ssd_read(job, 1);
+    store.finish_ssd_read(job, [true]);
     assert_eq!(
         (store.get_reserved_bytes(), store.get_unscrubbed_bytes()),
         (0, 0)
@@ -164,7 +164,7 @@ fn a_shortfall_frees_whole_pages_of_small_values_that_were_used_in_any_order() {
         let job = tiers
             .store
             .begin_ssd_read(tiers.now, &[keys[index * 617 % 1000]], 0..1);
-        tiers.store.finish_ssd_read(job.unwrap(), 1);
+        tiers.store.finish_ssd_read(job.unwrap(), [true]);
     }
     tiers.store.shrink_ssd_tier(tiers.now, 0, 160 * (256 + 96));
     tiers.purge();

@@ -316,26 +316,26 @@ impl<P: Payload> BlockManager<P> {
         }
     }
 
-    pub fn handle_ssd_read(&mut self, now: Timestamp, job: SsdReadJob, blocks: Vec<P>) {
-        let (reader, first_index) = (job.reader, job.read.get_blocks().start);
-        let failed = self.storage.finish_read(now, job, blocks.len() as u32);
+    pub fn handle_ssd_read(&mut self, now: Timestamp, job: SsdReadJob, blocks: Vec<Option<P>>) {
+        let reader = job.reader;
+        let result = self.storage.finish_read(now, job, blocks);
         match reader {
             SsdReader::Acquisition(id) => {
                 let Some(entry) = self.acquirer.get_entry_mut(id) else {
                     return;
                 };
-                entry.finish_ssd_read(self.settings.id, &failed);
-                if entry.get_options().request.is_some() {
-                    self.counters.ssd_hit_blocks += blocks.len() as u64;
-                }
+                entry.finish_ssd_read(self.settings.id, &result.failed);
+                let is_request = entry.get_options().request.is_some();
                 self.acquirer.queue_update(id);
-                self.store_acquired_blocks(now, id, first_index, &blocks);
+                for (first_index, blocks) in result.verified {
+                    self.counters.ssd_hit_blocks += u64::from(is_request) * blocks.len() as u64;
+                    self.store_acquired_blocks(now, id, first_index, &blocks);
+                }
             }
             SsdReader::Probe => {}
             SsdReader::Outbound(id) => {
                 let (settings, storage) = (&self.settings, &mut self.storage);
-                let verified = (first_index, blocks);
-                (self.outbound).handle_ssd_read(now, settings, storage, id, verified, &failed);
+                (self.outbound).handle_ssd_read(now, settings, storage, id, result);
             }
         }
     }

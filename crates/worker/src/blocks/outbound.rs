@@ -20,7 +20,7 @@ use super::outbound_stream::{MAX_WAITING_READS, OutboundStream, get_pending_inte
 use super::root_index::{RootIndex, find_shared_blocks, is_within_chain};
 use super::settings::Settings;
 use super::ssd_reads::count_job_blocks;
-use super::storage::{MAX_OUTSTANDING_READS, Storage};
+use super::storage::{MAX_OUTSTANDING_READS, ReadResult, Storage};
 use crate::link::{Egress, EgressAction};
 use crate::priority::Priority;
 use crate::range_set::RangeSet;
@@ -216,20 +216,20 @@ impl<P: Payload> OutboundStreams<P> {
         }
     }
 
-    /// `blocks` start at `first_index` and passed their checksums, and `failed` did not.
     pub fn handle_ssd_read(
         &mut self,
         now: Timestamp,
         settings: &Settings,
         storage: &mut Storage<P>,
         id: OutboundId,
-        (first_index, blocks): (u32, Vec<P>),
-        failed: &RangeSet,
+        result: ReadResult<P>,
     ) {
         if let Some(stream) = self.streams.get_mut(id) {
             stream.ssd_reads.outstanding_count -= 1;
-            stream.queue_blocks(now, settings, first_index, blocks, Tier::Ssd);
-            self.relocate_blocks(now, settings, storage, id, failed);
+            for (first_index, blocks) in result.verified {
+                stream.queue_blocks(now, settings, first_index, blocks, Tier::Ssd);
+            }
+            self.relocate_blocks(now, settings, storage, id, &result.failed);
             self.advance_stream(now, settings, storage, id);
         }
     }

@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kvfleet_config::Config;
-use kvfleet_protocol::{BlockKey, Payload, Timestamp, WorkerCounters};
+use kvfleet_protocol::{BlockKey, BlockRange, Payload, Timestamp, WorkerCounters};
 use kvfleet_store::{DriveIndex, MAX_JOB_BYTES, SsdErasure, SsdRead, SsdWrite, Store};
+use smallvec::SmallVec;
 
 use super::command::{BlockCommand, SsdReadJob, SsdReader};
 use super::ssd_reads::{ReadQueue, count_job_blocks};
@@ -35,6 +36,31 @@ pub(super) struct SsdReads {
 impl SsdReads {
     pub fn is_finished(&self) -> bool {
         self.pending.is_empty() && self.outstanding_count == 0
+    }
+}
+
+/// The blocks of a finished SSD read.
+pub(super) struct ReadResult<P> {
+    /// The runs that passed their checksums, each with the index of its first block.
+    pub verified: SmallVec<[(u32, Vec<P>); 1]>,
+    pub failed: RangeSet,
+}
+
+impl<P> ReadResult<P> {
+    fn new(range: BlockRange, blocks: Vec<Option<P>>) -> Self {
+        let (mut verified, mut failed) = (SmallVec::new(), RangeSet::from(range.clone()));
+        let (mut blocks, mut start) = (blocks.into_iter(), range.start);
+        while blocks.len() > 0 {
+            // This also consumes the failed block that ends the run.
+            let run = Vec::from_iter(blocks.by_ref().map_while(|block| block));
+            let end = start + run.len() as u32;
+            if !run.is_empty() {
+                failed.remove(start..end);
+                verified.push((start, run));
+            }
+            start = end + 1;
+        }
+        Self { verified, failed }
     }
 }
 
@@ -220,25 +246,27 @@ impl<P: Payload> Storage<P> {
         }
     }
 
-    /// Ends a read whose first `verified_count` blocks passed their checksums, and returns the others.
+    /// Ends a read, whose `blocks` are `None` or omitted where they failed their checksums.
     pub fn finish_read(
         &mut self,
         now: Timestamp,
         job: SsdReadJob,
-        verified_count: u32,
-    ) -> RangeSet {
+        blocks: Vec<Option<P>>,
+    ) -> ReadResult<P> {
         let drive = job.read.get_drive();
         self.read_queues[drive].finish_read(now, &job);
-        let range = job.read.get_blocks();
-        let failed = RangeSet::from(range.start + verified_count..range.end);
         if job.reader != SsdReader::Probe {
             self.read_bytes += job.read.get_byte_count();
         }
-        self.checksum_failures +=
-            u64::from(!failed.is_empty() && !self.store.is_read_invalidated(&job.read));
-        self.store.finish_ssd_read(job.read, verified_count);
+        let (range, is_invalidated) = (
+            job.read.get_blocks(),
+            self.store.is_read_invalidated(&job.read),
+        );
+        (self.store).finish_ssd_read(job.read, blocks.iter().map(Option::is_some));
         self.queue_scrub_reads(now);
-        failed
+        let result = ReadResult::new(range, blocks);
+        self.checksum_failures += u64::from(!result.failed.is_empty() && !is_invalidated);
+        result
     }
 
     fn queue_demotions(&mut self, now: Timestamp) {

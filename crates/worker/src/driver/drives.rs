@@ -185,7 +185,8 @@ pub(super) fn start_scrub(
     let disks = Vec::from_iter(drives.iter().map(Drive::get_disk));
     let (mut store, hung_drive) = run_scrub_reads(now, store, HANG_TIMEOUT, move |job| {
         let disk = (disks[job.get_drive()].as_ref()).expect("only open drives have blocks");
-        (disk.read(job, |length| memory.allocate_plaintext(length))).len() as u32
+        let blocks = disk.read(job, |length| memory.allocate_plaintext(length));
+        blocks.iter().map(Option::is_some).collect()
     });
     if let Some(index) = hung_drive {
         tracing::error!(directory = %drives[index].directory.display(), "a read of the scrub hangs");
@@ -201,13 +202,13 @@ pub(super) fn start_scrub(
     store
 }
 
-/// Calls `count_verified_blocks` on another thread. A read that still runs after `hang_timeout`
+/// Calls `verify_blocks` on another thread. A read that still runs after `hang_timeout`
 /// counts as failed, and its drive is returned with the store.
 fn run_scrub_reads(
     now: Timestamp,
     store: Store<Block>,
     hang_timeout: Duration,
-    count_verified_blocks: impl Fn(&SsdRead) -> u32 + Send + 'static,
+    verify_blocks: impl Fn(&SsdRead) -> Vec<bool> + Send + 'static,
 ) -> (Store<Block>, Option<DriveIndex>) {
     // The store, and the running read.
     let progress = Arc::new(Mutex::new(Some((store, None))));
@@ -221,11 +222,11 @@ fn run_scrub_reads(
             && let Some(job) = store.begin_scrub_read(now, STARTUP_SCRUB_READ_BLOCKS)
         {
             let job = running_job.insert(job).clone_without_pin();
-            let verified_count = MutexGuard::unlocked(&mut guard, || count_verified_blocks(&job));
+            let are_verified = MutexGuard::unlocked(&mut guard, || verify_blocks(&job));
             if let Some((store, running_job)) = &mut *guard
                 && let Some(job) = running_job.take()
             {
-                store.finish_ssd_read(job, verified_count);
+                store.finish_ssd_read(job, are_verified);
             }
         }
     });
@@ -234,7 +235,7 @@ fn run_scrub_reads(
     let hung_drive = hung_job.as_ref().map(SsdRead::get_drive);
     if let Some(job) = hung_job {
         // The last drive is never lost, so its scrub must be able to end.
-        store.finish_ssd_read(job, 0);
+        store.finish_ssd_read(job, []);
     }
     (store, hung_drive)
 }
@@ -407,11 +408,11 @@ mod tests {
         assert_eq!(store.get_unscrubbed_bytes(), 128);
 
         let (_sender, receiver) = mpsc::channel();
-        let wait_for_sender = move |_: &SsdRead| receiver.recv().unwrap_or(0);
+        let wait_for_sender = move |_: &SsdRead| receiver.recv().unwrap_or_default();
         let (mut store, _) =
             run_scrub_reads(now, store, Duration::from_millis(200), wait_for_sender);
         while let Some(job) = store.begin_scrub_read(now, 1) {
-            store.finish_ssd_read(job, 1);
+            store.finish_ssd_read(job, [true]);
         }
         assert_eq!(store.get_unscrubbed_bytes(), 0);
     }

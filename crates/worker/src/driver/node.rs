@@ -469,7 +469,7 @@ impl<E: ProcessEngine> Node<E> {
                 })
             });
             let blocks = (job.read.get_keys().iter().zip(blocks))
-                .map(|(&key, block)| node.memory.encrypt_block(key, block))
+                .map(|(&key, block)| Some(node.memory.encrypt_block(key, block?)))
                 .collect();
             node.complete_ssd_job(move |worker, now| worker.handle_ssd_read(now, job, blocks));
         });

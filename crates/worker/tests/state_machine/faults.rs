@@ -82,6 +82,29 @@ fn ssd_path_checks_blocks_like_the_dram_path() {
 }
 
 #[test]
+fn a_request_computes_only_the_damaged_blocks_of_an_ssd_read() {
+    for (prefill, sources) in [(0, [].as_slice()), (1, &[0])] {
+        let mut cluster = create_cluster_with_ssd_document(Config::default());
+        cluster.nodes[0].disk.damage(1, 0.25);
+        let chain = cluster.build_prompt(&create_tokens(1, 51_300)).chain;
+        let (disk, options) = (
+            &cluster.nodes[0].disk,
+            cluster.nodes[0].worker.get_store().get_options(),
+        );
+        let mut store = kvfleet_store::Store::<Block>::new(*options, disk.recover());
+        let is_damaged = |&index: &u32| {
+            let job = store.begin_ssd_read(cluster.now, &chain, index..index + 1);
+            job.is_none_or(|job| disk.read(&job)[0].is_none())
+        };
+        let damaged_count = (0..100).filter(is_damaged).count() as u32;
+        assert!(damaged_count > 0);
+        let record = cluster.complete_request(create_reader(prefill, sources, 2));
+        assert_eq!(record.computed_tokens, damaged_count * 512 + 100);
+        cluster.expect_idle();
+    }
+}
+
+#[test]
 fn handoff_from_a_damaged_ssd_waits_for_the_prefill_workers_blocks() {
     let mut cluster = create_cluster_with_ssd_document(Config::default());
     cluster.nodes[0].disk.damage(1, 1.0);
