@@ -53,7 +53,7 @@ pub(crate) const MIN_OFFLOADED_BYTES: usize = 16 << 10;
 
 /// The longest wait for a history, whose request may hold reservations meanwhile.
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
-/// A store is stalled while a probe has had no answer for this long.
+/// A store is stalled once a probe has had no answer for this long, until it or a faster read succeeds.
 const STALL_THRESHOLD: Duration = Duration::from_millis(250);
 
 /// The store's I/O runs on a thread of its own, so that it never delays a request that does not use it.
@@ -128,11 +128,18 @@ impl ResponseStore {
         let start_probe = || {
             let (records, started_at) = (self.records.clone(), self.probe_started_at.clone());
             self.runtime.spawn(async move {
-                while !matches!(
-                    timeout(HISTORY_TIMEOUT, records.objects.send_probe()).await,
-                    Ok(Ok(()))
-                ) {
-                    sleep(STALL_THRESHOLD).await;
+                let probing = async {
+                    while !matches!(
+                        timeout(HISTORY_TIMEOUT, records.objects.send_probe()).await,
+                        Ok(Ok(()))
+                    ) {
+                        sleep(STALL_THRESHOLD).await;
+                    }
+                };
+                // After an outage, the probe can be in its backoff or on a dead connection.
+                tokio::select! {
+                    () = probing => {}
+                    () = records.objects.timely_read.notified() => {}
                 }
                 *started_at.lock() = None;
             });

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -15,10 +15,10 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
 
-use super::files;
+use super::{STALL_THRESHOLD, files};
 
 /// Bounds the connections or files that are open for the store.
 pub(super) const MAX_CONCURRENT_OPERATIONS: usize = 128;
@@ -41,6 +41,8 @@ pub(super) struct Objects {
     permits: Arc<Semaphore>,
     /// Only the holder of a tenant's lock waits for `permits`, so tenants get them in round-robin order.
     queue_locks: parking_lot::Mutex<HashMap<Option<TenantId>, Arc<Mutex<()>>>>,
+    /// Notified by each read that succeeds within [`STALL_THRESHOLD`].
+    pub timely_read: Notify,
 }
 
 impl Objects {
@@ -76,6 +78,7 @@ impl Objects {
             directory: None,
             permits: Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)),
             queue_locks: Default::default(),
+            timely_read: Notify::new(),
         }
     }
 
@@ -108,14 +111,26 @@ impl Objects {
 
     /// Returns `None` only if `path` does not exist.
     pub async fn read_content(&self, path: &ObjectPath) -> Result<Option<Bytes>> {
-        if let Some(content) = self.run_on_file(path, files::read_file).await? {
-            return Ok(content.map(Bytes::from));
+        self.observe_read(async {
+            if let Some(content) = self.run_on_file(path, files::read_file).await? {
+                return Ok(content.map(Bytes::from));
+            }
+            let _permit = self.acquire_permit(path).await?;
+            match ignore_not_found(self.store.get(&path.path).await)? {
+                Some(object) => Ok(Some(object.bytes().await?)),
+                None => Ok(None),
+            }
+        })
+        .await
+    }
+
+    async fn observe_read<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
+        let started_at = Instant::now();
+        let value = read.await?;
+        if started_at.elapsed() <= STALL_THRESHOLD {
+            self.timely_read.notify_waiters();
         }
-        let _permit = self.acquire_permit(path).await?;
-        match ignore_not_found(self.store.get(&path.path).await)? {
-            Some(object) => Ok(Some(object.bytes().await?)),
-            None => Ok(None),
-        }
+        Ok(value)
     }
 
     /// The result of [`Self::read_content`] for each of `paths`, which have one tenant.
@@ -137,7 +152,8 @@ impl Objects {
 
     pub async fn read_size(&self, path: &ObjectPath) -> Result<Option<u64>> {
         let _permit = self.acquire_permit(path).await?;
-        Ok(ignore_not_found(self.store.head(&path.path).await)?.map(|object| object.size))
+        let read = async { ignore_not_found(self.store.head(&path.path).await) };
+        Ok(self.observe_read(read).await?.map(|object| object.size))
     }
 
     /// `prefix` must have no subdirectories.

@@ -93,6 +93,27 @@ async fn read_history(records: &Records, id: ResponseId, now: u64) -> Option<His
 }
 
 #[tokio::test]
+async fn a_timely_read_ends_a_stall_although_its_probe_has_no_answer() {
+    let directory = tempfile::tempdir().unwrap();
+    // A link to itself fails every probe.
+    std::os::unix::fs::symlink("probe", directory.path().join("probe")).unwrap();
+    let config = GatewayConfig {
+        response_store: Some(directory.path().to_str().unwrap().into()),
+        ..GatewayConfig::default()
+    };
+    let store = ResponseStore::open(&config).unwrap().unwrap();
+    let stall_and_recover = async {
+        while !store.probe_for_stall() {
+            sleep(STALL_THRESHOLD / 10).await;
+        }
+        while store.probe_for_stall() {
+            read_history(&store.records, create_id(1, DAY), 0).await;
+        }
+    };
+    (timeout(Duration::from_secs(60), stall_and_recover).await).expect("the stall did not end");
+}
+
+#[tokio::test]
 async fn a_history_has_every_turn_or_none() {
     let records = create_bucket_records(Duration::ZERO);
     let (mut history, mut ids) = (History::default(), Vec::new());
