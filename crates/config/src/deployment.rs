@@ -4,7 +4,7 @@ use kvfleet_model::EngineKind;
 use kvfleet_protocol::{Deployment, LatencyTargets};
 use twox_hash::XxHash3_64;
 
-use crate::{ApiConfig, Config, RequestsConfig};
+use crate::{ApiConfig, Config, RequestsConfig, WorkerConfig};
 
 impl Config {
     /// Extends [`kvfleet_model::ModelConfig::get_deployment`] by the other sections.
@@ -27,7 +27,19 @@ impl Config {
         // A worker whose file sets no target leaves them to the schedulers and the gateways.
         deployment.targets = Some(get_targets(&self.requests))
             .filter(|&targets| targets != get_targets(&RequestsConfig::default()));
+        deployment.stream_interval = Some(self.worker.stream_interval)
+            .filter(|&interval| interval != WorkerConfig::default().stream_interval);
         deployment
+    }
+
+    /// Returns this configuration with the latency targets that `deployment` declares.
+    pub fn apply_targets(&self, deployment: &Deployment) -> Self {
+        let mut config = self.clone();
+        if let Some(targets) = deployment.targets {
+            config.requests.first_token_target = targets.first_token;
+            config.requests.token_interval_target = targets.token_interval;
+        }
+        config
     }
 }
 

@@ -86,6 +86,7 @@ impl ModelConfig {
             bytes_per_token: self.bytes_per_token,
             digest: self.hash_weights() ^ Self::default().hash_weights(),
             targets: None,
+            stream_interval: None,
         }
     }
 

@@ -21,6 +21,9 @@ pub struct Deployment {
     pub digest: u64,
     /// No part of its identity. With `None`, a scheduler uses its own.
     pub targets: Option<LatencyTargets>,
+    /// Its workers' `worker.stream_interval`, and no part of its identity. With `None`, a gateway uses its own.
+    #[serde(default)]
+    pub stream_interval: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +94,7 @@ impl Default for Deployment {
             bytes_per_token: 4,
             digest: 0,
             targets: None,
+            stream_interval: None,
         }
     }
 }

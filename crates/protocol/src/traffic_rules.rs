@@ -121,6 +121,11 @@ impl TrafficRules {
         Some(self.bindings.get(label)?.owner?.1)
     }
 
+    /// Returns whether `id` owns the label, or may have owned it before a release.
+    pub fn may_have_owned_label(&self, label: &str, id: DeploymentId) -> bool {
+        self.get_label_owner(label) == Some(id) || self.get_binding_revision(label) > 0
+    }
+
     /// Returns the wall-clock time at which the label got its owner.
     pub fn get_binding_time(&self, label: &str) -> Option<u64> {
         Some(self.bindings.get(label)?.owner?.0.0 & !PROVISIONAL_FLAG)

@@ -56,9 +56,7 @@ fn a_gateway_in_the_smaller_rack_gets_a_plan() {
     plan_request_in_partition(2).expect("the request was refused");
 }
 
-/// A known issue: see README.md.
 #[test]
-#[should_panic(expected = "the model whose workers reach each other was refused")]
 fn a_cut_between_the_roles_of_one_model_does_not_affect_another() {
     let mut harness = Harness::new();
     // The default model has the last two ports, and no requests during the cut.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    BlockKey, Deployment, DeploymentId, Message, PlanRequest, RequestVersion, Role, Tier,
-    TrafficRules,
+    BlockKey, Deployment, DeploymentId, FetchSample, Message, PlanRequest, RequestVersion, Role,
+    Tier, TrafficRules,
 };
 
 use common::harness::{GATEWAY, Harness, get_node_id};
@@ -214,8 +214,71 @@ fn the_last_workers_of_a_replaced_version_keep_their_answers_in_a_drain() {
             .get_worker_mut(get_first_port(OLD) + port)
             .is_draining = true;
         assert_eq!(fleet.get_min_drain_seconds(OLD), expected);
-        assert_eq!(fleet.get_min_drain_seconds(NEW), 0);
+        // The rollout can be undone, and this version has one worker of each role.
+        assert_eq!(fleet.get_min_drain_seconds(NEW), 60);
     }
+}
+
+#[test]
+fn no_share_shortens_the_drain_of_either_version() {
+    let mut fleet = Fleet::new([1, 1]);
+    for share in [Some(0.05), Some(0.0), Some(1.0), None] {
+        fleet.set_share(NEW, share);
+        let timeouts = [OLD, NEW].map(|version| fleet.get_min_drain_seconds(version));
+        assert_eq!(timeouts, [60, 60], "{share:?}");
+    }
+}
+
+#[test]
+fn a_drain_is_extended_from_the_first_worker_of_another_version() {
+    let mut fleet = Fleet::new([1, 0]);
+    assert_eq!(fleet.get_min_drain_seconds(OLD), 0);
+    (fleet.harness).start_worker(get_first_port(NEW), Role::Prefill);
+    assert_eq!(fleet.get_min_drain_seconds(OLD), 60);
+    (fleet.harness.get_worker_mut(get_first_port(OLD) + 1)).is_draining = true;
+    assert_eq!(fleet.get_min_drain_seconds(OLD), 3600);
+}
+
+#[test]
+fn a_deployment_has_the_targets_of_its_youngest_worker() {
+    let mut harness = Harness::new();
+    harness.config.model.name = "other".to_owned();
+    let start_worker = |harness: &mut Harness, port, role, target_seconds, uptime_seconds| {
+        harness.config.requests.first_token_target = Duration::from_secs(target_seconds);
+        (harness.uptimes).insert(port, Duration::from_secs(uptime_seconds));
+        harness.start_worker(port, role);
+    };
+    let assert_target = |harness: &mut Harness, expected_seconds: u64| {
+        harness.advance_time(Duration::from_secs(1));
+        let messages = harness.get_messages_to(GATEWAY);
+        let targets = messages.filter_map(|message| match message {
+            Message::Deployments(states) => states.first()?.deployment.targets,
+            _ => None,
+        });
+        let target = targets.last().unwrap().first_token;
+        assert_eq!(target.as_secs(), expected_seconds);
+        // Credit covers half of the planner's target.
+        let messages = harness.get_messages_to(GATEWAY);
+        let id = harness.config.get_deployment().get_id();
+        let credits = messages.filter_map(|message| match message {
+            Message::Credit(credit) if credit.deployment == id => Some(credit.prefill_tokens),
+            _ => None,
+        });
+        let rate = common::harness::create_profile().prefill_tokens_per_second;
+        let seconds = 2.0 * credits.last().unwrap() as f64 / rate;
+        assert_eq!(seconds.round() as u64, expected_seconds);
+    };
+    start_worker(&mut harness, 100, Role::Prefill, 3, 900);
+    start_worker(&mut harness, 101, Role::Decode, 3, 900);
+    assert_target(&mut harness, 3);
+    start_worker(&mut harness, 102, Role::Decode, 30, 0);
+    assert_target(&mut harness, 30);
+    // An older worker connects late.
+    start_worker(&mut harness, 103, Role::Decode, 3, 900);
+    assert_target(&mut harness, 30);
+    harness.disconnect(102);
+    harness.advance_time(harness.config.scheduler.worker_removal_timeout);
+    assert_target(&mut harness, 3);
 }
 
 #[test]
@@ -468,5 +531,31 @@ fn a_scheduler_without_a_majority_takes_no_label_from_its_owner_with_a_slow_cloc
             Message::TrafficRules(confirmed_rules.clone().into()),
         );
         assert_eq!(get_owner(&harness), confirmed_rules.get_label_owner(label));
+    }
+}
+
+#[test]
+fn the_sessions_of_a_version_whose_roles_are_cut_off_from_each_other_fall_back() {
+    for pair_counts in [[1, 1], [1, 4], [4, 1], [4, 4]] {
+        let mut fleet = Fleet::new(pair_counts);
+        fleet.store_blocks(NEW, &[(1, 20)]);
+        for (is_cut, expected) in [(false, NEW), (true, OLD)] {
+            for _ in 0..100 {
+                for version in [OLD, NEW] {
+                    let ports =
+                        (0..pair_counts[version]).map(|pair| get_first_port(version) + 2 * pair);
+                    let (delay, is_failed) = (Duration::from_millis(2), is_cut && version == NEW);
+                    let samples = Vec::from_iter(ports.clone().map(|port| {
+                        FetchSample::new(get_node_id(port), 40_000, delay, delay, is_failed)
+                    }));
+                    for port in ports {
+                        fleet.harness.get_worker_mut(port + 1).fetches = samples.clone();
+                    }
+                }
+                fleet.harness.advance_time(Duration::from_millis(100));
+            }
+            let version = fleet.select_version(&[(1, 21)], None);
+            assert_eq!(version, Some(expected), "{pair_counts:?}");
+        }
     }
 }

@@ -33,6 +33,7 @@ const POOL_LIMIT_REASON: &str = "the node has reached its limit of pool connecti
 
 /// The kind of connection that the dialer opens.
 #[derive(Clone, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a connection has only one")]
 pub enum HandshakeRequest {
     Control {
         node: NodeInfo,

@@ -6,7 +6,7 @@ use http::{HeaderMap, HeaderValue};
 
 use crate::answer::EventId;
 use crate::error::ApiError;
-use crate::models::{ServedModel, Versions};
+use crate::models::{ModelCatalog, ServedModel, Versions};
 use crate::requests::{Refusal, Resumption};
 
 const EPOCH_HEADER: &str = "x-cache-epoch";
@@ -25,7 +25,7 @@ fn reject_header(name: &str, value: &HeaderValue, expected: &str) -> ApiError {
     ApiError::reject_value(format!("`{name}` is {value:?}, but must be {expected}"))
 }
 
-/// The deployment that [`EPOCH_HEADER`] names. `None` is the default one.
+/// The deployment that [`EPOCH_HEADER`] names, if it names one.
 #[derive(Clone)]
 pub(super) struct ResumedVersion(Option<String>);
 
@@ -38,8 +38,14 @@ impl ResumedVersion {
     }
 
     /// Keeps only this version, because no other would give the joined tokens.
-    pub fn filter_versions(&self, versions: &mut Versions) -> Result<(), ApiError> {
-        versions.retain(|model| format_deployment(model) == self.0);
+    pub fn filter_versions(
+        &self,
+        catalog: &ModelCatalog,
+        versions: &mut Versions,
+    ) -> Result<(), ApiError> {
+        let name = (self.0.clone())
+            .unwrap_or_else(|| catalog.find_unnamed_deployment(versions).to_string());
+        versions.retain(|model| model.deployment.to_string() == name);
         match versions.is_empty() {
             false => Ok(()),
             true => Err(refuse_other_deployment()),

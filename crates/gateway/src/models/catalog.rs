@@ -36,6 +36,8 @@ pub(crate) struct ModelCatalog {
     pub(super) unreachable_deployments: Vec<(DeploymentId, String)>,
     /// Labels that had workers before this gateway started, and may get them back.
     pub(super) earlier_labels: Vec<String>,
+    /// The cluster may have answered with [`DeploymentId::default`].
+    pub(super) may_have_had_default_deployment: bool,
     /// The most tokens of one request that each deployment's workers can hold, where that is known.
     pub(super) worker_limits: Vec<(DeploymentId, u32)>,
 }
@@ -138,6 +140,25 @@ impl ModelCatalog {
             }
         }
         Some(first.vocabulary_digest)
+    }
+
+    /// Returns the deployment of an `x-cache-epoch` that names none. That is the default one, except that
+    /// release 0.4.0 named none at all. `versions` is a result of [`Self::resolve_name`].
+    pub fn find_unnamed_deployment(&self, versions: &Versions) -> DeploymentId {
+        let is_unreachable = |name: &String| {
+            (self.unreachable_deployments.iter()).any(|(_, other_name)| other_name == name)
+        };
+        match &versions[..] {
+            [model]
+                if !self.may_have_had_default_deployment
+                    && !is_unreachable(
+                        model.parent.as_ref().unwrap_or(&model.config.model.name),
+                    ) =>
+            {
+                model.deployment
+            }
+            _ => DeploymentId::default(),
+        }
     }
 
     fn has_earlier_label(&self, name: &str) -> bool {

@@ -510,6 +510,8 @@ fn build_catalog(
             .filter(|(id, _)| live_entries.iter().all(|entry| entry.id != *id))
             .collect(),
         earlier_labels: Vec::new(),
+        may_have_had_default_deployment: is_starting
+            || rules.may_have_owned_label(DEFAULT_MODEL_NAME, DeploymentId::default()),
         models: (live_entries.iter().chain(&departed_entries))
             .flat_map(|entry| entry.models.iter().cloned())
             .collect(),
@@ -574,6 +576,27 @@ mod tests {
         assert_eq!(find_vocabulary(&[with_one_role]), None);
         assert!(find_vocabulary(&[departed]).is_some());
         assert!(find_vocabulary(&[]).is_some());
+    }
+
+    #[test]
+    fn an_epoch_without_a_deployment_is_of_the_only_version_unless_the_default_one_has_run() {
+        let mut config = Config::default();
+        config.model.version = Some("v2".to_owned());
+        let mut discovery = ModelDiscovery::new(&config).unwrap();
+        discovery.update_startup(true);
+        let find_deployment = |discovery: &mut ModelDiscovery| {
+            discovery.publish_catalog();
+            let catalog = discovery.catalog.borrow();
+            catalog.find_unnamed_deployment(&catalog.resolve_name(None).unwrap())
+        };
+        assert_eq!(
+            find_deployment(&mut discovery),
+            config.get_deployment().get_id()
+        );
+        (discovery.rules).bind_label(DEFAULT_MODEL_NAME, DeploymentId::default(), 1);
+        assert_eq!(find_deployment(&mut discovery), DeploymentId::default());
+        discovery.rules.release_label(DEFAULT_MODEL_NAME, 2);
+        assert_eq!(find_deployment(&mut discovery), DeploymentId::default());
     }
 
     #[test]

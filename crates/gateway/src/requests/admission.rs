@@ -274,8 +274,10 @@ impl<C> RequestManager<C> {
         if refusal == Refusal::Unavailable {
             self.record_unavailable_request(slot);
         }
-        let fingerprint = self.requests[slot].fingerprint;
-        let delay = (self.client_retries).record_refusal(now, fingerprint, refusal, forecast);
+        let request = &self.requests[slot];
+        let (deployment, fingerprint) = (request.submission.deployment, request.fingerprint);
+        let delay =
+            (self.client_retries).record_refusal(now, deployment, fingerprint, refusal, forecast);
         self.finish_request(now, slot, QueuedEvent::Refused(refusal, delay));
     }
 }

@@ -4,7 +4,7 @@
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-use kvfleet_protocol::{MAX_RETRY_AFTER, Precedence, TenantId, Timestamp};
+use kvfleet_protocol::{DeploymentId, MAX_RETRY_AFTER, Precedence, TenantId, Timestamp};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashMap;
@@ -36,19 +36,32 @@ pub(super) fn compute_fingerprint(submission: &Submission) -> Option<u64> {
         && !submission.service_tier.is_flex())
     .then(|| {
         let (prompt, mut hasher) = (&submission.prompt, std::hash::DefaultHasher::new());
-        (submission.scope.tenant, prompt.chain.last(), &prompt.tail).hash(&mut hasher);
+        // A prompt without a full block has no key that names its model.
+        (submission.scope.tenant, submission.deployment).hash(&mut hasher);
+        (prompt.chain.last(), &prompt.tail).hash(&mut hasher);
         hasher.finish()
     })
+}
+
+/// Requests with equal keys are shed alike.
+type SheddingKey = (DeploymentId, TenantId, i64);
+
+fn get_shedding_key(submission: &Submission) -> SheddingKey {
+    (
+        submission.deployment,
+        submission.scope.tenant,
+        submission.priority,
+    )
 }
 
 pub(super) struct ClientRetries {
     /// The time at which each refused fingerprint was told to retry, the newer generation first.
     retry_times: [FxHashMap<u64, Timestamp>; 2],
     generation_started_at: Timestamp,
-    /// When a scheduler last shed a request of each tenant and priority.
-    shedding_times: FxHashMap<(TenantId, i64), Timestamp>,
-    /// The first and the last `Unavailable` refusal since a scheduler last decided on a request.
-    outage: Option<(Timestamp, Timestamp)>,
+    /// When a scheduler last shed a request of each deployment, tenant and priority.
+    shedding_times: FxHashMap<SheddingKey, Timestamp>,
+    /// The first and the last `Unavailable` refusal since a scheduler last decided on a request of each deployment.
+    outages: FxHashMap<DeploymentId, (Timestamp, Timestamp)>,
     random: Xoshiro256PlusPlus,
 }
 
@@ -58,7 +71,7 @@ impl ClientRetries {
             retry_times: Default::default(),
             generation_started_at: Timestamp::ZERO,
             shedding_times: FxHashMap::default(),
-            outage: None,
+            outages: FxHashMap::default(),
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
         }
     }
@@ -91,16 +104,16 @@ impl ClientRetries {
         fingerprint: Option<u64>,
     ) -> Option<Duration> {
         let retry_at = self.find_retry_time(now, fingerprint)?;
-        let shed_at = (self.shedding_times).get(&(submission.scope.tenant, submission.priority))?;
+        let shed_at = (self.shedding_times).get(&get_shedding_key(submission))?;
         (now < retry_at && now - *shed_at < SHEDDING_NOTICE_LIFETIME).then(|| retry_at - now)
     }
 
     pub fn record_shedding(&mut self, now: Timestamp, submission: &Submission) {
-        (self.shedding_times).insert((submission.scope.tenant, submission.priority), now);
+        (self.shedding_times).insert(get_shedding_key(submission), now);
     }
 
-    pub fn end_outage(&mut self) {
-        self.outage = None;
+    pub fn end_outage(&mut self, deployment: DeploymentId) {
+        self.outages.remove(&deployment);
     }
 
     pub fn record_admission(&mut self, fingerprint: u64) {
@@ -113,17 +126,18 @@ impl ClientRetries {
     pub fn record_refusal(
         &mut self,
         now: Timestamp,
+        deployment: DeploymentId,
         fingerprint: Option<u64>,
         refusal: Refusal,
         forecast: Duration,
     ) -> Duration {
         let mut max_delay = BASE_RETRY_DELAY;
         if refusal == Refusal::Unavailable {
-            let outage = self.outage.filter(|times| now - times.1 <= MAX_RETRY_AFTER);
-            let started_at = outage.map_or(now, |times| times.0);
-            self.outage = Some((started_at, now));
+            (self.outages).retain(|_, times| now - times.1 <= MAX_RETRY_AFTER);
+            let (started_at, refused_at) = self.outages.entry(deployment).or_insert((now, now));
+            *refused_at = now;
             // The rest of an outage and its backlog are each expected to last as long as it has.
-            max_delay = ((now - started_at) * 2).clamp(BASE_RETRY_DELAY, MAX_RETRY_AFTER);
+            max_delay = ((now - *started_at) * 2).clamp(BASE_RETRY_DELAY, MAX_RETRY_AFTER);
         }
         let delay = (forecast + draw_delay(max_delay, &mut self.random)).min(MAX_RETRY_AFTER);
         if now - self.generation_started_at >= 2 * MAX_RETRY_AFTER

@@ -3,6 +3,7 @@
 use kvfleet_protocol::{AttemptId, FinishReason, Message, NodeId, Timestamp, TokenBatch, TokenRun};
 
 use super::RequestManager;
+use super::playout::StreamTiming;
 use super::request::Phase;
 use super::table::QueuedEvent;
 
@@ -51,6 +52,17 @@ impl<C> RequestManager<C> {
         }
     }
 
+    pub(super) fn start_streaming(&mut self, now: Timestamp, slot: usize) {
+        let stream_interval = (self.find_deployment(self.requests[slot].submission.deployment))
+            .and_then(|state| state.deployment.stream_interval)
+            .unwrap_or(self.stream_interval);
+        let (targets, reserve_time) = (self.get_targets(slot), self.config.stream_reserve);
+        let timing = StreamTiming::new(targets, stream_interval, reserve_time);
+        let timeout_at = now + timing.progress_timeout;
+        self.requests[slot].delivery.timing = timing;
+        (self.requests).enter_phase(now, slot, Phase::Streaming, timeout_at);
+    }
+
     pub(super) fn handle_token_batch(&mut self, now: Timestamp, batch: &TokenBatch) {
         let mut remaining_tokens = batch.tokens.as_slice();
         for run in &batch.runs {
@@ -85,8 +97,7 @@ impl<C> RequestManager<C> {
         if request.phase == Phase::Prefilling {
             self.release_participants(now, slot, 1);
             self.end_resumption(slot);
-            self.requests
-                .enter_phase(now, slot, Phase::Streaming, now + self.progress_timeout);
+            self.start_streaming(now, slot);
             let request = &mut self.requests[slot];
             request.attempt.placement = None;
             request.history.starts_without_token = 0;
@@ -97,7 +108,7 @@ impl<C> RequestManager<C> {
         let request = &mut self.requests[slot];
         request.output.extend_from_slice(tokens);
         // The timer is not moved: when it fires, it finds the later time and is set again.
-        request.phase_ends_at = now + self.progress_timeout;
+        request.phase_ends_at = now + request.delivery.timing.progress_timeout;
         let arrived_at = request.submission.arrived_at;
         match run.finish_reason {
             None if start == 0

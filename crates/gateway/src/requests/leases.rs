@@ -493,6 +493,6 @@ impl<C> RequestManager<C> {
         // `Attached` stands for the reply to a reservation.
         self.workers.attach_request(now, worker, slot);
         self.workers.record_reservation_reply(now, worker);
-        (self.requests).enter_phase(now, slot, Phase::Streaming, now + self.progress_timeout);
+        self.start_streaming(now, slot);
     }
 }

@@ -78,11 +78,6 @@ use summary::OutcomeSummary;
 use table::{QueuedEvent, RequestTable};
 use workers::WorkerLinks;
 
-/// The gap between tokens, beyond the stream interval, after which a request leaves a worker that
-/// still sends heartbeats, as a multiple of `requests.token_interval_target`.
-const PROGRESS_TIMEOUT_TOKENS: u32 = 20;
-const MIN_PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
-
 type CommandQueue = VecDeque<NetworkCommand>;
 
 fn list_weights(tenants: &BTreeMap<String, TenantConfig>) -> BTreeMap<TenantId, NonZeroU16> {
@@ -100,7 +95,7 @@ pub struct RequestManager<C> {
     deployment_ids: Vec<DeploymentId>,
     traffic_rules: TrafficRules,
     unreachable_count: u64,
-    progress_timeout: Duration,
+    stream_interval: Duration,
     /// The least time for which the deletion log keeps a record.
     log_retention: Duration,
     random: Xoshiro256PlusPlus,
@@ -138,9 +133,7 @@ impl<C> RequestManager<C> {
             deployment_ids: Vec::new(),
             traffic_rules: TrafficRules::default(),
             unreachable_count: 0,
-            progress_timeout: config.worker.stream_interval
-                + MIN_PROGRESS_TIMEOUT
-                    .max(config.requests.token_interval_target * PROGRESS_TIMEOUT_TOKENS),
+            stream_interval: config.worker.stream_interval,
             log_retention: config.pool.max_idle_age,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             requests: RequestTable::new(),
@@ -163,7 +156,7 @@ impl<C> RequestManager<C> {
             lease_probes: LeaseProbes::default(),
             lease_search: LeaseSearch::default(),
             lease_tasks: VecDeque::new(),
-            playout: Playout::new(config),
+            playout: Playout::default(),
             summary: OutcomeSummary::default(),
             counters: RequestCounters::default(),
             commands: CommandQueue::new(),

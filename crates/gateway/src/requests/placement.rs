@@ -242,8 +242,8 @@ impl<C> RequestManager<C> {
         }
         let narrow_fits = budget.mul_f64(OVERDUE_PLAN_BUDGET_SHARE)..budget;
         if !matches!(reply.result, Err(RefusalReason::Unavailable)) {
-            self.client_retries.end_outage();
             let asked = &placement.plan_request;
+            self.client_retries.end_outage(asked.deployment);
             if !asked.is_admitted
                 && let Some(credit) = self.credits.get_mut(&asked.deployment)
             {

@@ -4,17 +4,53 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use kvfleet_config::Config;
-use kvfleet_protocol::Timestamp;
+use kvfleet_protocol::{LatencyTargets, Timestamp};
 
 /// The time between searches for stalled streams.
 const SCAN_INTERVAL: Duration = Duration::from_millis(25);
 /// After a pause of this process, another one is expected for this long.
 const JITTER_WINDOW: Duration = Duration::from_secs(2);
 
+/// The gap between tokens, beyond the stream interval, after which a request leaves a worker that
+/// still sends heartbeats, as a multiple of `requests.token_interval_target`.
+const PROGRESS_TIMEOUT_TOKENS: u32 = 20;
+const MIN_PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What follows from the targets and the stream interval of one answer's deployment.
+#[derive(Default)]
+pub(super) struct StreamTiming {
+    /// An attempt that has sent no token for this long is replaced.
+    pub progress_timeout: Duration,
+    token_interval: Duration,
+    reserve_tokens: usize,
+    /// A stream that has delivered nothing for this long has missed a chunk.
+    stall_time: Duration,
+    /// A request that is older than this at its first token has no time to spare for a late start.
+    max_late_start_age: Duration,
+}
+
+impl StreamTiming {
+    pub fn new(targets: LatencyTargets, stream_interval: Duration, reserve_time: Duration) -> Self {
+        let token_interval = targets.token_interval;
+        Self {
+            progress_timeout: stream_interval
+                + MIN_PROGRESS_TIMEOUT.max(token_interval * PROGRESS_TIMEOUT_TOKENS),
+            token_interval,
+            reserve_tokens: match stream_interval {
+                Duration::ZERO => 0,
+                _ => reserve_time.div_duration_f64(token_interval) as usize,
+            },
+            stall_time: stream_interval + token_interval,
+            max_late_start_age: targets.first_token / 4,
+        }
+    }
+}
+
 /// What one stream has passed to its client.
 #[derive(Default)]
 pub(super) struct Delivery {
+    /// Set whenever an attempt starts to stream.
+    pub timing: StreamTiming,
     pub token_count: usize,
     pub first_at: Timestamp,
     pub last_at: Timestamp,
@@ -39,34 +75,13 @@ impl Delivery {
 ///
 /// No reserve covers a pause of the gateway itself, and one pause takes a short answer past that
 /// target. So after a pause, new streams start up to one token interval late.
+#[derive(Default)]
 pub(super) struct Playout {
-    token_interval: Duration,
-    reserve_tokens: usize,
-    /// A stream that has delivered nothing for this long has missed a chunk.
-    stall_time: Duration,
-    /// A request that is older than this at its first token has no time to spare for a late start.
-    max_late_start_age: Duration,
     next_scan_at: Option<Timestamp>,
     jitter_ends_at: Timestamp,
 }
 
 impl Playout {
-    pub fn new(config: &Config) -> Self {
-        let token_interval = config.requests.token_interval_target;
-        let reserve_time = match config.worker.stream_interval {
-            Duration::ZERO => Duration::ZERO,
-            _ => config.requests.stream_reserve,
-        };
-        Self {
-            token_interval,
-            reserve_tokens: reserve_time.div_duration_f64(token_interval) as usize,
-            stall_time: config.worker.stream_interval + token_interval,
-            max_late_start_age: config.requests.first_token_target / 4,
-            next_scan_at: None,
-            jitter_ends_at: Timestamp::ZERO,
-        }
-    }
-
     /// Returns whether the first tokens of a request from `arrived_at` must wait for its next ones,
     /// or for [`Self::select_stalled_end`].
     pub fn defer_start(
@@ -75,7 +90,8 @@ impl Playout {
         delivery: &mut Delivery,
         arrived_at: Timestamp,
     ) -> bool {
-        let is_deferred = now < self.jitter_ends_at && now - arrived_at < self.max_late_start_age;
+        let is_deferred =
+            now < self.jitter_ends_at && now - arrived_at < delivery.timing.max_late_start_age;
         if is_deferred {
             delivery.last_at = now;
             self.next_scan_at.get_or_insert(now + SCAN_INTERVAL);
@@ -92,14 +108,14 @@ impl Playout {
         delivery: &Delivery,
         received_count: usize,
     ) -> usize {
-        if self.reserve_tokens == 0 || delivery.token_count == 0 {
+        if delivery.timing.reserve_tokens == 0 || delivery.token_count == 0 {
             return received_count;
         }
         let due_count = (now - delivery.last_at)
-            .div_duration_f64(self.token_interval)
+            .div_duration_f64(delivery.timing.token_interval)
             .ceil();
         let end = (delivery.token_count + due_count.max(1.0) as usize).clamp(
-            received_count.saturating_sub(self.reserve_tokens),
+            received_count.saturating_sub(delivery.timing.reserve_tokens),
             received_count,
         );
         if end < received_count {
@@ -134,10 +150,10 @@ impl Playout {
         }
         self.next_scan_at.get_or_insert(now + SCAN_INTERVAL);
         let waited = now - delivery.last_at;
-        let due_count = waited.div_duration_f64(self.token_interval) as usize;
+        let due_count = waited.div_duration_f64(delivery.timing.token_interval) as usize;
         let timeout = match delivery.token_count {
-            0 => self.token_interval,
-            _ => self.stall_time,
+            0 => delivery.timing.token_interval,
+            _ => delivery.timing.stall_time,
         };
         (waited >= timeout).then(|| received_count.min(delivery.token_count + due_count))
     }

@@ -25,8 +25,8 @@ use std::time::Duration;
 
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
-    AttemptId, AttemptUpdate, Deployment, LatencyTargets, Plan, PlanRequest, Precedence,
-    RefusalReason, RequestId, Role, TenantId, Timestamp, WorkerProfile, WorkerReport,
+    AttemptId, AttemptUpdate, Deployment, Plan, PlanRequest, Precedence, RefusalReason, RequestId,
+    Role, TenantId, Timestamp, WorkerProfile, WorkerReport,
 };
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
@@ -200,21 +200,24 @@ impl Planner {
         planner
     }
 
-    fn add_deployment(&mut self, index: DeploymentIndex, deployment: &Deployment) {
-        let targets = deployment.targets.unwrap_or(LatencyTargets {
-            first_token: self.config.requests.first_token_target,
-            token_interval: self.config.requests.token_interval_target,
-        });
+    fn create_deployment_planner(&self, deployment: &Deployment) -> (DeploymentPlanner, Targets) {
+        let config = self.config.apply_targets(deployment);
         let targets = Targets {
-            first_token_seconds: targets.first_token.as_secs_f64(),
-            token_interval_seconds: targets.token_interval.as_secs_f64(),
+            first_token_seconds: config.requests.first_token_target.as_secs_f64(),
+            token_interval_seconds: config.requests.token_interval_target.as_secs_f64(),
         };
-        let is_replacement = (index as usize) < self.deployments.len();
-        self.deployments.push(DeploymentPlanner {
-            policy: create_policy(&self.config),
+        let planner = DeploymentPlanner {
+            policy: create_policy(&config),
             accuracy: Accuracy::new(targets.first_token_seconds),
             flex_shares: FlexShares::default(),
-        });
+        };
+        (planner, targets)
+    }
+
+    fn add_deployment(&mut self, index: DeploymentIndex, deployment: &Deployment) {
+        let (planner, targets) = self.create_deployment_planner(deployment);
+        let is_replacement = (index as usize) < self.deployments.len();
+        self.deployments.push(planner);
         self.fleet
             .deployments
             .push(DeploymentLoad::new(deployment, targets));
@@ -222,6 +225,13 @@ impl Planner {
             self.deployments.swap_remove(index as usize);
             self.fleet.deployments.swap_remove(index as usize);
         }
+    }
+
+    /// The policy starts anew, because its windows are multiples of the targets. The bookings stay.
+    fn set_targets(&mut self, index: DeploymentIndex, deployment: &Deployment) {
+        let (planner, targets) = self.create_deployment_planner(deployment);
+        self.deployments[index as usize] = planner;
+        self.fleet.set_targets(index, targets);
     }
 
     fn add_worker(

@@ -23,6 +23,8 @@ use crate::{DeploymentIndex, WorkerIndex};
 pub enum PlannerTask {
     /// The index is the next one, or that of a deployment without workers, which it replaces.
     AddDeployment(DeploymentIndex, Box<Deployment>),
+    /// The deployment's workers declare other latency targets.
+    SetTargets(DeploymentIndex, Box<Deployment>),
     AddWorker(WorkerIndex, WorkerState, Box<WorkerProfile>),
     RemoveWorker(WorkerIndex),
     ApplyState(WorkerIndex, WorkerState),
@@ -122,6 +124,7 @@ impl Planner {
                 PlannerTask::AddDeployment(index, deployment) => {
                     self.add_deployment(*index, deployment)
                 }
+                PlannerTask::SetTargets(index, deployment) => self.set_targets(*index, deployment),
                 PlannerTask::AddWorker(worker, state, profile) => {
                     self.add_worker(seconds, *worker, *state, profile)
                 }

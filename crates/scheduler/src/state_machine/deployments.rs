@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfleet_protocol::{DeploymentState, Message, Role, RoleAuthority, Timestamp, TrafficSummary};
+use kvfleet_protocol::{
+    DeploymentState, LatencyTargets, Message, Role, RoleAuthority, Timestamp, TrafficSummary,
+};
 
 use super::Scheduler;
 use super::roles::RoleObserver;
@@ -20,6 +22,8 @@ use crate::workers::WorkerState;
 
 pub(super) struct DeploymentControl {
     pub roles: RoleObserver,
+    /// Those of `roles`.
+    targets: Option<LatencyTargets>,
     pub authority: RoleAuthority,
     pub min_drain_timeout: Duration,
     shrink_detector: ShrinkDetector,
@@ -41,11 +45,14 @@ impl Scheduler {
             .retain(|&id, _| deployments.find_index(id).is_some());
         for (index, entry) in deployments.iter() {
             let is_ready = self.is_deployment_ready(index);
+            let create_observer =
+                || RoleObserver::new(&self.config.apply_targets(&entry.deployment), index, now);
             let control = self
                 .controls
                 .entry(entry.id)
                 .or_insert_with(|| DeploymentControl {
-                    roles: RoleObserver::new(&self.config, index, now),
+                    roles: create_observer(),
+                    targets: entry.deployment.targets,
                     authority: RoleAuthority::default(),
                     min_drain_timeout: Duration::ZERO,
                     shrink_detector: ShrinkDetector::default(),
@@ -54,6 +61,10 @@ impl Scheduler {
                     traffic: TrafficHistory::new(now),
                     totals: TrafficSummary::default(),
                 });
+            // The planner's demand totals restart with new targets, and the observer reads their differences.
+            if control.targets != entry.deployment.targets {
+                (control.roles, control.targets) = (create_observer(), entry.deployment.targets);
+            }
             // A deployment that has left and returned since the last tick can have another index.
             control.roles.deployment = index;
             control.traffic.handle_tick(now);
@@ -160,8 +171,15 @@ impl Scheduler {
             }
         }
         for (index, entry) in deployments.iter() {
-            let has_successor = models.contains_key(&*entry.deployment.name)
-                && !shares[index as usize].is_destination;
+            // Neither shares nor growth tell which version an operator replaces next.
+            let has_other_version = deployments.iter().any(|(other_index, other)| {
+                other_index != index
+                    && other.deployment.name == entry.deployment.name
+                    && ROLES.into_iter().any(|role| {
+                        let counts = workers.get_role_counts(other_index, role);
+                        counts.active > counts.draining
+                    })
+            });
             let count_available = |role| {
                 let is_available = |state: &WorkerState| {
                     (state.deployment, state.role) == (index, role) && state.can_take_attempts()
@@ -172,7 +190,7 @@ impl Scheduler {
             if let Some(control) = self.controls.get_mut(&entry.id) {
                 control.roles.is_routed_by_load = (models.get(&*entry.deployment.name))
                     .is_some_and(|(_, inputs)| is_routed_by_load(inputs));
-                control.min_drain_timeout = match has_successor {
+                control.min_drain_timeout = match has_other_version {
                     true => select_drain_timeout(
                         planner.get_usage(now, index),
                         count_available(Role::Prefill).min(count_available(Role::Decode)) > 1,

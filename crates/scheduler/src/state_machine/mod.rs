@@ -183,13 +183,7 @@ impl Scheduler {
     ) -> Option<Disposition> {
         let (queued, mut disposition) = self.plan_queue.pop(now, class)?;
         let (gateway, request) = (queued.gateway, queued.request);
-        // A prompt without a full block needs no transfer between the pools. An admitted request
-        // goes on, so that its prefill does not compete with new requests when the partition ends.
-        let lacks_handoff =
-            self.fleet.are_pools_partitioned() && !request.is_admitted && !request.chain.is_empty();
-        if disposition == Disposition::Decide
-            && (!self.readiness.heartbeat.is_ready || lacks_handoff)
-        {
+        if disposition == Disposition::Decide && !self.readiness.heartbeat.is_ready {
             disposition = Disposition::Refuse(RefusalReason::Unavailable);
         }
         if disposition == Disposition::Decide {
@@ -256,6 +250,7 @@ impl Scheduler {
                 PlannerTask::Admit(attempt) => pool.handle_admitted(now, attempt),
                 PlannerTask::Cancel(attempt) => pool.handle_cancelled(attempt),
                 PlannerTask::AddDeployment(..)
+                | PlannerTask::SetTargets(..)
                 | PlannerTask::RemoveWorker(_)
                 | PlannerTask::SetAreaCut(..)
                 | PlannerTask::ApplyState(..)
@@ -600,13 +595,14 @@ impl Scheduler {
             ..StreamSettings::default()
         };
         // A saturated scheduler could not place the requests that its credit admits.
-        let can_grant_credit = readiness.heartbeat.is_ready
-            && !fleet.are_pools_partitioned()
-            && overdue_count == 0
-            && !self.plan_queue.is_shedding(now);
+        let can_grant_credit =
+            readiness.heartbeat.is_ready && overdue_count == 0 && !self.plan_queue.is_shedding(now);
         let planner = self.planner.lock();
         let headrooms = fleet.get_deployments().iter().map(|(index, entry)| {
-            match can_grant_credit && self.is_deployment_ready(index) {
+            match can_grant_credit
+                && self.is_deployment_ready(index)
+                && !fleet.is_deployment_partitioned(index)
+            {
                 true => (entry.id, planner.get_headroom(now, index)),
                 false => (entry.id, Headroom::default()),
             }

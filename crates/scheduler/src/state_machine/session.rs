@@ -17,6 +17,10 @@ pub(super) struct Session {
     pub name: Arc<str>,
     pub location: Location,
     pub incarnation: u64,
+    /// As this process declares it.
+    pub deployment: Box<Deployment>,
+    /// The start of the process on the scheduler's clock, from the first report on.
+    pub start_seconds: Option<f64>,
     /// When its name first connected from its address. `None` if it has returned there after a removal.
     pub first_seen_at: Option<Timestamp>,
     /// The time of the last report, or of the connection.
@@ -40,6 +44,8 @@ impl Session {
             name: peer.name.as_str().into(),
             location: peer.location.clone(),
             incarnation: peer.incarnation,
+            deployment: peer.deployment.clone().into(),
+            start_seconds: None,
             first_seen_at,
             last_seen_at: now,
             role_status: RoleStatus::from_fixed_role(peer.role),

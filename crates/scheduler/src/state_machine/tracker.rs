@@ -21,7 +21,6 @@ use super::monitoring::Telemetry;
 use super::report_stream::{ReportStream, StreamSettings};
 use super::session::Session;
 use super::silence::{SilenceLimit, SilenceMonitor};
-use crate::WorkerIndex;
 use crate::health::{GatewayExclusions, HealthAction, HealthMonitor, SharedLinkEstimate};
 use crate::index::{SharedIndex, StreamEvents};
 use crate::planner::{Decision, LocatedRequest, PlannerTask};
@@ -29,6 +28,7 @@ use crate::prefetch::{PrefetchStage, prefetch_value};
 use crate::status::Totals;
 use crate::topology::AreaIndex;
 use crate::workers::{DeploymentTable, Suspension, WorkerMap, WorkerTable};
+use crate::{DeploymentIndex, WorkerIndex};
 
 /// Beyond this backlog of one worker, a resync is cheaper than catching up.
 const MAX_QUEUED_EVENTS: usize = 200_000;
@@ -86,6 +86,10 @@ impl FleetTracker {
 
     pub fn are_pools_partitioned(&self) -> bool {
         self.health.reachability.are_pools_partitioned()
+    }
+
+    pub fn is_deployment_partitioned(&self, deployment: DeploymentIndex) -> bool {
+        (self.health.reachability).is_deployment_partitioned(deployment)
     }
 
     pub fn get_session(&self, worker: WorkerIndex) -> &Session {
@@ -184,21 +188,30 @@ impl FleetTracker {
         Some(located)
     }
 
-    /// Returns the decision among those versions of `request` that have workers.
+    /// Returns the decision among those versions of `request` that have workers, and can hand it off.
     pub fn create_decision(
         &mut self,
         received_at: Timestamp,
         gateway: NodeId,
         request: &Arc<PlanRequest>,
     ) -> Option<Decision> {
+        let mut locate_version = |version: Arc<PlanRequest>| {
+            let deployment = self.deployments.find_index(version.deployment)?;
+            // A prompt without a full block needs no transfer between the pools. An admitted request
+            // goes on, so that its prefill does not compete with new requests when the partition ends.
+            let lacks_handoff = self.is_deployment_partitioned(deployment)
+                && !version.is_admitted
+                && !version.chain.is_empty();
+            match lacks_handoff {
+                true => None,
+                false => self.locate_request(received_at, gateway, version),
+            }
+        };
         if request.other_versions.is_empty() {
-            return self
-                .locate_request(received_at, gateway, request.clone())
-                .map(Decision::new);
+            return locate_version(request.clone()).map(Decision::new);
         }
-        let mut versions = request
-            .iter_versions()
-            .filter_map(|version| self.locate_request(received_at, gateway, version.into()));
+        let mut versions =
+            (request.iter_versions()).filter_map(|version| locate_version(version.into()));
         let mut decision = Decision::new(versions.next()?);
         decision.other_versions.extend(versions);
         Some(decision)
@@ -248,14 +261,34 @@ impl FleetTracker {
             .switch_log
             .remove_worker(&self.sessions[worker].name);
         self.suspend_worker(worker, Suspension::Disconnected);
-        self.deployments
-            .remove_worker(self.workers[worker].deployment);
+        let deployment = self.workers[worker].deployment;
+        self.deployments.remove_worker(deployment);
         self.workers.remove(worker);
         self.sessions.remove(worker);
         self.silence.remove_worker(worker);
         self.health.remove_worker(worker);
         self.index_feed.remove_worker(worker);
         self.tasks.push(PlannerTask::RemoveWorker(worker));
+        self.update_settings(deployment);
+    }
+
+    /// The settings that are no part of a deployment's id are those of its youngest worker, so a rolling
+    /// restart changes them. Index 0 keeps those of the scheduler's config.
+    fn update_settings(&mut self, index: DeploymentIndex) {
+        if index == 0 {
+            return;
+        }
+        let members = (self.workers.iter()).filter(|(_, state)| state.deployment == index);
+        let youngest = members
+            .map(|(worker, _)| &self.sessions[worker])
+            .filter_map(|session| Some((session.start_seconds?, &session.deployment)))
+            .max_by(|first, second| first.0.total_cmp(&second.0));
+        if let Some((_, deployment)) = youngest
+            && self.deployments.replace_settings(index, deployment)
+        {
+            tracing::info!(%deployment, targets = ?deployment.targets, "the latency targets have changed");
+            (self.tasks).push(PlannerTask::SetTargets(index, deployment.clone()));
+        }
     }
 
     /// The same process has connected again, and will start a new stream.
@@ -408,11 +441,14 @@ impl FleetTracker {
             return;
         };
         self.suspend_worker(worker, Suspension::Unsynchronized);
-        let (session, mut state) = (&mut self.sessions[worker], self.workers[worker]);
-        if session.meter.is_none() {
+        let mut state = self.workers[worker];
+        if self.sessions[worker].start_seconds.is_none() {
             let start_seconds = now.as_secs_f64() - report.uptime.as_secs_f64();
             (self.deployments).record_worker_start(state.deployment, start_seconds);
+            self.sessions[worker].start_seconds = Some(start_seconds);
+            self.update_settings(state.deployment);
         }
+        let session = &mut self.sessions[worker];
         session.set_profile(
             now,
             &self.deployments[state.deployment].deployment,

@@ -50,6 +50,8 @@ pub(super) fn validate_deployment(deployment: &Deployment) -> Result<(), String>
         1..=MAX_CONTEXT_TOKENS,
     )?;
     require_range("bytes_per_token", deployment.bytes_per_token, 1..)?;
+    let stream_interval = deployment.stream_interval.unwrap_or_default();
+    require_range("stream_interval", stream_interval.as_secs_f64(), ..=1e9)?;
     let mut targets = deployment
         .targets
         .iter()

@@ -82,6 +82,12 @@ impl DeploymentTable {
         }
     }
 
+    /// `deployment` has the id of the entry. Returns whether its targets have changed.
+    pub fn replace_settings(&mut self, index: DeploymentIndex, deployment: &Deployment) -> bool {
+        let current = &mut self.entries[index as usize].deployment;
+        std::mem::replace(current, deployment.clone()).targets != deployment.targets
+    }
+
     pub fn remove_worker(&mut self, index: DeploymentIndex) {
         let entry = &mut self.entries[index as usize];
         entry.worker_count -= 1;

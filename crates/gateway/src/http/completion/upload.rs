@@ -84,7 +84,7 @@ impl CompletionHandler {
         let name = body.get_model_name();
         let mut versions = catalog.resolve_name(name.as_deref())?;
         if let Some(resumed_version) = &head.resumed_version {
-            resumed_version.filter_versions(&mut versions)?;
+            resumed_version.filter_versions(&catalog, &mut versions)?;
         }
         if head.operation != Operation::Generate {
             versions.truncate(1);

@@ -121,3 +121,42 @@ fn retries_leave_half_of_the_credit_to_first_attempts() {
         assert_eq!(admitted.count(), 2, "retry count {retry_count}");
     }
 }
+
+fn select_other_model(submission: &mut Submission) {
+    let deployment = Deployment {
+        name: "other".to_owned(),
+        ..Deployment::default()
+    };
+    submission.deployment = deployment.get_id();
+}
+
+#[test]
+fn a_prompt_that_one_model_has_shed_is_a_first_attempt_for_another() {
+    let harness = &mut Harness::new();
+    let request = submit_changed(harness, |_| {}).unwrap();
+    let reply = PlanReply {
+        attempt: request.attempt,
+        deployment: request.deployment,
+        result: Err(RefusalReason::OverFairShare),
+        retry_after_ms: NonZeroU16::new(7000),
+    };
+    harness.receive(get_scheduler(0), Message::PlanReply(reply));
+    assert_eq!(refuse_changed(harness, select_other_model), FirstAttempt);
+    // That model sheds nothing, so even an early repeat gets a plan request.
+    assert_eq!(refuse_changed(harness, select_other_model), Retry);
+}
+
+#[test]
+fn each_model_has_its_own_outage() {
+    let harness = &mut Harness::new();
+    let measure_delay = |harness: &mut Harness, change| {
+        let attempt = submit_changed(harness, change).unwrap().attempt;
+        (0..3).for_each(|rank| harness.receive_refusal(rank, attempt, RefusalReason::Unavailable));
+        harness.last_retry_after.as_secs_f64()
+    };
+    measure_delay(harness, select_other_model);
+    harness.now += Duration::from_secs(30);
+    assert!(measure_delay(harness, |_| {}) <= 1.0);
+    refuse_changed(harness, |_| {});
+    assert!(measure_delay(harness, select_other_model) >= 15.0);
+}

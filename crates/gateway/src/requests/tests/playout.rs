@@ -100,3 +100,55 @@ fn the_decode_worker_is_told_of_a_stop_string_that_ends_a_stream() {
     let is_match = |message: &Message| *message == Message::StopMatched(get_attempt(1));
     assert_eq!(harness.find_recipients(is_match), [get_decode(0)]);
 }
+
+/// Returns a gateway with `config` that has received the first token of a stream of `deployment`.
+fn start_stream_of(config: &Config, deployment: Deployment) -> Harness {
+    let mut harness = Harness::with_config(config);
+    let state = DeploymentState {
+        deployment,
+        is_ready: true,
+        has_workers: true,
+        share: 1.0,
+        max_context_tokens: 0,
+        decode_memories: Vec::new(),
+    };
+    harness.receive(get_scheduler(0), Message::Deployments([state].into()));
+    harness.submit(REQUEST);
+    harness.prefill_attempt(get_attempt(1), 0);
+    harness.receive_tokens(0, get_attempt(1), 0, &[0], false);
+    harness
+}
+
+/// Returns a config whose own model is not that of the harness's requests.
+fn create_other_config(token_interval_milliseconds: u64) -> Config {
+    let mut config = Config::default();
+    config.model.name = "other".to_owned();
+    config.requests.token_interval_target = Duration::from_millis(token_interval_milliseconds);
+    config
+}
+
+#[test]
+fn the_progress_timeout_follows_the_settings_of_the_deployment() {
+    for (token_interval, stream_interval, expected_milliseconds) in
+        [(300, 100, 6100), (50, 2000, 3000)]
+    {
+        let mut worker_config = Config::default();
+        worker_config.requests.token_interval_target = Duration::from_millis(token_interval);
+        worker_config.worker.stream_interval = Duration::from_millis(stream_interval);
+        let mut harness = start_stream_of(&create_other_config(50), worker_config.get_deployment());
+        harness.advance_milliseconds(expected_milliseconds - 1);
+        assert_eq!(harness.manager.get_counters().migration_count, 0);
+        harness.advance_milliseconds(2);
+        assert_eq!(harness.manager.get_counters().migration_count, 1);
+    }
+}
+
+#[test]
+fn a_fast_model_keeps_its_reserve_at_the_gateway_of_a_slow_one() {
+    let mut worker_config = Config::default();
+    worker_config.requests.token_interval_target = Duration::from_millis(40);
+    let mut harness = start_stream_of(&create_other_config(3000), worker_config.get_deployment());
+    harness.advance_milliseconds(100);
+    harness.receive_tokens(0, get_attempt(1), 1, &[1, 2, 3, 4, 5], false);
+    assert_eq!(list_tokens(&harness), [0, 1, 2, 3]);
+}

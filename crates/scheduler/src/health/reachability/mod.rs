@@ -2,7 +2,7 @@
 //!
 //! A partition affects so many workers that none of them is an outlier. One that follows the topology
 //! shows at the boundary of a domain or zone, and the planner then avoids that link. Any other shows at
-//! the boundary between the pools, and each request is then confined to workers that reach each other.
+//! the boundary between a deployment's pools, and each request is then confined to workers that reach each other.
 
 mod boundary;
 pub(super) mod components;
@@ -53,14 +53,66 @@ impl FromIterator<NodeId> for ExcludedWorkers {
     }
 }
 
+/// The handoffs between the two pools of one deployment.
+#[derive(Default)]
+struct Handoffs {
+    boundary: Boundary,
+    /// Empty while `boundary` is open.
+    graph: HandoffGraph,
+}
+
+impl Handoffs {
+    fn record_fetch(&mut self, slot: Slot, ends: [WorkerIndex; 2], outcome: FetchOutcome) {
+        self.boundary.record_fetch(slot, outcome);
+        if self.boundary.state != BoundaryState::Open {
+            (self.graph).record_fetch(slot, ends, outcome != FetchOutcome::Failed);
+        }
+    }
+
+    /// Returns the probe that is due.
+    fn evaluate_slot(
+        &mut self,
+        slot: Slot,
+        deployment: DeploymentIndex,
+        workers: &WorkerTable,
+        random: &mut impl Rng,
+    ) -> Option<HealthAction> {
+        match (self.boundary.evaluate_slot(slot), self.boundary.state) {
+            (true, BoundaryState::Cut) => tracing::warn!(
+                "the decode workers cannot fetch from the prefill workers of their deployment, so its requests are refused"
+            ),
+            (true, _) => tracing::info!("the decode workers reach the prefill workers again"),
+            (false, _) => {}
+        }
+        if self.boundary.state == BoundaryState::Open {
+            self.graph = HandoffGraph::default();
+        }
+        self.graph.remove_obsolete_edges(slot, workers);
+        if self.boundary.state >= BoundaryState::PartlyCut {
+            self.graph.update_components(workers);
+        } else if !self.boundary.is_failing {
+            return None;
+        }
+        let ends = HANDOFF_ROLES.map(|role| {
+            draw_worker(workers, random, |worker| {
+                is_usable_in_role(workers, worker, role) && workers[worker].deployment == deployment
+            })
+        });
+        let [Some(source), Some(reader)] = ends else {
+            // The loss of a pool explains the failures.
+            self.boundary = Boundary::default();
+            return None;
+        };
+        Some(HealthAction::Probe { reader, source })
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Reachability {
     pub gateways: GatewayExclusions,
-    pools: Boundary,
+    handoffs: BTreeMap<DeploymentIndex, Handoffs>,
     /// Those that are not open.
     areas: BTreeMap<AreaIndex, Boundary>,
-    /// Empty while `pools` is open.
-    graph: HandoffGraph,
     fallback: FallbackWorkers,
     /// That of the last evaluation.
     slot: Slot,
@@ -122,10 +174,9 @@ impl Reachability {
             self.fallback
                 .is_unrestricted(workers, ends[end], HANDOFF_ROLES[end])
         }) {
-            self.pools.record_fetch(slot, outcome);
-            if self.pools.state != BoundaryState::Open {
-                self.graph
-                    .record_fetch(slot, ends, outcome != FetchOutcome::Failed);
+            let [deployment, reader_deployment] = ends.map(|worker| workers[worker].deployment);
+            if deployment == reader_deployment {
+                (self.handoffs.entry(deployment).or_default()).record_fetch(slot, ends, outcome);
             }
         } else {
             self.fallback.record_fetch(slot, ends, outcome, workers);
@@ -155,7 +206,9 @@ impl Reachability {
         random: &mut impl Rng,
         actions: &mut Vec<HealthAction>,
     ) {
-        actions.extend(self.evaluate_pools(workers, random));
+        for (&deployment, handoffs) in &mut self.handoffs {
+            actions.extend(handoffs.evaluate_slot(self.slot, deployment, workers, random));
+        }
         self.areas.retain(|&area, boundary| {
             if boundary.evaluate_slot(self.slot) {
                 let is_cut = boundary.state == BoundaryState::Cut;
@@ -166,41 +219,6 @@ impl Reachability {
             }
             boundary.state != BoundaryState::Open
         });
-    }
-
-    /// Returns the probe that is due.
-    fn evaluate_pools(
-        &mut self,
-        workers: &WorkerTable,
-        random: &mut impl Rng,
-    ) -> Option<HealthAction> {
-        match (self.pools.evaluate_slot(self.slot), self.pools.state) {
-            (true, BoundaryState::Cut) => tracing::warn!(
-                "the decode workers cannot fetch from the prefill workers, so requests are refused"
-            ),
-            (true, _) => tracing::info!("the decode workers reach the prefill workers again"),
-            (false, _) => {}
-        }
-        if self.pools.state == BoundaryState::Open {
-            self.graph = HandoffGraph::default();
-        }
-        self.graph.remove_obsolete_edges(self.slot, workers);
-        if self.pools.state >= BoundaryState::PartlyCut {
-            self.graph.update_components(workers);
-        } else if !self.pools.is_failing {
-            return None;
-        }
-        let ends = HANDOFF_ROLES.map(|role| {
-            draw_worker(workers, random, |worker| {
-                is_usable_in_role(workers, worker, role)
-            })
-        });
-        let [Some(source), Some(reader)] = ends else {
-            // The loss of a pool explains the failures.
-            self.pools = Boundary::default();
-            return None;
-        };
-        Some(HealthAction::Probe { reader, source })
     }
 
     /// Looks for a handoff that still works for a degraded `worker` whose fetches fail, or confirms the
@@ -236,9 +254,15 @@ impl Reachability {
         })
     }
 
-    /// Returns whether nearly all fetches of decode workers from prefill workers fail.
+    /// Returns whether nearly all fetches of the decode workers of `deployment` from its prefill workers fail.
+    pub fn is_deployment_partitioned(&self, deployment: DeploymentIndex) -> bool {
+        (self.handoffs.get(&deployment))
+            .is_some_and(|handoffs| handoffs.boundary.state == BoundaryState::Cut)
+    }
+
+    /// Returns whether that holds for any deployment.
     pub fn are_pools_partitioned(&self) -> bool {
-        self.pools.state == BoundaryState::Cut
+        (self.handoffs.keys()).any(|&deployment| self.is_deployment_partitioned(deployment))
     }
 
     /// Returns the workers that the plan for `request` from `gateway` must not use. If that gateway
@@ -254,10 +278,13 @@ impl Reachability {
             self.fallback
                 .select_workers(self.slot, request, deployment, workers),
         );
-        if self.pools.state >= BoundaryState::PartlyCut && !request.chain.is_empty() {
+        if let Some(handoffs) = self.handoffs.get(&deployment)
+            && handoffs.boundary.state >= BoundaryState::PartlyCut
+            && !request.chain.is_empty()
+        {
             excluded
                 .by_partition
-                .extend(self.graph.list_excluded_workers(request, deployment));
+                .extend(handoffs.graph.list_excluded_workers(request, deployment));
         }
         excluded.by_gateway = self.gateways.get_exclusion_times(gateway);
         excluded

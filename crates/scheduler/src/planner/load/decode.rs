@@ -69,7 +69,7 @@ pub struct DecodeLoad {
     pub engine: EngineCapabilities,
     step_base_seconds: f64,
     step_seconds_per_token: f64,
-    targets: Targets,
+    pub(super) targets: Targets,
     pub(super) slowdown: Slowdown,
     first_step: Option<Box<FirstStepCost>>,
     sequences: FxHashMap<AttemptId, Sequence>,

@@ -208,6 +208,14 @@ impl Fleet {
         FleetView::new(self, &self.deployments[deployment as usize])
     }
 
+    /// The workers' averages keep their windows until the workers restart.
+    pub fn set_targets(&mut self, deployment: DeploymentIndex, targets: Targets) {
+        self.deployments[deployment as usize].targets = targets;
+        (self.workers.iter_mut())
+            .filter(|view| view.state.deployment == deployment)
+            .for_each(|view| view.decode.targets = targets);
+    }
+
     pub fn get_worker(&self, worker: WorkerIndex) -> Option<&WorkerView> {
         (self.workers.get(worker as usize)).filter(|view| view.generation > 0)
     }
