@@ -8,11 +8,6 @@ The tests are strict expected failures in `tests/python/test_known_issues_*.py`.
 
 | Script | Area | Cause | Test |
 | --- | --- | --- | --- |
-| `operator-canary-share-cuts-drain` | Operator's tools | A drain is extended only for a version that is not the sessions' destination. | `test_a_canary_share_does_not_shorten_the_drain_of_the_old_version` |
-| `operator-slow-model-streams-migrate` | Operator's tools | One progress timeout comes from the gateway's own config. | `test_an_answer_of_a_slow_model_stays_on_its_worker` |
-| `operator-idle-model-refuses-fallback` | Operator's tools | Neither a short prompt's retry fingerprint nor the record of shedding names the model. | `test_an_idle_model_serves_a_prompt_that_another_has_refused` |
-| `operator-restart-keeps-old-targets` | Operator's tools | A deployment keeps the targets of its first worker. | `test_a_rolling_restart_applies_a_new_first_token_target` |
-| `operator-upgrade-refuses-continuation` | Operator's tools | An `x-cache-epoch` without a deployment is read as the default one. | `test_a_cache_epoch_of_0_4_0_continues_on_a_named_model`, which removes the suffix. The script needs 0.4.0, and was not run again. |
 | `tenants-paused-choices-escape-output-limit` | Tenants | A disconnect refunds the charge, and a resumption checks no limit. | `test_resumed_choices_stay_within_the_output_limit` |
 | `tenants-short-answers-disable-output-limit` | Tenants | Nothing bounds the `max_tokens` that predictions admit. | `test_long_answers_after_short_ones_stay_within_the_output_limit` |
 | `tenants-background-reconnection-escapes-output-limit` | Tenants | Each attachment takes the next 60 s as paid. | No test yet: it takes over a minute. |

@@ -13,6 +13,7 @@ import conftest  # noqa: F401 (it keeps libraries offline when this file runs as
 import httpx
 import openai
 import pytest
+from event_streams import EventStream
 from tenant_clients import wait_until
 from test_openai import BINARY, BLOCK_TOKENS, start_cluster
 from test_usage_records import read_usage
@@ -129,6 +130,19 @@ def test_everything_that_release_0_5_0_has_stored_opens(tmp_path):
             client.responses.retrieve(expected["deleted_id"])
         with pytest.raises(openai.BadRequestError, match="was deleted"):
             ask_question(client, "How?", expected["deleted_id"])
+
+
+def test_a_cache_epoch_of_0_4_0_continues_on_a_named_model(tmp_path: Path) -> None:
+    with start_cluster(tmp_path, "--set=model.name=llama") as cluster:
+        stream = EventStream(prompt=[1], max_tokens=1).connect(cluster.url)
+        # 0.4.0 sent this header without the deployment.
+        epoch = stream.response.getheader("x-cache-epoch").partition("@")[0]
+        token_ids = stream.read_chunks().list_answers()[0]
+        body = {"prompt": [1, *token_ids], "continued_tokens": 1, "max_tokens": 1}
+        url, headers = f"{cluster.url}/v1/completions", {"x-cache-epoch": epoch}
+        wait_until(
+            lambda: httpx.post(url, json=body, headers=headers, timeout=60).is_success
+        )
 
 
 if __name__ == "__main__":
