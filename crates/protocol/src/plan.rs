@@ -292,6 +292,8 @@ pub struct SchedulerHeartbeat {
     pub is_index_complete: bool,
     /// Workers that it can plan with now.
     pub active_worker_count: u32,
+    /// The connected gateways, or 0 if it does not say.
+    pub gateway_count: u32,
 }
 
 /// A gateway's share of a deployment's headroom, within which it admits requests whose plans are late.

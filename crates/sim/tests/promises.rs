@@ -28,14 +28,17 @@ fn seed_26009573_recovers_from_its_faults() {
     check_seed(26_009_573);
 }
 
-/// A known issue: see README.md.
 #[test]
-#[should_panic(expected = "was refused after only")]
 fn no_request_is_refused_below_its_rate_limit() {
     // Whether two requests meet at the limit depends on the whole history of a run.
-    for seed in [26_008_850, 26_010_795, 26_010_301] {
+    for seed in [26_008_850, 26_010_795, 26_010_301, 32_006_767, 32_009_985] {
         check_seed(seed);
     }
+}
+
+#[test]
+fn a_rate_limit_holds_on_saturated_zone_links() {
+    check_seed(21_004_208);
 }
 
 #[test]

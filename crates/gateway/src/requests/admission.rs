@@ -159,7 +159,9 @@ impl<C> RequestManager<C> {
             }
             return self.refuse_request(now, slot, self.requests[slot].get_refusal());
         }
-        if !is_booked && !self.charge_rate_limits(now, slot, None) {
+        if !is_booked && !self.charge_rate_limits(now, slot, None)
+            || self.refuse_without_receipt(now, slot)
+        {
             return;
         }
         if !is_booked {

@@ -3,7 +3,7 @@
 /// Two buckets for each doubling of the length, up to 2^24 tokens.
 const BUCKET_COUNT: usize = 48;
 /// About this many of the latest answers count.
-const AVERAGED_ANSWER_COUNT: f64 = 1000.0;
+pub(super) const AVERAGED_ANSWER_COUNT: f64 = 1000.0;
 
 /// The chance that an answer ends at a token, by its length so far. Open, cut and cancelled answers add
 /// tokens but no end, so the short answers that finish first do not bias it.

@@ -53,8 +53,6 @@ pub struct Replacement {
 /// A request's part in its lease.
 #[derive(Default)]
 pub(super) struct LeaseState {
-    /// The request continues the lease of another one.
-    pub is_attached: bool,
     fencing_token: u32,
     /// An attempt has run under `fencing_token`.
     is_token_used: bool,
@@ -451,7 +449,6 @@ impl<C> RequestManager<C> {
         let received_tokens = request.lease.received_tokens;
         request.lease = LeaseState {
             fencing_token: lease.fencing_token,
-            is_attached: true,
             is_token_used: true,
             holder: Some((worker, request.attempt.id)),
             ..LeaseState::default()
@@ -472,7 +469,9 @@ impl<C> RequestManager<C> {
         request.history.engine_failure_score = lease.engine_failure_score;
         request.history.granted_lifetime = lease.granted_lifetime;
         let tokens = request.delivery.advance(now, request.output.len());
-        self.resume_rate_charge(now, slot, received_tokens);
+        if !self.resume_rate_charge(now, slot, received_tokens, state) {
+            return;
+        }
         self.requests
             .push_event(slot, QueuedEvent::Admitted(elapsed));
         if let AnswerState::Finished(reason) = state {

@@ -23,6 +23,7 @@ mod interface;
 mod lease_probes;
 mod lease_search;
 mod leases;
+mod output_exposure;
 mod placement;
 mod playout;
 mod rate_limits;

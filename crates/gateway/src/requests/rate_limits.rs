@@ -4,6 +4,9 @@
 //! receipt, which travels beside the reservations, also orders its charges with those of the others. A
 //! request is charged when its plan says what is cached, which precedes its reservations. Its output
 //! is charged as a prediction for the next window, which follows the answer until that ends.
+//!
+//! Invariant: whichever request has an answer pays for the tokens that it receives and holds the prediction
+//! of the rest. A request that ends gives its prediction up, and so does a gateway that stops reporting.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroU64;
@@ -11,20 +14,31 @@ use std::time::Duration;
 
 use kvfleet_config::TenantConfig;
 use kvfleet_protocol::{
-    AttemptId, Message, NetworkCommand, NodeId, RATE_WINDOW, RateAmounts, RateEntryKey, RateKind,
-    RateLedger, RateUpdate, RequestId, TenantId, Timestamp, pack_rate_updates,
+    AnswerState, AttemptId, LeaseKind, Message, NetworkCommand, NodeId, RATE_PREDICTION_LIFETIME,
+    RATE_WINDOW, RateAmounts, RateEntryKey, RateKind, RateLedger, RateUpdate, RequestId, TenantId,
+    Timestamp, pack_rate_updates,
 };
 
 use super::answer_lengths::AnswerLengths;
+use super::output_exposure::{AnswerExposure, OutputExposure};
 use super::request::{Phase, Request};
+use super::schedulers::HEARTBEAT_TIMEOUT;
 use super::table::QueuedEvent;
 use super::{Failure, REFUSAL_CUTOFF, Refusal, RequestManager, Submission};
 
 /// The longest time until the other gateways learn of a charge, and between two predictions.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// An open answer moves to a new entry this long before its own expires, so that every replica has that in time.
+const RENEWAL_MARGIN: Duration = REPORT_INTERVAL.saturating_mul(2);
+/// An unchanged prediction is reported again after this time.
+const PREDICTION_REFRESH_INTERVAL: Duration = RATE_PREDICTION_LIFETIME.checked_div(4).unwrap();
 /// A gateway reports at once, and asks for a receipt, when it has charged this fraction of what remains. In a
 /// burst, each gateway can admit that much after the others have used the limit up, so 13 stay within 5%.
 const UNREPORTED_DIVISOR: u64 = 256;
+/// While their receipts are late, all gateways together admit this fraction of a limit, or one request each.
+const UNCONFIRMED_DIVISOR: u64 = 20;
+/// A gateway can do so again after this time, which is when it asks another scheduler in place of a silent one.
+const UNCONFIRMED_INTERVAL: Duration = HEARTBEAT_TIMEOUT;
 /// The prediction of an answer's length is repeated after this many tokens.
 const PREDICTION_STEP_TOKENS: u32 = 16;
 /// The fraction of an output limit that is kept for the answers that outgrow their predictions.
@@ -34,6 +48,7 @@ const PROMPT_REFUSAL_LIFETIME: Duration = Duration::from_secs(1);
 /// After this many within that time, the tenant's other prompts are assumed to need as much as the last.
 /// That can refuse one that fits, but bounds what a flood adds to the schedulers' demand.
 const MAX_REFUSED_PROMPTS: usize = 8;
+const UNCACHED: usize = RateKind::UncachedTokens as usize;
 const CACHED: usize = RateKind::CachedTokens as usize;
 const OUTPUT: usize = RateKind::OutputTokens as usize;
 
@@ -62,7 +77,14 @@ struct TenantState {
     unreported: RateAmounts,
     /// Until then the replica may lack a burst at other gateways, so each charge gets a receipt.
     contended_until: Timestamp,
+    /// What was admitted without its receipt, and when that stops counting.
+    unconfirmed: (RateAmounts, Timestamp),
     answer_lengths: AnswerLengths,
+    /// The longest answer that `max_tokens` has ended.
+    max_cut_length: u32,
+    exposure: OutputExposure,
+    /// When the latest answer whose length is not fixed was charged.
+    uncertain_charge_at: Timestamp,
     /// That of the answer that was measured last.
     tokens_per_second: Option<f64>,
     /// The last `MAX_REFUSED_PROMPTS`, the newest first.
@@ -104,22 +126,47 @@ impl TenantState {
         }
     }
 
+    /// Returns the most tokens that an answer is charged for `horizon`.
+    fn count_reachable_tokens(&self, horizon: Duration) -> u32 {
+        let speed = self.tokens_per_second.unwrap_or(f64::MAX);
+        let limit = self.limits[OUTPUT].map_or(0, NonZeroU64::get);
+        (speed * horizon.as_secs_f64()).ceil().min(limit as f64) as u32
+    }
+
+    /// Returns the greatest length of the answer of `request` after `horizon`.
+    fn find_max_length<C>(&self, request: &Request<C>, horizon: Duration) -> u32 {
+        let token_count = request.output.len() as u32;
+        let end = token_count.saturating_add(self.count_reachable_tokens(horizon));
+        end.min(request.submission.limits.max_tokens)
+            .max(token_count)
+    }
+
     /// Returns the predicted length of the answer of `request` after `horizon`.
     fn predict_length<C>(&self, request: &Request<C>, horizon: Duration) -> u32 {
         let (limits, token_count) = (request.submission.limits, request.output.len() as u32);
-        let Some(limit) = self.limits[OUTPUT] else {
-            return token_count;
-        };
-        let speed = self.tokens_per_second.unwrap_or(f64::MAX);
-        let reachable_count = (speed * horizon.as_secs_f64())
-            .ceil()
-            .min(limit.get() as f64) as u32;
-        let end = (limits.max_tokens).min(token_count.saturating_add(reachable_count));
+        let end = self.find_max_length(request, horizon);
         match limits.ignore_eos {
             true => end,
             false => (self.answer_lengths)
                 .predict_length(token_count.max(limits.min_tokens).min(end), end),
         }
+    }
+
+    /// Returns how far the answer of `request` can exceed `predicted_length` within a window.
+    fn count_exposed_tokens<C>(&self, request: &Request<C>, predicted_length: u64) -> u64 {
+        u64::from(self.find_max_length(request, RATE_WINDOW)).saturating_sub(predicted_length)
+    }
+
+    /// Returns whether `request` has delivered enough tokens to set `tokens_per_second`.
+    fn measure_speed<C>(&mut self, now: Timestamp, request: &Request<C>, charge: &Charge) -> bool {
+        let is_measurable = request.delivery.token_count
+            >= charge.attached_tokens as usize + PREDICTION_STEP_TOKENS as usize;
+        if is_measurable {
+            let token_count = request.output.len() as u32 - charge.attached_tokens;
+            self.tokens_per_second =
+                Some(f64::from(token_count) / (now - request.delivery.first_at).as_secs_f64());
+        }
+        is_measurable
     }
 }
 
@@ -130,20 +177,48 @@ pub(super) struct Charge {
     charged_at: Timestamp,
     /// What it has added to the entry `key`.
     amounts: RateAmounts,
+    /// What it has added to the prediction entry of `key`. That is absent if no limit would read it.
+    predicted: Option<RateAmounts>,
     /// The output tokens that earlier entries have paid for.
     paid_tokens: u32,
     /// The output tokens that the tenant's `answer_lengths` includes.
     counted_tokens: u32,
+    /// The output tokens that came with the request's attachment.
+    attached_tokens: u32,
+    /// The answer cannot end before this length.
+    min_length: u32,
+    exposure: AnswerExposure,
     /// Of a flex request that has waited: the entry of its admission, and what that has of the request and
     /// its uncached tokens. `amounts` then lacks these.
     admission: Option<(RateEntryKey, RateAmounts)>,
 }
 
+type ChargeMap = BTreeMap<(TenantId, RequestId), Charge>;
+
+impl Charge {
+    /// Returns its part of [`RateLedger::get_totals`].
+    fn get_total(&self, kind: RateKind) -> u64 {
+        let predicted = self.predicted.filter(|_| kind == RateKind::OutputTokens);
+        self.amounts[kind as usize] + predicted.map_or(0, |amounts| amounts[OUTPUT])
+    }
+}
+
+fn get_min_length(submission: &Submission) -> u32 {
+    match submission.limits.ignore_eos {
+        _ if submission.has_stop_condition => 0,
+        true => submission.limits.max_tokens,
+        false => submission.limits.min_tokens,
+    }
+}
+
 /// The check of an attempt's charge that a scheduler's receipt will repeat.
 struct AwaitedReceipt {
     attempt: AttemptId,
-    /// The one whose receipt ends the wait. That of the plan's scheduler can only refuse.
-    scheduler: NodeId,
+    /// The one whose receipt decides.
+    scheduler: Option<NodeId>,
+    /// The limit that the receipt of the plan's scheduler exceeds. That may have ordered the charges differently,
+    /// so it counts only in the absence of the other.
+    exceeded_kind: Option<RateKind>,
     /// What the request needs of the limits, which can differ from its charge.
     required: RateAmounts,
     /// Only the receipt is missing for admission.
@@ -156,7 +231,7 @@ pub(super) struct RateLimiter {
     ledger: RateLedger,
     /// Those that have a limit.
     tenants: BTreeMap<TenantId, TenantState>,
-    charges: BTreeMap<(TenantId, RequestId), Charge>,
+    charges: ChargeMap,
     receipts: BTreeMap<RequestId, AwaitedReceipt>,
     unreported_entries: BTreeSet<(TenantId, RateEntryKey)>,
     /// This gateway's entries whose expiry it has yet to announce, the oldest first.
@@ -164,6 +239,33 @@ pub(super) struct RateLimiter {
     is_report_urgent: bool,
     /// Present while there are charges or unreported entries.
     next_report_at: Option<Timestamp>,
+    next_refresh_at: Timestamp,
+}
+
+/// Returns the predicted output of the tenant's open answers that lies beyond `min_length` and their own.
+fn count_refundable_tokens(charges: &ChargeMap, tenant: TenantId, min_length: u32) -> u64 {
+    let count_tokens = |(_, charge): (_, &Charge)| {
+        let length = u64::from(charge.paid_tokens) + charge.get_total(RateKind::OutputTokens);
+        let certain_length = min_length.max(charge.min_length).max(charge.counted_tokens);
+        length.saturating_sub(certain_length.into())
+    };
+    iter_tenant_charges(charges, tenant).map(count_tokens).sum()
+}
+
+fn iter_tenant_charges(
+    charges: &ChargeMap,
+    tenant: TenantId,
+) -> impl Iterator<Item = (RequestId, &Charge)> {
+    (charges.range((tenant, RequestId(0))..=(tenant, RequestId(u64::MAX))))
+        .map(|(&(_, id), charge)| (id, charge))
+}
+
+fn add_amounts(first: RateAmounts, second: RateAmounts) -> RateAmounts {
+    std::array::from_fn(|index| first[index] + second[index])
+}
+
+fn compute_differences([old, new]: [RateAmounts; 2]) -> RateAmounts {
+    std::array::from_fn(|index| old[index].abs_diff(new[index]))
 }
 
 impl RateLimiter {
@@ -231,21 +333,53 @@ impl RateLimiter {
             let wait = match limit.checked_sub(amount) {
                 _ if amount == 0 => return None,
                 Some(target) if totals[kind as usize] <= target => return None,
-                // The open answers are charged `max_tokens`, and may return most of that soon.
-                Some(_)
-                    if kind == RateKind::OutputTokens
+                Some(target) => {
+                    let wait = self.ledger.find_wait(now, tenant, kind, target);
+                    // Until an answer has ended by itself, the open ones are charged `max_tokens`. If their
+                    // refunds can suffice, they are expected to run for as long again as they have.
+                    let can_fit_earlier = kind == RateKind::OutputTokens
                         && !state.answer_lengths.has_seen_end()
-                        && (self.charges.range((tenant, RequestId(0))..).next())
-                            .is_some_and(|(key, _)| key.0 == tenant) =>
-                {
-                    Duration::ZERO
+                        && totals[OUTPUT] - target
+                            <= count_refundable_tokens(&self.charges, tenant, state.max_cut_length);
+                    match can_fit_earlier {
+                        true => wait.min(now - state.uncertain_charge_at),
+                        false => wait,
+                    }
                 }
-                Some(target) => self.ledger.find_wait(now, tenant, kind, target),
                 None => RATE_WINDOW,
             };
             Some((kind, wait))
         });
         waits.max_by_key(|&(_, wait)| wait)
+    }
+
+    /// Returns the wait of a new response whose answer would take the tenant's exposure beyond its bound.
+    /// The gateways that serve the tenant divide one output limit of exposure that needs no confirmation.
+    fn find_excess_exposure<C>(
+        &mut self,
+        now: Timestamp,
+        request: &Request<C>,
+        predicted_length: u64,
+    ) -> Option<(RateKind, Duration)> {
+        let tenant = request.submission.scope.tenant;
+        let state = self.tenants.get(&tenant)?;
+        let limit = state.limits[OUTPUT]?.get();
+        let get_share = || limit / self.ledger.count_writers(now, tenant).max(1) as u64;
+        let token_count = state.count_exposed_tokens(request, predicted_length);
+        (request.submission.choice_index == 0 && !state.exposure.can_add(token_count, get_share))
+            .then(|| (RateKind::OutputTokens, now - state.uncertain_charge_at))
+    }
+
+    /// Prompts that may be cached exclude only each other, and only until their plans.
+    fn find_excess_estimates(
+        &mut self,
+        now: Timestamp,
+        tenant: TenantId,
+    ) -> Option<(RateKind, Duration)> {
+        let limit = self.tenants.get(&tenant)?.limits[UNCACHED]?.get();
+        let used_tokens = self.ledger.get_totals(now, tenant)[UNCACHED];
+        (used_tokens.saturating_add(self.ledger.get_estimated_tokens(now, tenant)) >= limit)
+            .then_some((RateKind::UncachedTokens, Duration::ZERO))
     }
 
     /// Returns how long a waiting flex request must stay in its queue, if its plan has more `cached_tokens` than
@@ -263,17 +397,33 @@ impl RateLimiter {
         Some(wait)
     }
 
-    fn create_charge(&mut self, now: Timestamp, tenant: TenantId, amounts: RateAmounts) -> Charge {
+    fn create_charge(
+        &mut self,
+        now: Timestamp,
+        tenant: TenantId,
+        amounts: RateAmounts,
+        predicted: RateAmounts,
+    ) -> Charge {
         let key = RateEntryKey(self.writer_id, (now - Timestamp::ZERO).as_secs() as u32);
+        let has_predictions = (self.tenants.get(&tenant))
+            .is_some_and(|state| state.limits[OUTPUT].is_some() || predicted[UNCACHED] > 0);
         self.ledger.add_amounts(now, tenant, key, amounts);
+        if has_predictions {
+            (self.ledger).add_amounts(now, tenant, key.to_prediction_key(), predicted);
+            (self.unreported_entries).insert((tenant, key.to_prediction_key()));
+        }
         self.own_entries.insert((key, tenant));
-        self.mark_unreported(now, tenant, key, amounts);
+        self.mark_unreported(now, tenant, key, add_amounts(amounts, predicted));
         Charge {
             key,
             charged_at: now,
             amounts,
+            predicted: has_predictions.then_some(predicted),
             paid_tokens: 0,
             counted_tokens: 0,
+            attached_tokens: 0,
+            min_length: 0,
+            exposure: AnswerExposure::default(),
             admission: None,
         }
     }
@@ -283,10 +433,30 @@ impl RateLimiter {
         now: Timestamp,
         tenant: TenantId,
         charge: &mut Charge,
-        amounts: RateAmounts,
+        [amounts, predicted]: [RateAmounts; 2],
     ) {
         let old = std::mem::replace(&mut charge.amounts, amounts);
-        self.correct_entry(now, tenant, charge.key, [old, amounts]);
+        let Some(old_predicted) = (charge.predicted.as_mut())
+            .map(|old_predicted| std::mem::replace(old_predicted, predicted))
+        else {
+            return self.correct_entry(now, tenant, charge.key, [old, amounts]);
+        };
+        let changes = [
+            (charge.key, [old, amounts]),
+            (charge.key.to_prediction_key(), [old_predicted, predicted]),
+        ];
+        for (key, change) in changes.into_iter().filter(|(_, [old, new])| old != new) {
+            self.ledger.replace_amounts(now, tenant, key, change);
+            self.mark_unreported(now, tenant, key, RateAmounts::default());
+        }
+        // Tokens that only move between the two entries make no report urgent.
+        let sums = [
+            add_amounts(old, old_predicted),
+            add_amounts(amounts, predicted),
+        ];
+        if sums[0] != sums[1] {
+            self.mark_unreported(now, tenant, charge.key, compute_differences(sums));
+        }
     }
 
     fn correct_entry(
@@ -298,22 +468,22 @@ impl RateLimiter {
     ) {
         if old != new {
             self.ledger.replace_amounts(now, tenant, key, [old, new]);
-            let changes = std::array::from_fn(|index| old[index].abs_diff(new[index]));
-            self.mark_unreported(now, tenant, key, changes);
+            self.mark_unreported(now, tenant, key, compute_differences([old, new]));
         }
     }
 
-    /// Makes `charge` cover the answer up to `length` tokens.
+    /// Makes `charge` cover the answer's `token_count` tokens, and a prediction up to `length`.
     fn correct_output(
         &mut self,
         now: Timestamp,
         tenant: TenantId,
         charge: &mut Charge,
-        length: u32,
+        [token_count, length]: [u32; 2],
     ) {
-        let mut amounts = charge.amounts;
-        amounts[OUTPUT] = length.saturating_sub(charge.paid_tokens).into();
-        self.correct_charge(now, tenant, charge, amounts);
+        let (mut amounts, mut predicted) = (charge.amounts, charge.predicted.unwrap_or_default());
+        amounts[OUTPUT] = token_count.saturating_sub(charge.paid_tokens).into();
+        predicted[OUTPUT] = length.saturating_sub(token_count).into();
+        self.correct_charge(now, tenant, charge, [amounts, predicted]);
     }
 
     fn mark_unreported(
@@ -337,7 +507,7 @@ impl RateLimiter {
         }
     }
 
-    /// Repeats the prediction for an open answer, and moves it to a new entry when its own expires.
+    /// Repeats the prediction for an open answer, and moves it to a new entry before its own expires.
     fn follow_answer<C>(&mut self, now: Timestamp, request: &Request<C>) {
         let (tenant, id) = (request.submission.scope.tenant, request.submission.id);
         let Some((state, &(mut charge))) = self
@@ -349,32 +519,44 @@ impl RateLimiter {
         };
         let token_count = request.output.len() as u32;
         let horizon = charge.charged_at + RATE_WINDOW - now;
-        if token_count < charge.counted_tokens + PREDICTION_STEP_TOKENS && !horizon.is_zero() {
+        let is_expiring = horizon <= RENEWAL_MARGIN;
+        if token_count < charge.counted_tokens + PREDICTION_STEP_TOKENS && !is_expiring {
             return;
         }
         let counted_tokens = std::mem::replace(&mut charge.counted_tokens, token_count);
         state
             .answer_lengths
             .record_tokens(counted_tokens, token_count);
-        if request.delivery.token_count >= PREDICTION_STEP_TOKENS as usize
-            && !request.lease.is_attached
-        {
-            state.tokens_per_second =
-                Some(f64::from(token_count) / (now - request.delivery.first_at).as_secs_f64());
-        }
-        if horizon.is_zero() {
+        state.measure_speed(now, request, &charge);
+        if is_expiring {
             let amount = state.predict_length(request, RATE_WINDOW) - token_count;
-            charge = Charge {
-                paid_tokens: token_count,
-                counted_tokens: token_count,
-                admission: charge.admission,
-                ..self.create_charge(now, tenant, [0, 0, 0, amount.into()])
-            };
+            // One report has both changes, so no replica counts the answer twice or not at all.
+            self.correct_output(now, tenant, &mut charge, [0, 0]);
+            let renewal = self.create_charge(now, tenant, [0; 4], [0, 0, 0, amount.into()]);
+            (charge.key, charge.charged_at) = (renewal.key, now);
+            (charge.amounts, charge.predicted) = (renewal.amounts, renewal.predicted);
+            charge.paid_tokens = token_count;
         } else {
             let length = state.predict_length(request, horizon);
-            self.correct_output(now, tenant, &mut charge, length);
+            self.correct_output(now, tenant, &mut charge, [token_count, length]);
         }
         self.charges.insert((tenant, id), charge);
+    }
+
+    /// Gives the entries of open predictions a new version, which shows the replicas that this gateway runs.
+    fn refresh_predictions(&mut self, now: Timestamp) {
+        if now < self.next_refresh_at {
+            return;
+        }
+        self.next_refresh_at = now + PREDICTION_REFRESH_INTERVAL;
+        for (&(tenant, _), charge) in &self.charges {
+            let key = charge.key.to_prediction_key();
+            if charge.predicted.is_some_and(|amounts| amounts != [0; 4])
+                && self.unreported_entries.insert((tenant, key))
+            {
+                (self.ledger).replace_amounts(now, tenant, key, Default::default());
+            }
+        }
     }
 
     fn take_report(&mut self, now: Timestamp) -> Vec<Message> {
@@ -407,27 +589,24 @@ impl<C> RequestManager<C> {
             return false;
         };
         let is_first_choice = submission.choice_index == 0;
+        let output_tokens = state.predict_length(request, RATE_WINDOW).into();
         let mut amounts = [
             is_first_choice.into(),
             0,
             0,
-            state.add_output_margin(
-                submission,
-                state.predict_length(request, RATE_WINDOW).into(),
-            ),
+            state.add_output_margin(submission, output_tokens),
         ];
         if is_first_choice && let Some(refused) = state.find_refused_prompt(now, submission) {
             amounts[refused.kind as usize] =
                 (refused.required_tokens).min(submission.count_prompt_tokens().into());
         }
         // The earlier choices of the response need as much as this one.
-        let response_tokens = amounts[OUTPUT]
-            + u64::from(submission.choice_index)
-                * u64::from(state.predict_length(request, RATE_WINDOW));
+        let response_tokens = amounts[OUTPUT] + u64::from(submission.choice_index) * output_tokens;
         let can_fit = state.limits[OUTPUT].is_none_or(|limit| response_tokens <= limit.get());
         let exceeded = match request.is_flex() && now < state.flex_paused_until {
             true => Some((RateKind::CachedTokens, state.flex_paused_until - now)),
-            false => self.rate_limiter.find_exceeded_limit(now, tenant, amounts),
+            false => (self.rate_limiter.find_exceeded_limit(now, tenant, amounts))
+                .or_else(|| (self.rate_limiter).find_excess_exposure(now, request, output_tokens)),
         };
         let exceeded =
             exceeded.map(|(kind, wait)| (kind, if can_fit { wait } else { RATE_WINDOW }));
@@ -457,7 +636,10 @@ impl<C> RequestManager<C> {
         ));
         let mut admission = None;
         if let Some(mut charge) = limiter.charges.remove(&(tenant, submission.id)) {
-            limiter.correct_charge(now, tenant, &mut charge, RateAmounts::default());
+            limiter.correct_charge(now, tenant, &mut charge, Default::default());
+            if let Some(state) = limiter.tenants.get_mut(&tenant) {
+                (state.exposure).remove_answer(std::mem::take(&mut charge.exposure), None);
+            }
             admission = charge.admission;
             limiter.charges.insert((tenant, submission.id), charge);
         }
@@ -485,9 +667,11 @@ impl<C> RequestManager<C> {
         };
         let mut required = amounts;
         required[OUTPUT] = state.add_output_margin(submission, output_tokens);
-        if cached_blocks.is_none() || request.is_estimate() || request.has_obsolete_estimate() {
+        let is_estimated =
+            cached_blocks.is_none() || request.is_estimate() || request.has_obsolete_estimate();
+        if is_estimated {
             // What is cached is unknown, so the prompt only needs limits that are not used up.
-            required[RateKind::UncachedTokens as usize..OUTPUT].fill(amounts[0]);
+            required[UNCACHED..OUTPUT].fill(amounts[0]);
         }
         if !request.is_admitted()
             && let Some((kind, wait)) = limiter.find_exceeded_limit(now, tenant, required)
@@ -508,6 +692,15 @@ impl<C> RequestManager<C> {
             self.refuse_with_forecast(now, slot, Refusal::RateLimit(kind), wait);
             return false;
         }
+        if !request.is_admitted()
+            && let Some((kind, wait)) = (is_estimated && submission.choice_index == 0)
+                .then(|| limiter.find_excess_estimates(now, tenant))
+                .flatten()
+                .or_else(|| limiter.find_excess_exposure(now, request, output_tokens))
+        {
+            self.refuse_with_forecast(now, slot, Refusal::RateLimit(kind), wait);
+            return false;
+        }
         // What a waiting flex request has paid at its admission does not count in a later window again.
         let paid_amounts = [amounts[0], amounts[1], 0, 0];
         if let Some((key, old)) = &mut admission {
@@ -515,47 +708,118 @@ impl<C> RequestManager<C> {
             *old = paid_amounts;
             amounts[..CACHED].fill(0);
         }
+        let is_waiting = request.is_flex() && cached_blocks.is_none();
+        let mut predicted = [0, 0, 0, std::mem::take(&mut amounts[OUTPUT])];
+        if is_estimated && !is_waiting {
+            predicted[UNCACHED] = std::mem::take(&mut amounts[UNCACHED]);
+        }
         let mut charge = Charge {
             admission,
-            ..limiter.create_charge(now, tenant, amounts)
+            min_length: get_min_length(submission),
+            ..limiter.create_charge(now, tenant, amounts, predicted)
         };
-        if request.is_flex() && cached_blocks.is_none() {
+        if is_waiting {
             charge.admission = Some((charge.key, paid_amounts));
             charge.amounts[..CACHED].fill(0);
         }
-        limiter.charges.insert((tenant, submission.id), charge);
         let state = limiter
             .tenants
             .get_mut(&tenant)
             .expect("the tenant has limits");
+        let exposed_tokens = state.count_exposed_tokens(request, output_tokens);
+        charge.exposure = state.exposure.add_answer(exposed_tokens, output_tokens);
+        if charge.min_length < submission.limits.max_tokens {
+            state.uncertain_charge_at = now;
+        }
+        limiter.charges.insert((tenant, submission.id), charge);
         if limiter.is_report_urgent {
             state.contended_until = now + REFUSAL_CUTOFF;
         } else if now >= state.contended_until {
             return true;
         }
         let attempt = request.attempt.id;
-        let scheduler = (request.attempt.placement.as_ref())
-            .filter(|_| cached_blocks.is_some() && !request.is_admitted())
+        let plan_scheduler = (request.attempt.placement.as_ref())
+            .filter(|_| cached_blocks.is_some())
             .and_then(|placement| placement.booking_schedulers.last().copied());
+        let needs_receipt = !request.is_admitted() && !is_waiting;
         self.send_rate_report(now);
-        if let Some(plan_scheduler) = scheduler {
-            let scheduler = self
-                .schedulers
-                .find_first_live(now)
-                .unwrap_or(plan_scheduler);
+        if needs_receipt {
+            // A request without a plan is at its cutoff, and has no time to ask.
+            let scheduler = plan_scheduler.map(|plan_scheduler| {
+                self.schedulers
+                    .find_first_live(now)
+                    .unwrap_or(plan_scheduler)
+            });
             let receipt = AwaitedReceipt {
                 attempt,
                 scheduler,
+                exceeded_kind: None,
                 required,
                 is_reserved: false,
             };
             self.rate_limiter.receipts.insert(attempt.request, receipt);
-            let queries = BTreeSet::from([scheduler, plan_scheduler])
+            let queries = BTreeSet::from_iter(scheduler.into_iter().chain(plan_scheduler))
                 .into_iter()
                 .map(|peer| NetworkCommand::Send(peer, Message::RateQuery(attempt, tenant)));
             self.commands.extend(queries);
         }
         true
+    }
+
+    /// Decides on a request that has reached its cutoff without its receipt. Every other gateway may be doing the
+    /// same, so it must fit into this one's share. Returns whether it has refused the request.
+    pub(super) fn refuse_without_receipt(&mut self, now: Timestamp, slot: usize) -> bool {
+        let (limiter, request) = (&mut self.rate_limiter, &self.requests[slot]);
+        let (id, tenant) = (request.submission.id, request.submission.scope.tenant);
+        let Some(((receipt, charge), state)) = (limiter.receipts.get(&id))
+            .zip(limiter.charges.get(&(tenant, id)))
+            .zip(limiter.tenants.get_mut(&tenant))
+        else {
+            return false;
+        };
+        if let Some(kind) = receipt.exceeded_kind {
+            self.refuse_for_receipt(now, slot, kind);
+            return true;
+        }
+        // A scheduler of 0.5.0 does not count the gateways.
+        let gateway_count = self.schedulers.find_gateway_count().map_or(2, u64::from);
+        let totals = limiter.ledger.get_totals(now, tenant);
+        if now >= state.unconfirmed.1 {
+            state.unconfirmed = (RateAmounts::default(), now + UNCONFIRMED_INTERVAL);
+        }
+        let fits_share = |(kind, limit): (RateKind, u64)| {
+            let (amount, unconfirmed) =
+                (charge.get_total(kind), state.unconfirmed.0[kind as usize]);
+            let remainder = limit.saturating_sub(totals[kind as usize].saturating_sub(amount));
+            let is_small = (unconfirmed + amount) * gateway_count <= limit / UNCONFIRMED_DIVISOR;
+            amount * gateway_count <= remainder && (unconfirmed == 0 || is_small)
+        };
+        // The first choice decides for its response.
+        let is_refused = gateway_count > 1
+            && request.submission.choice_index == 0
+            && !state.iter_limits().all(fits_share);
+        if is_refused {
+            self.refuse_request(now, slot, Refusal::Unavailable);
+        } else {
+            let amounts = RateKind::ALL.map(|kind| charge.get_total(kind));
+            state.unconfirmed.0 = add_amounts(state.unconfirmed.0, amounts);
+        }
+        is_refused
+    }
+
+    fn refuse_for_receipt(&mut self, now: Timestamp, slot: usize, kind: RateKind) {
+        let (limiter, submission) = (&mut self.rate_limiter, &self.requests[slot].submission);
+        let (id, tenant) = (submission.id, submission.scope.tenant);
+        let mut required = RateAmounts::default();
+        required[kind as usize] = limiter.receipts[&id].required[kind as usize];
+        // The wait is that of a request without a charge of its own.
+        if let Some(mut charge) = limiter.charges.remove(&(tenant, id)) {
+            limiter.correct_charge(now, tenant, &mut charge, Default::default());
+            limiter.charges.insert((tenant, id), charge);
+        }
+        let exceeded = limiter.find_exceeded_limit(now, tenant, required);
+        let wait = exceeded.map_or(Duration::ZERO, |(_, wait)| wait);
+        self.refuse_with_forecast(now, slot, Refusal::RateLimit(kind), wait);
     }
 
     /// Returns whether an attempt that its workers have accepted must wait, which it does until its refusal cutoff.
@@ -606,50 +870,83 @@ impl<C> RequestManager<C> {
             state.iter_limits().find(|&(kind, limit)| {
                 let (index, required) = (kind as usize, receipt.required[kind as usize]);
                 required > 0
-                    && totals[index].saturating_sub(charge.amounts[index]) + required > limit
+                    && totals[index].saturating_sub(charge.get_total(kind)) + required > limit
             })
         });
-        if let Some((kind, _)) = exceeded {
-            // The replica still has the request's own charge.
-            let wait = limiter.find_exceeded_limit(
-                now,
-                tenant,
-                std::array::from_fn(|index| (index == kind as usize).into()),
-            );
-            let wait = wait.map_or(Duration::ZERO, |(_, wait)| wait);
-            self.refuse_with_forecast(now, slot, Refusal::RateLimit(kind), wait);
+        let Some(receipt) = limiter.receipts.get_mut(&attempt.request) else {
+            return;
+        };
+        if receipt.scheduler != Some(scheduler) {
+            receipt.exceeded_kind = exceeded.map(|(kind, _)| kind);
+        } else if let Some((kind, _)) = exceeded {
+            self.refuse_for_receipt(now, slot, kind);
         } else if now >= request.get_failure_time() {
             self.handle_request_timer(now, slot);
-        } else if (limiter.receipts.get(&attempt.request))
-            .is_some_and(|receipt| receipt.scheduler == scheduler)
-            && !self.end_rate_receipt_wait(now, slot)
-        {
+        } else if !self.end_rate_receipt_wait(now, slot) {
             self.rate_limiter.receipts.remove(&attempt.request);
         }
     }
 
-    /// The gateway that began an attached answer has charged its prompt, and at least the `received_tokens`
-    /// that its client has. It has refunded the rest if the client disconnected. A background response
-    /// outlives its connection, so its prediction is still charged.
-    pub(super) fn resume_rate_charge(&mut self, now: Timestamp, slot: usize, received_tokens: u32) {
+    /// Charges the rest of an attached answer, and its tokens beyond the `received_tokens` that its client has. A
+    /// background response has been charged for all its tokens. Returns `false` if it has refused the request.
+    pub(super) fn resume_rate_charge(
+        &mut self,
+        now: Timestamp,
+        slot: usize,
+        received_tokens: u32,
+        answer_state: AnswerState,
+    ) -> bool {
+        if answer_state == AnswerState::Stopped
+            && let Some(wait) = self.find_restart_wait(now, slot)
+        {
+            self.refuse_with_forecast(now, slot, Refusal::RateLimit(RateKind::OutputTokens), wait);
+            return false;
+        }
         let (limiter, request) = (&mut self.rate_limiter, &self.requests[slot]);
         let (submission, tenant) = (&request.submission, request.submission.scope.tenant);
         if let Some(state) = limiter.tenants.get(&tenant) {
-            let length = state.predict_length(request, RATE_WINDOW);
+            let token_count = request.output.len() as u32;
             let paid_tokens = match submission.is_background() {
-                true => length,
+                true => token_count,
                 false => received_tokens,
             };
-            let amount = length.saturating_sub(paid_tokens);
+            let amounts = [0, 0, 0, token_count.saturating_sub(paid_tokens).into()];
+            let remaining_count = state.predict_length(request, RATE_WINDOW) - token_count;
             let charge = Charge {
                 paid_tokens,
-                counted_tokens: request.output.len() as u32,
-                ..limiter.create_charge(now, tenant, [0, 0, 0, amount.into()])
+                counted_tokens: token_count,
+                attached_tokens: token_count,
+                min_length: get_min_length(submission),
+                ..limiter.create_charge(now, tenant, amounts, [0, 0, 0, remaining_count.into()])
             };
             limiter.charges.insert((tenant, submission.id), charge);
             self.send_urgent_rate_report(now);
         }
         self.record_rate_statuses(now, slot);
+        true
+    }
+
+    /// A client can stop a choice at will, which refunds its prediction, so its rest must fit again. Returns
+    /// the wait if it does not.
+    fn find_restart_wait(&mut self, now: Timestamp, slot: usize) -> Option<Duration> {
+        let (limiter, request) = (&mut self.rate_limiter, &self.requests[slot]);
+        let tenant = request.submission.scope.tenant;
+        let terms = (request.submission.lease.as_ref())
+            .filter(|terms| terms.kind == LeaseKind::ResumableChoice)?;
+        let state = limiter.tenants.get(&tenant)?;
+        let remaining_count =
+            state.predict_length(request, RATE_WINDOW) - request.output.len() as u32;
+        // The margin covers the tokens that the client lacks of the earlier choices, which are charged twice.
+        let margin = state.limits[OUTPUT]?.get() / OUTPUT_MARGIN_DIVISOR;
+        let required = u64::from(remaining_count).saturating_sub(margin).max(1);
+        let (_, wait) = limiter.find_exceeded_limit(now, tenant, [0, 0, 0, required])?;
+        // The attachment of a running choice makes its former gateway stop the others.
+        let has_running_choice = iter_tenant_charges(&limiter.charges, tenant)
+            .filter_map(|(id, _)| Some(&self.requests[self.requests.find_slot(id)?]))
+            .filter(|other| other.phase == Phase::Streaming)
+            .filter_map(|other| other.submission.lease.as_ref()?.request_digest)
+            .any(|digest| Some(digest) == terms.request_digest);
+        (!has_running_choice).then_some(wait)
     }
 
     /// Replaces the prediction by the answer's length. A request that never started pays nothing.
@@ -659,24 +956,36 @@ impl<C> RequestManager<C> {
         if let Some(mut charge) = limiter.charges.remove(&(tenant, submission.id)) {
             limiter.receipts.remove(&submission.id);
             let token_count = request.output.len() as u32;
-            match event {
-                _ if request.history.started_attempt_count == 0 => {
-                    limiter.correct_charge(now, tenant, &mut charge, RateAmounts::default());
-                    if let Some((key, amounts)) = charge.admission {
-                        limiter.correct_entry(now, tenant, key, [amounts, RateAmounts::default()]);
-                    }
-                }
-                // The gateway that continues the answer relies on this charge.
-                QueuedEvent::Failed(Failure::Superseded) if submission.is_background() => {}
-                _ => limiter.correct_output(now, tenant, &mut charge, token_count),
-            }
-            if let Some(TenantState { answer_lengths, .. }) = limiter.tenants.get_mut(&tenant) {
-                answer_lengths.record_tokens(charge.counted_tokens, token_count);
-                if let QueuedEvent::Completed(..) = event {
+            let mut paid_length = token_count;
+            if let Some(state) = limiter.tenants.get_mut(&tenant) {
+                (state.answer_lengths).record_tokens(charge.counted_tokens, token_count);
+                let length = matches!(event, QueuedEvent::Completed(..)).then_some(token_count);
+                state.exposure.remove_answer(charge.exposure, length);
+                if length.is_some() {
                     let is_natural = (1..submission.limits.max_tokens).contains(&token_count);
-                    answer_lengths.record_answer(is_natural.then_some(token_count));
+                    (state.answer_lengths).record_answer(is_natural.then_some(token_count));
+                    if !is_natural {
+                        state.max_cut_length = state.max_cut_length.max(token_count);
+                    }
+                } else if matches!(event, QueuedEvent::Failed(Failure::Superseded))
+                    && state.measure_speed(now, request, &charge)
+                {
+                    // Its successor's prediction is a renewal: both together pay for at most one window.
+                    let remaining_count = state.predict_length(request, RATE_WINDOW) - token_count;
+                    let kept_count =
+                        (state.count_reachable_tokens(RATE_WINDOW)).saturating_sub(remaining_count);
+                    paid_length = token_count.min(charge.paid_tokens.saturating_add(kept_count));
                 }
             }
+            let mut amounts = charge.amounts;
+            amounts[OUTPUT] = paid_length.saturating_sub(charge.paid_tokens).into();
+            if request.history.started_attempt_count == 0 {
+                amounts = RateAmounts::default();
+                if let Some((key, paid_amounts)) = charge.admission {
+                    limiter.correct_entry(now, tenant, key, [paid_amounts, amounts]);
+                }
+            }
+            limiter.correct_charge(now, tenant, &mut charge, [amounts, RateAmounts::default()]);
             self.requests[slot].settled_charge = Some(Box::new(charge));
             self.send_urgent_rate_report(now);
         }
@@ -700,7 +1009,7 @@ impl<C> RequestManager<C> {
             && let Some(mut charge) = request.settled_charge.take()
         {
             let tenant = request.submission.scope.tenant;
-            (self.rate_limiter).correct_output(now, tenant, &mut charge, token_count);
+            (self.rate_limiter).correct_output(now, tenant, &mut charge, [token_count; 2]);
         }
     }
 
@@ -721,6 +1030,9 @@ impl<C> RequestManager<C> {
     }
 
     pub(super) fn send_due_rate_report(&mut self, now: Timestamp) {
+        // A scheduler that was paused needs them for its receipts.
+        let expiries = self.rate_limiter.ledger.take_overdue_expiries(now);
+        self.send_to_all_schedulers(pack_rate_updates(&expiries));
         let limiter = &mut self.rate_limiter;
         if limiter.poll_timeout().is_none_or(|due_at| now < due_at) {
             return;
@@ -730,6 +1042,7 @@ impl<C> RequestManager<C> {
                 limiter.follow_answer(now, &self.requests[slot]);
             }
         }
+        limiter.refresh_predictions(now);
         limiter.next_report_at = (!limiter.charges.is_empty()).then_some(now + REPORT_INTERVAL);
         self.send_rate_report(now);
     }
@@ -740,9 +1053,14 @@ impl<C> RequestManager<C> {
         }
     }
 
-    /// A silent scheduler gets it too, since no later report repeats it.
     fn send_rate_report(&mut self, now: Timestamp) {
-        for message in self.rate_limiter.take_report(now) {
+        let messages = self.rate_limiter.take_report(now);
+        self.send_to_all_schedulers(messages);
+    }
+
+    /// A silent scheduler gets them too, since no later report repeats them.
+    fn send_to_all_schedulers(&mut self, messages: impl IntoIterator<Item = Message>) {
+        for message in messages {
             let send = |scheduler| NetworkCommand::Send(scheduler, message.clone());
             self.commands.extend(self.schedulers.iter_ids().map(send));
         }

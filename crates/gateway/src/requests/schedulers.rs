@@ -16,7 +16,7 @@ use super::retry::RETRY_SHARE;
 use super::round_trip::RoundTripEstimate;
 
 /// The time without any message after which a scheduler counts as silent.
-const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(500);
 /// A scheduler whose reply is overdue for this long is unresponsive. Waiting for it would only
 /// delay the refusal of a request that has no credit.
 const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_millis(50);
@@ -267,6 +267,12 @@ impl SchedulerSet {
         let live =
             (self.links.iter()).filter(|link| now - link.last_received_at <= HEARTBEAT_TIMEOUT);
         live.min_by_key(|link| link.rank).map(|link| link.id)
+    }
+
+    /// Returns `None` unless a scheduler has said it.
+    pub fn find_gateway_count(&self) -> Option<u32> {
+        let counts = self.links.iter().map(|link| link.heartbeat.gateway_count);
+        counts.max().filter(|&count| count > 0)
     }
 
     pub fn iter_ids(&self) -> impl Iterator<Item = NodeId> {

@@ -77,6 +77,7 @@ impl Scheduler {
 
     pub(super) fn handle_disconnection(&mut self, peer: NodeId) {
         self.gateways.remove(peer);
+        self.rate_relay.remove_gateway(peer);
         self.refused_workers.remove(&peer);
         self.fleet.remove_gateway(peer);
         if let Some(worker) = self.fleet.get_workers().find_index(peer) {
@@ -108,7 +109,7 @@ impl Scheduler {
                 Message::TrafficRules(self.traffic_rules.clone().into()),
             );
         }
-        for message in self.rate_ledger.create_snapshot(now) {
+        for message in self.rate_relay.ledger.create_snapshot(now) {
             self.send(peer.id, message);
         }
         let heartbeat = self.readiness.heartbeat;

@@ -15,6 +15,7 @@ mod membership;
 mod monitoring;
 mod plan_queue;
 mod pool_queries;
+mod rate_relay;
 mod readiness;
 mod report_stream;
 mod roles;
@@ -33,9 +34,8 @@ use std::time::Duration;
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
     CacheScope, DeploymentId, DeploymentState, Message, NetworkCommand, NetworkEvent, NodeId, Plan,
-    PlanReply, PlanRequest, PoolAnswer, PoolQuery, PoolScope, Precedence, RateLedger,
-    RefusalReason, RoleAuthority, ScopeAnswer, TenantId, Timestamp, TrafficRules, WorkerReport,
-    pack_rate_updates,
+    PlanReply, PlanRequest, PoolAnswer, PoolQuery, PoolScope, Precedence, RefusalReason,
+    RoleAuthority, ScopeAnswer, TenantId, Timestamp, TrafficRules, WorkerReport, pack_rate_updates,
 };
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -52,6 +52,7 @@ use handover::HandoverRelay;
 use monitoring::Telemetry;
 pub(crate) use plan_queue::{Disposition, RequestClass};
 use plan_queue::{PlanQueue, QueuedRequest};
+use rate_relay::RateRelay;
 use readiness::Readiness;
 use report_stream::{StreamSettings, select_report_interval};
 use rule_replica::RuleReplica;
@@ -87,8 +88,7 @@ pub struct Scheduler {
     binding_confirmation: Option<(u64, TrafficRules)>,
     /// The Unix time of [`Timestamp::ZERO`].
     clock_origin: Duration,
-    /// Only for gateways: no decision of the scheduler reads it.
-    rate_ledger: RateLedger,
+    rate_relay: RateRelay,
     estimates: EstimateHistory,
     readiness: Readiness,
     stream_settings: StreamSettings,
@@ -121,7 +121,7 @@ impl Scheduler {
             has_learned_rules: false,
             binding_confirmation: None,
             clock_origin: Duration::ZERO,
-            rate_ledger: RateLedger::default(),
+            rate_relay: RateRelay::default(),
             readiness: Readiness::default(),
             stream_settings: StreamSettings::default(),
             telemetry: Telemetry::new(config, now),
@@ -532,11 +532,11 @@ impl Scheduler {
             Message::TrafficSummary(summary) => self.record_summary(&summary),
             Message::TrafficRules(rules) => self.merge_traffic_rules(&rules),
             Message::RateQuery(attempt, tenant) => {
-                let totals = self.rate_ledger.get_totals(now, tenant);
+                let totals = self.rate_relay.create_receipt(now, gateway, tenant);
                 self.send(gateway, Message::RateReceipt(attempt, totals.into()));
             }
             Message::RateUpdates(updates) => {
-                let new_updates = self.rate_ledger.merge_updates(now, &updates);
+                let new_updates = self.rate_relay.merge_updates(now, gateway, &updates);
                 pack_rate_updates(&new_updates).for_each(|message| self.send_to_gateways(message));
             }
             Message::DemandWithdrawn(request) => {
@@ -611,7 +611,11 @@ impl Scheduler {
         drop(planner);
         if has_readiness_changed || now >= self.next_heartbeat_at {
             self.next_heartbeat_at = now + HEARTBEAT_INTERVAL;
-            self.send_to_gateways(Message::SchedulerHeartbeat(self.readiness.heartbeat));
+            let mut heartbeat = self.readiness.heartbeat;
+            heartbeat.gateway_count = self.gateways.get_count() as u32;
+            self.send_to_gateways(Message::SchedulerHeartbeat(heartbeat));
+            let expiries = self.rate_relay.ledger.take_overdue_expiries(now);
+            pack_rate_updates(&expiries).for_each(|message| self.send_to_gateways(message));
             self.gateways.grant_all_credits(&mut self.outputs);
         }
     }

@@ -97,6 +97,7 @@ impl Readiness {
                 && workers.sum_pool_counts(|counts| counts.indexed) * 100
                     >= active_worker_count * required_percent,
             active_worker_count: active_worker_count.saturating_sub(overdue_count),
+            ..self.heartbeat
         };
         std::mem::replace(&mut self.heartbeat, heartbeat) != heartbeat
     }

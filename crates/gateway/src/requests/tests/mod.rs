@@ -11,6 +11,7 @@ mod flex;
 mod leases;
 mod migration;
 mod noisy_hosts;
+mod output_charges;
 mod playout;
 mod rate_limits;
 mod resumption_pacing;
@@ -185,6 +186,7 @@ impl Harness {
             is_ready: true,
             is_index_complete,
             active_worker_count: 4,
+            gateway_count: 0,
         };
         self.receive(get_scheduler(rank), Message::SchedulerHeartbeat(heartbeat));
     }

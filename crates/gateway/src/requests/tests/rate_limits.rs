@@ -6,7 +6,7 @@ use kvfleet_config::TenantConfig;
 
 use super::*;
 
-fn create_gateway(seed: u64, limits: RateAmounts) -> Harness {
+pub(super) fn create_gateway(seed: u64, limits: RateAmounts) -> Harness {
     let mut config = TenantConfig::default();
     [
         config.requests_per_minute,
@@ -30,7 +30,7 @@ fn admit_choice(harness: &mut Harness, id: u64, choice_index: u32) -> Observed {
 }
 
 /// `document` selects the prompt.
-fn create_upload(harness: &Harness, id: u64, document: u32) -> Submission {
+pub(super) fn create_upload(harness: &Harness, id: u64, document: u32) -> Submission {
     let tokens = [document; PROMPT_TOKENS as usize];
     Submission {
         scope: CacheScope::new("acme", None),
@@ -39,7 +39,7 @@ fn create_upload(harness: &Harness, id: u64, document: u32) -> Submission {
     }
 }
 
-fn admit_submission(harness: &mut Harness, submission: Submission) -> Observed {
+pub(super) fn admit_submission(harness: &mut Harness, submission: Submission) -> Observed {
     harness.events.clear();
     harness.manager.submit(harness.now, submission, ());
     harness.collect_outputs();
@@ -54,7 +54,7 @@ fn admit_submission(harness: &mut Harness, submission: Submission) -> Observed {
     harness.events[0].clone()
 }
 
-fn create_refusal(kind: RateKind) -> Observed {
+pub(super) fn create_refusal(kind: RateKind) -> Observed {
     Observed::Refused(Refusal::RateLimit(kind))
 }
 
@@ -209,9 +209,77 @@ fn gateways_that_plan_with_different_schedulers_wait_for_the_same_receipt() {
     assert_eq!(harness.events, [create_refusal(RateKind::Requests)]);
 }
 
-/// Known issue: a gateway that hears nothing of the others in time admits by its own replica.
 #[test]
-#[should_panic(expected = "both gateways admitted")]
+fn a_receipt_of_the_plan_scheduler_refuses_only_in_the_absence_of_the_first() {
+    let refusal = create_refusal(RateKind::Requests);
+    for (has_first_receipt, expected) in [(true, Observed::Admitted), (false, refusal)] {
+        let (mut harness, attempt) = (create_gateway(1, [10, 0, 0, 0]), get_attempt(1));
+        let submission = create_upload(&harness, REQUEST.0, 0);
+        harness.manager.submit(harness.now, submission, ());
+        harness.receive_plan(1, attempt, 0);
+        for worker in [get_prefill(0), get_decode(0)] {
+            harness.receive(worker, Message::ReserveReply(attempt, Ok(())));
+        }
+        let create_receipt = |total| Message::RateReceipt(attempt, [total, 0, 0, 0].into());
+        harness.receive(get_scheduler(1), create_receipt(11));
+        match has_first_receipt {
+            true => harness.receive(get_scheduler(0), create_receipt(10)),
+            false => harness.advance_milliseconds(31),
+        }
+        assert_eq!(harness.events, [expected]);
+    }
+}
+
+#[test]
+fn a_gateway_without_receipts_admits_only_its_share_of_a_twentieth_of_the_limit() {
+    for (gateway_count, has_plans, expected_count) in [
+        (1, true, 100),
+        (2, true, 5),
+        (20, true, 1),
+        (1, false, 100),
+        (2, false, 5),
+    ] {
+        let mut harness = create_gateway(1, [200, 0, 0, 0]);
+        let heartbeat = SchedulerHeartbeat {
+            is_ready: true,
+            is_index_complete: true,
+            active_worker_count: 4,
+            gateway_count,
+        };
+        harness.receive(get_scheduler(0), Message::SchedulerHeartbeat(heartbeat));
+        let credit = AdmissionCredit {
+            prefill_tokens: 1_000_000,
+            decode_tokens: 1_000_000,
+            valid_for: AdmissionCredit::LIFETIME,
+            ..Default::default()
+        };
+        harness.receive(get_scheduler(0), Message::Credit(credit.into()));
+        for id in 0..100 {
+            let submission = create_upload(&harness, id, 0);
+            harness.manager.submit(harness.now, submission, ());
+            harness.collect_outputs();
+            if has_plans {
+                harness.accept_attempt(harness.get_last_plan_request().1.attempt, 0);
+            }
+        }
+        harness.advance_milliseconds(31);
+        let counts =
+            [Observed::Admitted, Observed::Refused(Refusal::Unavailable)].map(|expected| {
+                harness
+                    .events
+                    .iter()
+                    .filter(|&event| *event == expected)
+                    .count()
+            });
+        assert_eq!(
+            counts,
+            [expected_count, 100 - expected_count],
+            "{gateway_count}, {has_plans}"
+        );
+    }
+}
+
+#[test]
 fn a_limit_holds_while_receipts_and_updates_are_late() {
     let events = [1, 2].map(|seed| {
         let mut harness = create_gateway(seed, [1, 0, 0, 0]);
@@ -282,7 +350,7 @@ fn a_resumed_stream_pays_for_the_tokens_that_its_client_lacks() {
     for (kind, state, expected_charge) in [
         (LeaseKind::ResumableChoice, running, 18),
         (LeaseKind::ResumableChoice, finished, 13),
-        (background, running, 0),
+        (background, running, 5),
     ] {
         let mut harness = create_gateway(1, [0, 0, 0, 100]);
         let terms = LeaseTerms {
@@ -426,33 +494,43 @@ fn a_cancelled_flex_request_that_never_started_is_refunded() {
 
 #[test]
 fn a_pause_does_not_extend_the_window() {
-    check_window_after_pause(true);
+    check_window_after_pause(Some(0));
 }
 
-/// Known issue: only the writer of an entry announces its expiry.
+#[test]
+fn another_replica_announces_the_expiries_of_a_stopped_gateway() {
+    check_window_after_pause(Some(1));
+}
+
+/// Known issue: no node knows when an entry expires if its writer has stopped, and all others have read it late.
 #[test]
 #[should_panic(expected = "an expired charge counts")]
 fn a_pause_does_not_extend_the_window_of_a_stopped_gateway() {
-    check_window_after_pause(false);
+    check_window_after_pause(None);
 }
 
-fn check_window_after_pause(is_writer_running: bool) {
-    let [mut writer, mut reader] = [1, 2].map(|seed| create_gateway(seed, [1, 0, 0, 0]));
-    let relay_updates = |writer: &mut Harness, reader: &mut Harness| {
-        for command in std::mem::take(&mut writer.commands) {
+/// `running_index` selects the node that runs until the expiry: the writer, or a replica that has not paused.
+fn check_window_after_pause(running_index: Option<usize>) {
+    let [mut writer, mut replica, mut reader] =
+        [1, 2, 3].map(|seed| create_gateway(seed, [1, 0, 0, 0]));
+    let relay_updates = |writer: &Harness, reader: &mut Harness| {
+        for command in &writer.commands {
             if let NetworkCommand::Send(scheduler, message @ Message::RateUpdates(_)) = command {
-                reader.receive(scheduler, message);
+                reader.receive(*scheduler, message.clone());
             }
         }
     };
     assert_eq!(admit_choice(&mut writer, 1, 0), Observed::Admitted);
     writer.manager.cancel(writer.now, RequestId(1));
+    relay_updates(&writer, &mut replica);
     reader.now += Duration::from_secs(20);
-    relay_updates(&mut writer, &mut reader);
+    relay_updates(&writer, &mut reader);
     reader.advance_milliseconds(43_000);
-    if is_writer_running {
-        writer.advance_milliseconds(63_000);
-        relay_updates(&mut writer, &mut reader);
+    if let Some(index) = running_index {
+        let node = &mut [writer, replica][index];
+        node.commands.clear();
+        node.advance_milliseconds(63_000);
+        relay_updates(node, &mut reader);
     }
     reader.receive_heartbeat(0, true);
     assert_eq!(

@@ -1,0 +1,311 @@
+//! An output charge follows its answer through renewals, attachments and the loss of its gateway.
+
+use super::rate_limits::{admit_submission, create_gateway, create_refusal, create_upload};
+use super::*;
+
+/// The speed of [`generate_tokens`] is 6,000 tokens a minute.
+const TOKENS_PER_STEP: u32 = 5;
+const STEP_MILLISECONDS: u32 = 50;
+
+fn create_request(harness: &Harness, id: u64, max_tokens: u32, ignore_eos: bool) -> Submission {
+    Submission {
+        limits: OutputLimits {
+            max_tokens,
+            min_tokens: 0,
+            ignore_eos,
+        },
+        timeout: Duration::from_secs(600),
+        ..create_upload(harness, id, 0)
+    }
+}
+
+fn admit_request(harness: &mut Harness, id: u64, max_tokens: u32, ignore_eos: bool) -> bool {
+    let submission = create_request(harness, id, max_tokens, ignore_eos);
+    let event = admit_submission(harness, submission);
+    assert!([Observed::Admitted, create_refusal(RateKind::OutputTokens)].contains(&event));
+    event == Observed::Admitted
+}
+
+fn create_attempt(id: u64, number: u32) -> AttemptId {
+    let request = RequestId(id);
+    AttemptId { request, number }
+}
+
+/// Checks that `expected_count` tokens remain, give or take `tolerance`.
+#[track_caller]
+fn check_remainder(harness: &mut Harness, expected_count: u32, tolerance: u32) {
+    assert!(!admit_request(
+        harness,
+        900,
+        expected_count + tolerance + 1,
+        true
+    ));
+    assert!(admit_request(
+        harness,
+        901,
+        expected_count - tolerance,
+        true
+    ));
+    harness.manager.cancel(harness.now, RequestId(901));
+    harness.collect_outputs();
+}
+
+fn advance_step(harness: &mut Harness) {
+    (0..3).for_each(|rank| harness.receive_heartbeat(rank, true));
+    harness.advance_milliseconds(STEP_MILLISECONDS);
+}
+
+/// Continues an attempt that has `offset` tokens for `step_count` steps, and calls `after_step` after each.
+fn generate_tokens(
+    harness: &mut Harness,
+    (attempt, offset): (AttemptId, u32),
+    step_count: u32,
+    mut after_step: impl FnMut(&mut Harness),
+) {
+    for step in 0..step_count {
+        let tokens = [1; TOKENS_PER_STEP as usize];
+        harness.receive_tokens(0, attempt, offset + step * TOKENS_PER_STEP, &tokens, false);
+        advance_step(harness);
+        after_step(harness);
+    }
+}
+
+fn relay_updates(writer: &mut Harness, reader: &mut Harness) {
+    for command in std::mem::take(&mut writer.commands) {
+        if let NetworkCommand::Send(scheduler, message @ Message::RateUpdates(_)) = command {
+            reader.receive(scheduler, message);
+        }
+    }
+}
+
+fn create_background_kind() -> LeaseKind {
+    LeaseKind::Background {
+        tenant: "acme".into(),
+        response_id: "resp".into(),
+    }
+}
+
+/// Attaches to an answer of which the client has all `token_count` tokens. Returns the first event.
+fn attach_answer(
+    harness: &mut Harness,
+    mut submission: Submission,
+    (kind, request_digest): (LeaseKind, u64),
+    (state, token_count): (AnswerState, u32),
+) -> Observed {
+    let terms = LeaseTerms {
+        stream: StreamKey([submission.id.0 as u8; 16]),
+        kind,
+        request_digest: Some(request_digest),
+    };
+    submission.lease = Some(terms.clone());
+    let lease = Lease {
+        terms,
+        fencing_token: 1,
+        prompt: Some(submission.prompt.clone()),
+        limits: submission.limits,
+        cached_tokens: 0,
+        granted_lifetime: Default::default(),
+        engine_failure_score: 0,
+        tokens: vec![1; token_count as usize],
+        deltas: Vec::new(),
+    };
+    let (attempt, deadline_after) = (create_attempt(submission.id.0, 0), submission.timeout);
+    let condition = AttachCondition::HasPrefix(StreamPosition::from_tokens(&lease.tokens));
+    harness.events.clear();
+    (harness.manager).attach_stream(harness.now, submission, condition, ());
+    let attachment = Attachment {
+        lease,
+        state,
+        deadline_after,
+    };
+    let message = LeaseMessage::Attached(attempt, Some(attachment));
+    harness.receive(get_decode(0), message.into());
+    harness.events[0].clone()
+}
+
+#[test]
+fn a_long_answer_counts_once_at_every_gateway_while_its_charge_is_renewed() {
+    let [mut writer, mut reader] = [1, 2].map(|seed| create_gateway(seed, [0, 0, 0, 7000]));
+    // The charge does not expire at a multiple of the report interval.
+    assert!(admit_request(&mut writer, 2, 1, true));
+    writer.manager.cancel(writer.now, RequestId(2));
+    advance_step(&mut writer);
+    advance_step(&mut reader);
+    assert!(admit_request(&mut writer, 1, 20_000, true));
+    let mut step_count = 0;
+    generate_tokens(&mut writer, (create_attempt(1, 1), 0), 1300, |writer| {
+        advance_step(&mut reader);
+        relay_updates(writer, &mut reader);
+        step_count += 1;
+        if step_count > 100 {
+            check_remainder(&mut reader, 1000, 200);
+        }
+    });
+}
+
+#[test]
+fn a_background_response_counts_once_however_often_its_client_reconnects() {
+    let mut harness = create_gateway(1, [0, 0, 0, 7000]);
+    let (mut attempt, step_count) = (create_attempt(1, 1), 400);
+    assert!(admit_request(&mut harness, 1, 20_000, true));
+    for id in 2..8 {
+        generate_tokens(&mut harness, (attempt, 0), step_count, |_| {});
+        check_remainder(&mut harness, 1000, 200);
+        let fencing_token = id as u32;
+        let notice = LeaseMessage::Superseded {
+            attempt,
+            fencing_token,
+        };
+        harness.receive(get_decode(0), notice.into());
+        let offset = (id as u32 - 1) * step_count * TOKENS_PER_STEP;
+        let submission = create_request(&harness, id, 20_000, true);
+        let answer = (AnswerState::Running { offset }, offset);
+        attach_answer(
+            &mut harness,
+            submission,
+            (create_background_kind(), 0),
+            answer,
+        );
+        attempt = create_attempt(id, 0);
+    }
+}
+
+#[test]
+fn a_background_response_that_an_attachment_restarts_is_charged() {
+    let mut harness = create_gateway(1, [0, 0, 0, 1000]);
+    let submission = create_request(&harness, 1, 700, true);
+    let answer = (AnswerState::Stopped, 100);
+    attach_answer(
+        &mut harness,
+        submission,
+        (create_background_kind(), 0),
+        answer,
+    );
+    check_remainder(&mut harness, 400, 0);
+}
+
+#[test]
+fn the_answer_of_a_killed_gateway_is_charged_once() {
+    let [mut killed, mut survivor] = [1, 2].map(|seed| create_gateway(seed, [0, 0, 0, 2000]));
+    assert!(admit_request(&mut killed, 1, 800, true));
+    generate_tokens(&mut killed, (create_attempt(1, 1), 0), 40, |killed| {
+        advance_step(&mut survivor);
+        relay_updates(killed, &mut survivor);
+    });
+    let submission = create_request(&survivor, 2, 800, true);
+    let answer = (AnswerState::Running { offset: 200 }, 200);
+    attach_answer(&mut survivor, submission, (LeaseKind::Resumable, 0), answer);
+    generate_tokens(&mut survivor, (create_attempt(2, 0), 0), 61, |_| {});
+    check_remainder(&mut survivor, 1200, 0);
+}
+
+#[test]
+fn the_prediction_of_a_waiting_answer_counts_while_its_gateway_runs() {
+    let [mut writer, mut reader] = [1, 2].map(|seed| create_gateway(seed, [0, 0, 0, 2000]));
+    assert!(admit_request(&mut writer, 1, 800, true));
+    for _ in 0..160 {
+        advance_step(&mut writer);
+        advance_step(&mut reader);
+        relay_updates(&mut writer, &mut reader);
+        check_remainder(&mut reader, 1200, 0);
+    }
+}
+
+#[test]
+fn a_stopped_choice_restarts_only_if_it_fits_or_another_choice_of_its_stream_runs() {
+    let mut harness = create_gateway(1, [0, 0, 0, 1000]);
+    let (running, refusal) = (
+        AnswerState::Running { offset: 10 },
+        create_refusal(RateKind::OutputTokens),
+    );
+    for (id, digest, state, expected) in [
+        (1, 1, AnswerState::Stopped, Observed::Admitted),
+        (2, 1, AnswerState::Stopped, Observed::Admitted),
+        (3, 2, AnswerState::Stopped, refusal.clone()),
+        (4, 3, running, Observed::Admitted),
+        (5, 3, AnswerState::Stopped, Observed::Admitted),
+        (6, 2, AnswerState::Stopped, refusal),
+    ] {
+        let submission = create_request(&harness, id, 510, true);
+        let terms = (LeaseKind::ResumableChoice, digest);
+        let event = attach_answer(&mut harness, submission, terms, (state, 10));
+        assert_eq!(event, expected, "request {id}");
+    }
+}
+
+/// Submits `request_count` requests at once, and returns the ids of the admitted ones.
+fn admit_burst(harness: &mut Harness, first_id: u64, request_count: u64) -> Vec<u64> {
+    (first_id..first_id + request_count)
+        .filter(|&id| admit_request(harness, id, 1000, false))
+        .collect()
+}
+
+fn complete_short_answers(harness: &mut Harness, ids: &[u64]) {
+    for &id in ids {
+        harness.receive_tokens(0, create_attempt(id, 1), 0, &[1; 12], true);
+    }
+}
+
+#[test]
+fn a_burst_is_admitted_on_short_predictions_only_as_far_as_such_bursts_were_short() {
+    let mut harness = create_gateway(1, [0, 0, 0, 10_000]);
+    for id in 1000..1100 {
+        let ids = admit_burst(&mut harness, id, 1);
+        complete_short_answers(&mut harness, &ids);
+    }
+    let admitted_counts = [2000, 3000, 4000, 5000, 6000].map(|first_id| {
+        let ids = admit_burst(&mut harness, first_id, 100);
+        complete_short_answers(&mut harness, &ids);
+        ids.len()
+    });
+    assert_eq!(
+        admitted_counts.map(|count| count.div_ceil(10)),
+        [1, 2, 4, 8, 10]
+    );
+    assert!(harness.last_retry_after <= Duration::from_secs(1));
+}
+
+#[test]
+fn a_retry_delay_is_short_only_if_the_open_answers_can_refund_enough() {
+    for (ignore_eos, has_cut_answer, can_refund) in [
+        (false, false, true),
+        (true, false, false),
+        (false, true, false),
+    ] {
+        let mut harness = create_gateway(1, [0, 0, 0, 250]);
+        assert!(admit_request(&mut harness, 1, 100, ignore_eos));
+        if has_cut_answer {
+            harness.receive_tokens(0, create_attempt(1, 1), 0, &[1; 100], true);
+        }
+        assert!(admit_request(&mut harness, 2, 100, ignore_eos));
+        assert!(!admit_request(&mut harness, 3, 100, ignore_eos));
+        assert_eq!(harness.last_retry_after < RATE_WINDOW, can_refund);
+    }
+}
+
+#[test]
+fn an_estimate_excludes_only_other_estimates_and_only_until_its_plan() {
+    let [mut writer, mut reader] = [1, 2].map(|seed| create_gateway(seed, [0, 1500, 0, 0]));
+    let admit_estimate = |harness: &mut Harness, id| {
+        harness.events.clear();
+        let submission = create_upload(harness, id, id as u32);
+        (harness.manager).submit_estimate(harness.now, submission, 5000, ());
+        let attempt = create_attempt(id, 1);
+        harness.accept_attempt(attempt, 0);
+        harness.receive(
+            get_scheduler(0),
+            Message::RateReceipt(attempt, Box::default()),
+        );
+        harness.events[0].clone()
+    };
+    assert_eq!(admit_estimate(&mut writer, 1), Observed::Admitted);
+    relay_updates(&mut writer, &mut reader);
+    for harness in [&mut reader, &mut writer] {
+        assert_eq!(
+            admit_estimate(harness, 2),
+            create_refusal(RateKind::UncachedTokens)
+        );
+        assert!(harness.last_retry_after <= Duration::from_secs(1));
+        assert!(admit_request(harness, 3, 1, true));
+    }
+}
