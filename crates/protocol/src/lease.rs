@@ -100,6 +100,9 @@ pub struct Lease {
     /// The evidence that the request makes engines fail.
     #[serde(default)]
     pub engine_failure_score: u32,
+    /// The most by which the worker's deadline exceeds the request's, since it counts from when it read its reservation.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub max_deadline_error: Duration,
     /// The answer so far, including the tokens of earlier attempts.
     pub tokens: Vec<u32>,
     /// See [`AnswerDeltas`] and [`Self::split_deltas`].
@@ -178,6 +181,9 @@ pub struct LeaseQuery {
     /// A finished answer does not match while its gateway is connected, and so may be saving it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub skips_saving: bool,
+    /// False for a gateway of 0.5.0, which takes the objects of a later release's save for a cancellation.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub can_repeat_save: bool,
     /// See [`LeaseTerms::request_digest`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub request_digest: Option<u64>,
@@ -218,6 +224,9 @@ pub enum LeaseMessage {
         deployment: DeploymentId,
         stream: StreamKey,
         fencing_token: u32,
+        /// See [`LeaseQuery::can_repeat_save`].
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        can_repeat_save: bool,
     },
     /// The sender no longer waits for this `Attached`, so the answer has no gateway.
     Detach(AttemptId, StreamKey),

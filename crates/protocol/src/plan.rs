@@ -306,6 +306,8 @@ pub struct AdmissionCredit {
     pub prefill_tokens: u64,
     /// As in [`crate::WorkerProfile`], but measured.
     pub prefill_context_tokens: u32,
+    /// The mean rate of a prefill worker at the start of a prompt, or 0 if it is unknown.
+    pub worker_tokens_per_second: u64,
     /// Context tokens.
     pub decode_tokens: u64,
     /// The tenants that are over their share, and may not use the credit.

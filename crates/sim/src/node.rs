@@ -460,7 +460,8 @@ fn apply_client_input(now: Timestamp, gateway: &mut RequestManager<()>, input: C
             gateway.provide_prompt(now, id, prompt, limits, timeout)
         }
         ClientInput::Attach(submission, condition) => {
-            gateway.attach_stream(now, *submission, condition, ())
+            let timeout = submission.timeout;
+            gateway.attach_stream(now, *submission, condition, timeout, ())
         }
         ClientInput::FinishClaim(id, result) => gateway.finish_claim(now, id, result),
         ClientInput::Cancel(id) => gateway.cancel(now, id),

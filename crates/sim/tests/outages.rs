@@ -157,9 +157,8 @@ fn a_baseline_with_small_dram_fails_no_request_after_healing() {
     assert_eq!(count, 0, "admitted requests failed after healing");
 }
 
-/// Known issue: a paused worker counts a deadline from when it reads the request, and its lease passes that on.
+/// A paused worker counts a deadline from when it reads the request.
 #[test]
-#[should_panic(expected = "1 missing outcome")]
 fn an_attached_answer_ends_by_its_deadline_after_a_pause_of_its_worker() {
     let report = run_scenario(&kvfleet_sim::generate_scenario(32_000_545));
     report.require_no_violations().unwrap();

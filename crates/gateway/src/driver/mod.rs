@@ -269,18 +269,21 @@ impl Driver {
             Command::Submit(submission, SubmitMode::Held, context) => {
                 self.manager.submit_held(now, submission, context)
             }
-            Command::Submit(submission, SubmitMode::Attach(condition), context) => self
+            Command::Submit(submission, SubmitMode::Attach(condition, timeout), context) => self
                 .manager
-                .attach_stream(now, submission, condition, context),
-            Command::Submit(submission, SubmitMode::AttachAt(worker, token, position), context) => {
-                (self.manager).attach_probed_stream(
-                    now,
-                    submission,
-                    (worker, token),
-                    position,
-                    context,
-                )
-            }
+                .attach_stream(now, submission, condition, timeout, context),
+            Command::Submit(
+                submission,
+                SubmitMode::AttachAt(worker, token, position, timeout),
+                context,
+            ) => (self.manager).attach_probed_stream(
+                now,
+                submission,
+                (worker, token),
+                position,
+                timeout,
+                context,
+            ),
             Command::Submit(submission, SubmitMode::Replacement(replacement), context) => {
                 (self.manager).submit_replacement(now, submission, replacement, context)
             }

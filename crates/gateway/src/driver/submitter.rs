@@ -38,10 +38,10 @@ pub(crate) enum SubmitMode {
         token_count: u32,
         cached_prefix: Option<CachedPrefix>,
     },
-    /// It continues the answer of its lease.
-    Attach(AttachCondition),
+    /// It continues the answer of its lease, which has about this much time left.
+    Attach(AttachCondition, Duration),
     /// The same for a lease that a probe has found: its worker, its fencing token and the client's position.
-    AttachAt(NodeId, u32, StreamPosition),
+    AttachAt(NodeId, u32, StreamPosition, Duration),
     /// Like `Held`, for an answer whose lease is lost.
     Replacement(Replacement),
 }

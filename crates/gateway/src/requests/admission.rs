@@ -185,7 +185,7 @@ impl<C> RequestManager<C> {
     }
 
     /// Only a scheduler can tell whether a tight deadline can be met, so credit needs one that the
-    /// latency targets cover.
+    /// latency targets cover, and that allows for the prefill of the whole prompt.
     pub(super) fn can_use_credit(&self, now: Timestamp, slot: usize) -> bool {
         let request = &self.requests[slot];
         let (targets, submission) = (self.get_targets(slot), &request.submission);
@@ -193,11 +193,13 @@ impl<C> RequestManager<C> {
         self.credits
             .get(&self.select_default_version(slot))
             .is_some_and(|credit| {
-                request.credit_tokens > 0
-                    || credit.can_admit(now, submission.scope.tenant, request.precedence)
+                let prefill_time = credit.predict_prefill_time(submission.count_prompt_tokens());
+                (request.credit_tokens > 0
+                    || credit.can_admit(now, submission.scope.tenant, request.precedence))
+                    && now + targets.first_token.max(prefill_time) + decode_time
+                        <= request.get_failure_time()
             })
             && !request.is_flex()
-            && now + targets.first_token + decode_time <= request.get_failure_time()
             && self.is_ready()
     }
 

@@ -1,6 +1,7 @@
 //! The gateway's admission credit: what it may admit while its plans are late.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kvfleet_model::compute_context_factor;
 use kvfleet_protocol::{AdmissionCredit, NodeId, Precedence, TenantId, Timestamp};
@@ -19,6 +20,7 @@ pub(super) struct CreditAccount {
     expires_at: Timestamp,
     granted_tokens: u64,
     prefill_context_tokens: u32,
+    worker_tokens_per_second: u64,
     /// Each with the share of its recent first attempts that were refused.
     shed_tenants: BTreeMap<TenantId, f64>,
     /// Charged to requests that have no plan yet. A grant does not know of them.
@@ -34,6 +36,7 @@ impl CreditAccount {
         self.expires_at = now + credit.valid_for.min(AdmissionCredit::LIFETIME);
         self.granted_tokens = credit.prefill_tokens.min(credit.decode_tokens);
         self.prefill_context_tokens = credit.prefill_context_tokens;
+        self.worker_tokens_per_second = credit.worker_tokens_per_second;
         // A tenant that has just been shed has no credit until it has had about 20 plans.
         let get_share = |tenant| {
             *self
@@ -92,12 +95,23 @@ impl CreditAccount {
             }
     }
 
+    fn compute_charge(&self, prompt_tokens: u32) -> u32 {
+        let prompt_tokens = f64::from(prompt_tokens);
+        let factor = compute_context_factor(prompt_tokens / 2.0, self.prefill_context_tokens);
+        (prompt_tokens * factor) as u32
+    }
+
+    /// Returns the time of one worker for an uncached prompt, or zero if the scheduler has named no rate.
+    pub fn predict_prefill_time(&self, prompt_tokens: u32) -> Duration {
+        let charge = u64::from(self.compute_charge(prompt_tokens));
+        let milliseconds = (charge * 1000).checked_div(self.worker_tokens_per_second);
+        Duration::from_millis(milliseconds.unwrap_or(0))
+    }
+
     /// A charge shows that a stall began before `now`, so the grant need not outlast that stall.
     /// Returns the charged tokens.
     pub fn charge_prompt(&mut self, now: Timestamp, prompt_tokens: u32) -> u32 {
-        let prompt_tokens = f64::from(prompt_tokens);
-        let factor = compute_context_factor(prompt_tokens / 2.0, self.prefill_context_tokens);
-        let token_count = (prompt_tokens * factor) as u32;
+        let token_count = self.compute_charge(prompt_tokens);
         self.expires_at = self.expires_at.min(now + AdmissionCredit::MAX_STALL);
         self.unplanned_tokens += u64::from(token_count);
         token_count

@@ -65,6 +65,10 @@ pub(super) struct LeaseState {
     received_tokens: u32,
     /// The worker and the attempt that last had the lease after a prefill.
     holder: Option<(NodeId, AttemptId)>,
+    /// The round trip of the live attempt's reservations. See [`Lease::max_deadline_error`].
+    pub reservation_round_trip: Duration,
+    /// Of an attaching request: the time from its arrival to the first request's deadline, by a wall clock.
+    expected_timeout: Duration,
 }
 
 impl<C> Request<C> {
@@ -81,12 +85,14 @@ impl<C> Request<C> {
 impl<C> RequestManager<C> {
     /// Opens a request that continues the answer of `submission.lease`, from its first token. The prompt,
     /// the limits and the deadline are taken from the lease. Without one, it fails with
-    /// [`Failure::StreamLost`].
+    /// [`Failure::StreamLost`]. `expected_timeout` may come from a wrong clock, so it only selects a deadline
+    /// within the error of the lease's.
     pub fn attach_stream(
         &mut self,
         now: Timestamp,
         submission: Submission,
         condition: AttachCondition,
+        expected_timeout: Duration,
         context: C,
     ) {
         let query = submission.lease.as_ref().map(|terms| LeaseQuery {
@@ -95,6 +101,7 @@ impl<C> RequestManager<C> {
             condition,
             skips_prefill: false,
             skips_saving: false,
+            can_repeat_save: true,
             request_digest: terms.request_digest,
         });
         let slot = self.insert_admitted_request(submission, context);
@@ -102,6 +109,7 @@ impl<C> RequestManager<C> {
             return self.refuse_request(now, slot, Refusal::Unavailable);
         };
         self.requests[slot].lease.is_searching = true;
+        self.requests[slot].lease.expected_timeout = expected_timeout;
         if let AttachCondition::HasPrefix(position) = condition {
             self.requests[slot].lease.received_tokens = position.token_count;
         }
@@ -117,11 +125,13 @@ impl<C> RequestManager<C> {
         submission: Submission,
         (worker, fencing_token): (NodeId, u32),
         position: StreamPosition,
+        expected_timeout: Duration,
         context: C,
     ) {
         let slot = self.insert_admitted_request(submission, context);
         let lease = &mut self.requests[slot].lease;
         lease.received_tokens = position.token_count;
+        lease.expected_timeout = expected_timeout;
         lease.candidates.push((worker, fencing_token));
         self.try_next_candidate(now, slot);
     }
@@ -253,6 +263,7 @@ impl<C> RequestManager<C> {
             cached_tokens: request.predict_cached_tokens(),
             granted_lifetime: request.history.granted_lifetime,
             engine_failure_score: request.history.engine_failure_score,
+            max_deadline_error: request.lease.reservation_round_trip,
             tokens: request.output.clone(),
             deltas: Vec::new(),
         };
@@ -396,7 +407,8 @@ impl<C> RequestManager<C> {
     }
 
     fn send_attach(&mut self, now: Timestamp, slot: usize, fencing_token: u32) {
-        let request = &self.requests[slot];
+        let request = &mut self.requests[slot];
+        request.attempt.asked_at = now;
         if let Some((&(worker, _), stream)) =
             request.lease.candidates.first().zip(request.get_stream())
         {
@@ -405,6 +417,7 @@ impl<C> RequestManager<C> {
                 deployment: request.submission.deployment,
                 stream,
                 fencing_token,
+                can_repeat_save: true,
             };
             self.send_to_worker(now, worker, message.into());
         }
@@ -447,15 +460,19 @@ impl<C> RequestManager<C> {
         self.send_lease_batch(now);
         let request = &mut self.requests[slot];
         let received_tokens = request.lease.received_tokens;
+        let elapsed = now - request.submission.arrived_at;
+        // A pause of the worker may have delayed its reservation, and one of this gateway the attachment.
+        let max_error = lease.max_deadline_error + (now - request.attempt.asked_at);
+        let max_timeout = elapsed + deadline_after;
+        let timeout = (request.lease.expected_timeout)
+            .clamp(max_timeout.saturating_sub(max_error), max_timeout);
         request.lease = LeaseState {
             fencing_token: lease.fencing_token,
             is_token_used: true,
             holder: Some((worker, request.attempt.id)),
             ..LeaseState::default()
         };
-        let elapsed = now - request.submission.arrived_at;
-        (request.submission.limits, request.submission.timeout) =
-            (lease.limits, elapsed + deadline_after);
+        (request.submission.limits, request.submission.timeout) = (lease.limits, timeout);
         match lease.prompt {
             Some(prompt) => request.submission.prompt = prompt,
             // The repeated request has the same prompt, since the lease has its digest.

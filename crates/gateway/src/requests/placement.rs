@@ -446,6 +446,7 @@ impl<C> RequestManager<C> {
         } else if now >= request.get_failure_time() {
             self.handle_request_timer(now, slot);
         } else if !request.attempt.has_pending_participant() {
+            request.lease.reservation_round_trip = now - request.attempt.asked_at;
             self.round_trip.add_sample(now - request.attempt.asked_at);
             if !self.wait_for_rate_receipt(now, slot) {
                 self.finish_reservation(now, slot);

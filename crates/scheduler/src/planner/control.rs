@@ -20,6 +20,8 @@ pub struct Headroom {
     pub prefill_tokens: u64,
     /// The context at which a token takes twice that time, or 0 if none does.
     pub prefill_context_tokens: u32,
+    /// The mean rate of a prefill worker at the start of a prompt.
+    pub worker_tokens_per_second: u64,
     /// Context tokens.
     pub decode_tokens: u64,
     /// The tenants that are over their share of an overloaded resource, and have no headroom.
@@ -122,6 +124,9 @@ impl Planner {
         Headroom {
             prefill_tokens: fleet.predict_idle_prefill_tokens(now, seconds) as u64,
             prefill_context_tokens: fleet.get_prefill_context_tokens(),
+            worker_tokens_per_second: (fleet.totals.prefill_tokens_per_second
+                / fleet.count_workers(Role::Prefill).max(1.0))
+                as u64,
             decode_tokens: fleet.totals.decode_credit_tokens as u64,
             shed_tenants: planner.policy.list_shed_tenants(now, fleet),
         }

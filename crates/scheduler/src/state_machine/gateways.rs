@@ -57,6 +57,7 @@ impl GatewayTable {
                 deployment,
                 prefill_tokens: headroom.prefill_tokens / gateway_count,
                 prefill_context_tokens: headroom.prefill_context_tokens,
+                worker_tokens_per_second: headroom.worker_tokens_per_second,
                 decode_tokens: headroom.decode_tokens / gateway_count,
                 shed_tenants: headroom.shed_tenants.clone(),
                 valid_for: AdmissionCredit::LIFETIME,

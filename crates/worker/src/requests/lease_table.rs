@@ -53,6 +53,11 @@ impl LeasedAnswer {
         self.is_running() || self.lease.terms.is_background()
     }
 
+    /// Returns whether a gateway may have written a part of the answer to the response store.
+    pub fn may_be_partly_saved(&self) -> bool {
+        matches!(self.state, AnswerState::Finished(_)) && self.lease.terms.is_background()
+    }
+
     /// Also false while the deltas of earlier attempts are still arriving.
     pub fn has_all_deltas(&self) -> bool {
         let Lease { deltas, tokens, .. } = &self.lease;
@@ -182,7 +187,7 @@ impl LeaseTable {
         }
     }
 
-    fn find_answer(&self, stream: StreamKey) -> Option<&LeasedAnswer> {
+    pub fn find_answer(&self, stream: StreamKey) -> Option<&LeasedAnswer> {
         let answer =
             (self.watched_answers.get(&stream)).or_else(|| self.other_answers.get(&stream));
         answer.map(Box::as_ref)
@@ -213,7 +218,11 @@ impl LeaseTable {
             answer.has_all_deltas() && answer.accepts_digest(query.request_digest)
         })?;
         let is_match = match query.condition {
-            AttachCondition::HasPrefix(position) => position.is_prefix_of(&answer.lease.tokens),
+            // An adoption has no reader that it could tell of a false cancellation.
+            AttachCondition::HasPrefix(position) => {
+                position.is_prefix_of(&answer.lease.tokens)
+                    && (query.can_repeat_save || !answer.may_be_partly_saved())
+            }
             AttachCondition::IsOffered => answer.offer_count > 0,
         };
         let offset = answer.lease.tokens.len() as u32;

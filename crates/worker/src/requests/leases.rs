@@ -52,6 +52,17 @@ impl Requests {
                 deployment,
                 ..
             } if deployment != self.settings.deployment => LeaseMessage::Attached(attempt, None),
+            // The answer has finished since the search.
+            LeaseMessage::Attach {
+                attempt,
+                stream,
+                can_repeat_save: false,
+                ..
+            } if (self.gateways.leases.find_answer(stream))
+                .is_some_and(|answer| answer.may_be_partly_saved() && answer.offer_count == 0) =>
+            {
+                LeaseMessage::Attached(attempt, None)
+            }
             LeaseMessage::Attach {
                 attempt,
                 stream,

@@ -11,11 +11,20 @@ const STREAM: StreamKey = StreamKey([1; 16]);
 
 /// Starts an answer, and opens its lease with the deltas of `earlier_tokens` as a gateway does.
 fn open_lease(cluster: &mut Cluster, earlier_tokens: usize, delta: &str) -> AttemptId {
+    open_lease_of_kind(cluster, LeaseKind::Resumable, earlier_tokens, delta)
+}
+
+fn open_lease_of_kind(
+    cluster: &mut Cluster,
+    kind: LeaseKind,
+    earlier_tokens: usize,
+    delta: &str,
+) -> AttemptId {
     let request = create_reader(0, &[], 1).with_max_tokens(100);
     let lease = Lease {
         terms: LeaseTerms {
             stream: STREAM,
-            kind: LeaseKind::Resumable,
+            kind,
             request_digest: None,
         },
         fencing_token: 0,
@@ -24,6 +33,7 @@ fn open_lease(cluster: &mut Cluster, earlier_tokens: usize, delta: &str) -> Atte
         cached_tokens: 0,
         granted_lifetime: Default::default(),
         engine_failure_score: 0,
+        max_deadline_error: Default::default(),
         tokens: vec![1; earlier_tokens],
         deltas: vec![delta.to_owned(); earlier_tokens],
     };
@@ -44,6 +54,7 @@ fn attach_stream(cluster: &mut Cluster, attempt: AttemptId, deployment: Deployme
         deployment,
         stream: STREAM,
         fencing_token: 1,
+        can_repeat_save: true,
     };
     cluster.send_message(GATEWAY, 1, message.into());
     cluster.run_for(milliseconds(5000));
@@ -105,4 +116,53 @@ fn the_heartbeats_of_a_prefill_have_its_progress() {
         "{counts:?}"
     );
     assert!(counts.last() <= Some(&computed_tokens), "{counts:?}");
+}
+
+#[test]
+fn a_gateway_of_release_0_5_0_cannot_resume_a_finished_background_answer() {
+    for can_repeat_save in [false, true] {
+        let mut cluster = Cluster::new(Config::default(), 1, 1);
+        let kind = LeaseKind::Background {
+            tenant: Default::default(),
+            response_id: Default::default(),
+        };
+        let attempt = open_lease_of_kind(&mut cluster, kind, 0, "");
+        while cluster.get_record(attempt).finish_reason.is_none() {
+            cluster.run_for(milliseconds(100));
+        }
+        cluster.other_messages.clear();
+        let query = LeaseQuery {
+            request: attempt.request,
+            stream: STREAM,
+            condition: AttachCondition::HasPrefix(StreamPosition::default()),
+            skips_prefill: false,
+            skips_saving: false,
+            can_repeat_save,
+            request_digest: None,
+        };
+        let search = LeaseMessage::Find {
+            round: 1,
+            queries: [query].into(),
+        };
+        let attachment = LeaseMessage::Attach {
+            attempt,
+            deployment: Default::default(),
+            stream: STREAM,
+            fencing_token: 1,
+            can_repeat_save,
+        };
+        for message in [search, attachment] {
+            cluster.send_message(GATEWAY, 1, message.into());
+        }
+        cluster.run_for(milliseconds(100));
+        let results = (cluster.other_messages.into_iter()).filter_map(|message| match message {
+            Message::Lease(message) => match *message {
+                LeaseMessage::Found { matches, .. } => Some(!matches.is_empty()),
+                LeaseMessage::Attached(_, attachment) => Some(attachment.is_some()),
+                _ => None,
+            },
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(results), [can_repeat_save; 2]);
+    }
 }

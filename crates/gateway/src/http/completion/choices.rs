@@ -375,8 +375,9 @@ impl ChoiceSubmitter<'_> {
         prepared: &PreparedRequest,
         lease: Option<LeaseTerms>,
         condition: AttachCondition,
+        expected_timeout: Duration,
     ) -> OpenRequest {
-        let mode = SubmitMode::Attach(condition);
+        let mode = SubmitMode::Attach(condition, expected_timeout);
         self.open_choice(choice_index, model, prepared, lease, mode)
     }
 

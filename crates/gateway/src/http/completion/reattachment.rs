@@ -50,7 +50,6 @@ fn draw_fencing_token(reported_token: u32, age_ms: u64) -> u32 {
 fn is_repeatable(model: &ServedModel, request: &PreparedRequest) -> bool {
     let sampling = &request.options.sampling;
     model.config.model.engine == EngineKind::Simulated
-        || request.prompt.cache_hints.is_prewarm
         || sampling.temperature == Some(0.0)
         || sampling.seed.is_some()
 }
@@ -181,10 +180,12 @@ impl ResumedStream<'_> {
         let (mut regenerated, fences) =
             (self.submit_lost_choices(&regenerator, &results, timeout, choices)).await?;
         let mut attached = Vec::new();
+        let expected_timeout = self.submitter.arrived_at.elapsed() + self.get_remaining_time();
         for (index, result) in results.iter().enumerate() {
             if let LeasePresence::Present(worker) = result.presence {
                 let position = self.reattachment.last_event_id.positions[index];
-                let mode = SubmitMode::AttachAt(worker, result.fencing_token, position);
+                let mode =
+                    SubmitMode::AttachAt(worker, result.fencing_token, position, expected_timeout);
                 attached.push((index, self.open_choice(&self.submitter, index, mode)));
             }
         }
@@ -216,6 +217,7 @@ impl ResumedStream<'_> {
                 condition: AttachCondition::HasPrefix(position),
                 skips_prefill: false,
                 skips_saving: false,
+                can_repeat_save: true,
                 request_digest: terms.request_digest,
             })
         };
@@ -245,9 +247,11 @@ impl ResumedStream<'_> {
             |&index: &usize| !matches!(results[index].presence, LeasePresence::Present(_));
         let indices = Vec::from_iter((0..results.len()).filter(is_lost));
         // A choice has no lease before its prefill has finished, and then any answer may follow. Only the
-        // initial position matches every lease, so only its miss shows that there is none.
-        let is_unstarted = indices.len() < results.len()
-            && (indices.iter()).all(|&index| last_id.positions[index] == StreamPosition::default());
+        // initial position matches every lease, so only its miss shows that there is none. A prewarm never has one.
+        let is_unstarted = self.request.prompt.cache_hints.is_prewarm
+            || indices.len() < results.len()
+                && (indices.iter())
+                    .all(|&index| last_id.positions[index] == StreamPosition::default());
         if indices.is_empty() {
             return Ok(Default::default());
         } else if timeout.is_zero() {

@@ -304,6 +304,7 @@ impl StoredResponse<'_> {
             condition: AttachCondition::HasPrefix(StreamPosition::default()),
             skips_prefill: false,
             skips_saving: false,
+            can_repeat_save: true,
             request_digest: None,
         }
     }

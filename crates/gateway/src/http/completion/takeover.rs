@@ -49,8 +49,14 @@ impl StoredResponse<'_> {
         let ownership = self.acquire_ownership().await?;
         let head = self.create_head(STORE_TIMEOUT, None);
         let lease = Some(self.id.create_lease_terms(&self.tenant));
-        let request = (self.create_submitter(&head, &record))
-            .attach_choice(0, &model, &prepared, lease, condition);
+        let request = (self.create_submitter(&head, &record)).attach_choice(
+            0,
+            &model,
+            &prepared,
+            lease,
+            condition,
+            pending.get_remaining_time(),
+        );
         request.wait_for_admission().await?;
         let answer = (model, prepared, request.into());
         self.create_task(&pending, answer, ownership, &mut record)

@@ -12,6 +12,7 @@ pub(super) fn grant_credit(
 ) {
     let credit = AdmissionCredit {
         prefill_context_tokens: 0,
+        worker_tokens_per_second: 0,
         deployment: Default::default(),
         prefill_tokens: u64::from(request_count * PROMPT_TOKENS),
         decode_tokens: u64::MAX,
@@ -236,5 +237,25 @@ fn a_shed_tenant_has_half_of_the_credit_while_few_of_its_requests_are_refused() 
         let counters = harness.manager.get_counters();
         assert_eq!(counters.credited_count, expected_count);
         assert!(counters.hedge_count >= 4);
+    }
+}
+
+#[test]
+fn credit_needs_a_deadline_that_allows_for_the_prefill_of_the_whole_prompt() {
+    for (prefill_seconds, expected) in [(10, Observed::Admitted), (30, REFUSED)] {
+        let mut harness = Harness::new();
+        let credit = AdmissionCredit {
+            prefill_tokens: u64::MAX,
+            worker_tokens_per_second: u64::from(PROMPT_TOKENS) / prefill_seconds,
+            decode_tokens: u64::MAX,
+            valid_for: AdmissionCredit::LIFETIME,
+            ..AdmissionCredit::default()
+        };
+        harness.receive(get_scheduler(0), Message::Credit(Box::new(credit)));
+        let mut submission = harness.create_submission(REQUEST);
+        submission.timeout = Duration::from_secs(20);
+        harness.manager.submit(harness.now, submission, ());
+        harness.advance_milliseconds(40);
+        assert_eq!(harness.events, [expected]);
     }
 }

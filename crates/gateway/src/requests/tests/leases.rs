@@ -5,11 +5,15 @@ use super::*;
 const STREAM: StreamKey = StreamKey([1; 16]);
 
 /// Attaches `submission` to a stopped answer of one token on the first decode worker.
-fn attach_stopped_answer(
-    harness: &mut Harness,
-    mut submission: Submission,
-    engine_failure_score: u32,
-) {
+fn attach_stopped_answer(harness: &mut Harness, submission: Submission, engine_failure_score: u32) {
+    let mut attachment = request_attachment(harness, submission);
+    attachment.lease.engine_failure_score = engine_failure_score;
+    let message = LeaseMessage::Attached(get_attempt(0), Some(attachment));
+    harness.receive(get_decode(0), message.into());
+}
+
+/// Returns the worker's reply, which has 20 s left.
+fn request_attachment(harness: &mut Harness, mut submission: Submission) -> Attachment {
     let terms = LeaseTerms {
         stream: STREAM,
         kind: LeaseKind::ResumableChoice,
@@ -24,7 +28,8 @@ fn attach_stopped_answer(
             limits: submission.limits,
             cached_tokens: 0,
             granted_lifetime: Default::default(),
-            engine_failure_score,
+            engine_failure_score: 0,
+            max_deadline_error: Duration::ZERO,
             tokens: vec![9],
             deltas: Vec::new(),
         },
@@ -32,9 +37,16 @@ fn attach_stopped_answer(
         deadline_after: Duration::from_secs(20),
     };
     let (now, position) = (harness.now, StreamPosition::default());
-    (harness.manager).attach_probed_stream(now, submission, (get_decode(0), 0), position, ());
-    let message = LeaseMessage::Attached(get_attempt(0), Some(attachment));
-    harness.receive(get_decode(0), message.into());
+    let timeout = submission.timeout;
+    (harness.manager).attach_probed_stream(
+        now,
+        submission,
+        (get_decode(0), 0),
+        position,
+        timeout,
+        (),
+    );
+    attachment
 }
 
 /// Returns the result of a probe to which the connected workers reply that they know `fencing_token`.
@@ -45,6 +57,7 @@ fn probe_absent_lease(harness: &mut Harness, round: u64, fencing_token: u32) -> 
         condition: AttachCondition::HasPrefix(StreamPosition::default()),
         skips_prefill: false,
         skips_saving: false,
+        can_repeat_save: true,
         request_digest: None,
     };
     harness.manager.probe_lease(harness.now, query);
@@ -156,5 +169,31 @@ fn an_answer_that_continues_on_another_worker_drops_its_former_lease() {
             harness.find_recipients(|message| *message == notice),
             expected
         );
+    }
+}
+
+#[test]
+fn a_wall_clock_selects_the_deadline_of_an_attachment_only_within_the_pauses() {
+    for (worker_pause_seconds, gateway_pause_seconds, timeout_seconds, expected_seconds) in [
+        (5, 0, 17, 17),
+        (0, 2, 20, 20),
+        // A fast clock and a slow one.
+        (5, 0, 3, 15),
+        (0, 0, 3, 20),
+        (5, 0, 60, 20),
+    ] {
+        let mut harness = Harness::new();
+        let submission = Submission {
+            timeout: Duration::from_secs(timeout_seconds),
+            ..harness.create_submission(REQUEST)
+        };
+        let mut attachment = request_attachment(&mut harness, submission);
+        attachment.lease.max_deadline_error = Duration::from_secs(worker_pause_seconds);
+        harness.now += Duration::from_secs(gateway_pause_seconds);
+        let message = LeaseMessage::Attached(get_attempt(0), Some(attachment));
+        harness.receive(get_decode(0), message.into());
+        let slot = harness.manager.requests.find_slot(REQUEST).unwrap();
+        let timeout = harness.manager.requests[slot].submission.timeout;
+        assert_eq!(timeout, Duration::from_secs(expected_seconds));
     }
 }

@@ -370,11 +370,12 @@ fn a_resumed_stream_pays_for_the_tokens_that_its_client_lacks() {
             cached_tokens: 0,
             granted_lifetime: Default::default(),
             engine_failure_score: 0,
+            max_deadline_error: Default::default(),
             tokens: vec![1; 15],
             deltas: Vec::new(),
         };
         let condition = AttachCondition::HasPrefix(StreamPosition::from_tokens(&[1; 2]));
-        (harness.manager).attach_stream(harness.now, submission, condition, ());
+        (harness.manager).attach_stream(harness.now, submission, condition, Duration::MAX, ());
         let attachment = Attachment {
             lease,
             state,

@@ -36,6 +36,7 @@ fn open_lease(table: &mut LeaseTable, index: u64, tenant: u64, kind: LeaseKind) 
             cached_tokens: 0,
             granted_lifetime: Default::default(),
             engine_failure_score: 0,
+            max_deadline_error: Default::default(),
             tokens: Vec::new(),
             deltas: Vec::new(),
         },
@@ -69,6 +70,7 @@ fn is_found(table: &LeaseTable, index: u64, request_digest: Option<u64>) -> bool
         condition: AttachCondition::HasPrefix(StreamPosition::default()),
         skips_prefill: false,
         skips_saving: false,
+        can_repeat_save: true,
         request_digest,
     };
     table.find_match(&query).is_some()
