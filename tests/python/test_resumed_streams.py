@@ -72,6 +72,13 @@ def test_an_end_without_tokens_is_not_repeated(url: str) -> None:
     assert sorted(choice["index"] for choice in stream.list_choices()) == [0, 1]
 
 
+def test_a_stream_without_tokens_is_resumed_without_regeneration(url: str) -> None:
+    stream = EventStream(prompt="a", max_tokens=0, n=2).connect(url).read_chunks(1)
+    stream.disconnect().connect(url, NO_REGENERATION).read_chunks()
+    assert stream.outcome == DONE
+    assert sorted(choice["index"] for choice in stream.list_choices()) == [0, 1]
+
+
 def test_the_prompts_token_ids_are_not_repeated(url: str) -> None:
     stream = EventStream(prompt="a", max_tokens=3, n=2).connect(url).read_chunks()
     # The client's first chunk was that of choice 1.

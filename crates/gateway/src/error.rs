@@ -13,6 +13,8 @@ use crate::requests::{Failure, Refusal};
 const MAX_MESSAGE_BYTES: usize = 400;
 const UNKNOWN_OUTCOME_MESSAGE: &str = "the response store did not confirm an outcome in time, so it is \
                                        unknown; `GET /v1/responses/ID` returns it";
+const DAMAGE_MESSAGE: &str = "the response store failed: the response or an earlier turn is damaged, and \
+                              cannot be read until it is restored from a backup";
 pub(crate) const CONTEXT_LENGTH_CODE: &str = "context_length_exceeded";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,6 +129,13 @@ impl ApiError {
             message: "the response has no outcome yet: it is in progress, or its gateway was lost; repeat \
                       `GET /v1/responses/ID`, or end the response with `DELETE`"
                 .into(),
+            ..Failure::StoreFailed.into()
+        }
+    }
+
+    pub fn report_damaged_response() -> Self {
+        Self {
+            message: DAMAGE_MESSAGE.into(),
             ..Failure::StoreFailed.into()
         }
     }

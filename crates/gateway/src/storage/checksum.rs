@@ -5,7 +5,7 @@
 
 use std::hash::Hasher;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use object_store::PutPayload;
 use twox_hash::XxHash3_64;
@@ -14,6 +14,16 @@ use super::ResponseId;
 
 const DIGITS: [u8; 2] = *b" \t";
 const TRAILER_BYTES: usize = u128::BITS as usize;
+
+/// The context of an error that repeats until the object is restored.
+#[derive(Debug)]
+pub(super) struct DamagedObject;
+
+impl std::fmt::Display for DamagedObject {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("an object is damaged")
+    }
+}
 
 pub(super) struct VerifiedObject {
     pub content: Bytes,
@@ -40,7 +50,11 @@ pub(super) fn append_checksums(id: ResponseId, content: Bytes, events: &[u8]) ->
 
 impl VerifiedObject {
     /// Fails if `object` is damaged, or belongs to another response than `id`.
-    pub fn decode(id: ResponseId, mut object: Bytes) -> Result<Self> {
+    pub fn decode(id: ResponseId, object: Bytes) -> Result<Self> {
+        Self::split_trailer(id, object).context(DamagedObject)
+    }
+
+    fn split_trailer(id: ResponseId, mut object: Bytes) -> Result<Self> {
         // A trailer whose last byte has changed to this one makes the JSON invalid.
         if object.ends_with(b"}") {
             return Ok(Self {
@@ -71,7 +85,7 @@ impl VerifiedObject {
         }
         ensure!(
             (self.events_checksum).is_none_or(|checksum| checksum == XxHash3_64::oneshot(&events)),
-            "the events of a response do not match their checksum"
+            anyhow!("the events of a response do not match their checksum").context(DamagedObject)
         );
         Ok(Some(events))
     }

@@ -3,6 +3,9 @@
 //! A write that has timed out can still take effect. A tombstone that is created only if the response is
 //! absent fences it: whichever of the two arrives first is the outcome. The writer tries that before its
 //! timeout, and when its stream ends without a commit. A reader does so only after the writer's timeout.
+//!
+//! A turn without a response is also what a restore has copied so far, so a reader never erases it. The save of
+//! a stream has an entry in `owners` instead, from which any gateway erases the turn of an interrupted one.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,14 +13,14 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::select_ok;
+use futures::future::{BoxFuture, select_ok};
 use object_store::PutPayload;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::checksum::append_checksums;
 use super::records::{RESPONSE, Records, TURN, get_path};
-use super::{ResponseId, ResponseStore, STORE_TIMEOUT, StoredInput, StoredOutput};
+use super::{Ownership, ResponseId, ResponseStore, STORE_TIMEOUT, StoredInput, StoredOutput};
 use crate::clock::get_unix_time;
 use crate::error::ApiError;
 use crate::requests::Failure;
@@ -38,33 +41,65 @@ pub(crate) struct CommitGuard {
     store: Arc<ResponseStore>,
     tenant: String,
     id: ResponseId,
-    pub may_have_turn: bool,
+    /// Present once the save has begun.
+    ownership: Option<Ownership>,
     pub is_committed: bool,
+}
+
+impl CommitGuard {
+    /// The result must precede the write of the turn.
+    pub fn begin_save(&mut self, deadline: Instant) -> BoxFuture<'static, Result<(), ApiError>> {
+        let ownership = self.store.create_ownership(&self.tenant, self.id, false);
+        (self
+            .store
+            .save_ownership(self.ownership.insert(ownership), deadline))
+        .boxed()
+    }
 }
 
 impl Drop for CommitGuard {
     fn drop(&mut self) {
-        if self.is_committed {
-            return;
-        }
-        let (tenant, id) = (std::mem::take(&mut self.tenant), self.id);
-        let may_have_turn = self.may_have_turn;
-        let fencing = self
-            .store
-            .run_task(STORE_TIMEOUT, move |records| async move {
-                (records.abandon_response(&tenant, id, may_have_turn, get_unix_time())).await
-            });
-        self.store.runtime.spawn(fencing);
+        let (store, tenant, id) = (
+            self.store.clone(),
+            std::mem::take(&mut self.tenant),
+            self.id,
+        );
+        let (ownership, is_committed) = (self.ownership.take(), self.is_committed);
+        self.store.runtime.spawn(async move {
+            // After an error the entry becomes an orphan, whose recovery repeats this.
+            if (is_committed
+                || (store
+                    .abandon_response(tenant, id, ownership.is_some())
+                    .await)
+                    .is_ok())
+                && let Some(ownership) = ownership
+            {
+                store.end_ownership(ownership).await;
+            }
+        });
     }
 }
 
 impl ResponseStore {
+    /// See [`Records::abandon_response`].
+    pub async fn abandon_response(
+        &self,
+        tenant: String,
+        id: ResponseId,
+        may_have_turn: bool,
+    ) -> Result<(), ApiError> {
+        self.run_task(STORE_TIMEOUT, move |records| async move {
+            (records.abandon_response(&tenant, id, may_have_turn, get_unix_time())).await
+        })
+        .await
+    }
+
     pub fn create_commit_guard(self: &Arc<Self>, tenant: String, id: ResponseId) -> CommitGuard {
         CommitGuard {
             store: self.clone(),
             tenant,
             id,
-            may_have_turn: false,
+            ownership: None,
             is_committed: false,
         }
     }
@@ -171,6 +206,10 @@ impl Records {
         if self.fence_commit(tenant, id).await?.is_none() && may_have_turn {
             let path = get_path(tenant, id, TURN);
             self.objects.put(&path, PutPayload::new()).await?;
+            (self
+                .objects
+                .delete_temporary_files(&get_path(tenant, id, "")))
+            .await?;
         }
         Ok(())
     }
@@ -188,8 +227,7 @@ impl Records {
         let [path, turn_path] = [RESPONSE, TURN].map(|kind| get_path(tenant, id, kind));
         let has_turn = self.objects.read_size(&turn_path).await?.is_some();
         // A writer sends its commit after its turn, and before its deadline.
-        let may_commit = has_turn
-            || (id.get_deadline(self.retention_seconds)).is_some_and(|deadline| now <= deadline);
+        let may_commit = has_turn || id.is_within_deadline(now);
         let started_at = Instant::now();
         loop {
             match self.objects.read_size(&path).await? {

@@ -7,19 +7,21 @@ use kvfleet_protocol::{BlockKey, LeaseKind, LeaseTerms, StreamKey};
 use sha2::{Digest, Sha256};
 use twox_hash::XxHash3_128;
 
+use crate::http::MAX_TIMEOUT_MS;
 use crate::requests::CachedPrefix;
 
 /// The bits of [`ResponseId::secret`] that are a checksum of the tenant and the other fields.
 const CHECKSUM_MASK: u128 = u32::MAX as u128;
 const BACKGROUND_FLAG: u128 = CHECKSUM_MASK + 1;
-/// The bits between [`BACKGROUND_FLAG`] and the stream's secret are the deadline in milliseconds since the Unix
-/// epoch, modulo [`DEADLINE_MODULUS`]. Release 0.5.0 has random ones.
+/// The bits between [`BACKGROUND_FLAG`] and the stream's secret are the deadline since the Unix epoch, modulo
+/// [`DEADLINE_MODULUS`]: in milliseconds for a background response, and else in seconds. Release 0.5.0 has random ones.
 const DEADLINE_SHIFT: u32 = 33;
 const DEADLINE_MODULUS: u64 = 1 << (64 - DEADLINE_SHIFT);
 
 /// Returns a [`ResponseId::secret`] that is not yet bound to a tenant.
-pub(super) fn compose_secret(stream_secret: u64, deadline_ms: u64) -> u128 {
-    u128::from(stream_secret) << 64 | u128::from((deadline_ms % DEADLINE_MODULUS) << DEADLINE_SHIFT)
+pub(super) fn compose_secret(stream_secret: u64, deadline_ms: u64, is_background: bool) -> u128 {
+    let deadline = deadline_ms.div_ceil(if is_background { 1 } else { 1000 });
+    u128::from(stream_secret) << 64 | u128::from((deadline % DEADLINE_MODULUS) << DEADLINE_SHIFT)
 }
 
 /// Returns the key of the lease of one choice. `secret` is random for each request.
@@ -78,20 +80,23 @@ impl ResponseId {
         self.secret & BACKGROUND_FLAG != 0
     }
 
-    /// Returns `None` after the deadline. The result is wrong for an id of release 0.5.0, and can be from 17 days
-    /// after the deadline, so it may only shorten a wait.
+    /// Returns `None` after the deadline, and without `background`. The result is wrong for an id of release 0.5.0,
+    /// and can be from 17 days after the deadline, so it may only shorten a wait.
     pub fn get_time_to_deadline(self, now_ms: u64) -> Option<Duration> {
-        let deadline_ms = self.secret as u64 >> DEADLINE_SHIFT;
-        let remaining_ms = deadline_ms.wrapping_sub(now_ms) % DEADLINE_MODULUS;
-        (remaining_ms <= crate::http::MAX_TIMEOUT_MS).then(|| Duration::from_millis(remaining_ms))
+        let remaining_ms = self.subtract_from_deadline(now_ms);
+        (self.is_background() && remaining_ms <= MAX_TIMEOUT_MS)
+            .then(|| Duration::from_millis(remaining_ms))
     }
 
-    /// Returns the deadline in seconds since the Unix epoch, rounded up. It is `None` for an id of release 0.5.0,
-    /// and for one that was created with another retention than `retention_seconds`.
-    pub(super) fn get_deadline(self, retention_seconds: u64) -> Option<u64> {
-        let deadline = self.expires_at.checked_sub(retention_seconds)?;
-        let remainder = self.get_time_to_deadline(deadline.checked_sub(1)? * 1000)?;
-        (remainder <= Duration::from_secs(1)).then_some(deadline)
+    /// For a response without `background`. `now` is in seconds, and may be from a slow clock. The random bits of
+    /// release 0.5.0 give true for under 0.1% of its ids.
+    pub(super) fn is_within_deadline(self, now: u64) -> bool {
+        let remaining_seconds = self.subtract_from_deadline(now);
+        remaining_seconds <= 2 * MAX_TIMEOUT_MS / 1000 && now + remaining_seconds <= self.expires_at
+    }
+
+    fn subtract_from_deadline(self, time: u64) -> u64 {
+        (self.secret as u64 >> DEADLINE_SHIFT).wrapping_sub(time) % DEADLINE_MODULUS
     }
 
     pub fn derive_stream_key(self, tenant: &str) -> StreamKey {

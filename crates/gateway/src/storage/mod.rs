@@ -107,12 +107,13 @@ impl ResponseStore {
         (deployment, prompt_tokens, first_key): (DeploymentId, u32, Option<&BlockKey>),
         byte_count: usize,
         deadline: Instant,
+        is_background: bool,
     ) -> ResponseId {
         let deadline_ms = to_unix_milliseconds(deadline);
         ResponseId {
             conversation: (input.ancestors.first())
                 .map_or_else(rand::random, |parent| parent.conversation),
-            secret: compose_secret(stream_secret, deadline_ms),
+            secret: compose_secret(stream_secret, deadline_ms, is_background),
             expires_at: deadline_ms.div_ceil(1000) + self.records.retention_seconds,
             prompt_tokens,
             first_key: first_key.map_or(0, |key| u128::from_le_bytes(key.0)),
@@ -312,7 +313,10 @@ impl ResponseStore {
             let result: anyhow::Result<T> = async { timeout(max_wait, task).await?? }.await;
             result.map_err(|error| {
                 tracing::warn!("the response store failed: {error:#}");
-                Failure::StoreFailed.into()
+                match error.is::<checksum::DamagedObject>() {
+                    true => ApiError::report_damaged_response(),
+                    false => Failure::StoreFailed.into(),
+                }
             })
         }
     }

@@ -1,9 +1,9 @@
-//! Which gateway process is responsible for which background responses, so that the others find those of a
-//! lost one. See `journal/background-recovery.md`.
+//! Which gateway process is responsible for which background responses and saves of streams, so that the others
+//! find those of a lost one. See `journal/background-recovery.md`.
 //!
 //! | Path | Content |
 //! | --- | --- |
-//! | `owners/OWNER.heartbeat` | A random number, which changes every second while the process has entries |
+//! | `owners/OWNER.heartbeat` | A random number, which changes every second while the process has entries, after `overdue ` while it has not saved an outcome by its deadline |
 //! | `owners/OWNER/ID.SERIAL` | An entry: the tenant of a response that the process runs or is about to take |
 //!
 //! An entry is removed only after the response's outcome, or once another entry stands for the response. No
@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures::TryFutureExt;
 use kvfleet_protocol::TenantId;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore};
@@ -29,6 +30,7 @@ use crate::error::ApiError;
 
 pub(super) const OWNER_DIRECTORY: &str = "owners";
 const HEARTBEAT_SUFFIX: &str = ".heartbeat";
+const OVERDUE_PREFIX: &str = "overdue ";
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A process is lost while its heartbeat has not changed for this long.
 const OWNER_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -103,6 +105,8 @@ struct OwnerState {
     observed_at: Option<Instant>,
     /// When the last successful write of this process's heartbeat began.
     heartbeat_at: Option<Instant>,
+    /// Each task that is saving an outcome after its deadline has a clone.
+    overdue_saves: Arc<()>,
 }
 
 pub(super) struct Owners {
@@ -161,12 +165,17 @@ impl Owners {
     }
 
     async fn write_heartbeat(&self, records: &Records) -> Result<()> {
-        let has_entries = {
+        let (has_entries, is_overdue) = {
             let state = self.state.lock();
-            !(state.task_counts.is_empty() && state.released_entries.is_empty())
+            (
+                !(state.task_counts.is_empty() && state.released_entries.is_empty()),
+                Arc::strong_count(&state.overdue_saves) > 1,
+            )
         };
         if has_entries {
-            let (content, started_at) = (rand::random::<u64>().to_string(), Instant::now());
+            let prefix = if is_overdue { OVERDUE_PREFIX } else { "" };
+            let (content, started_at) =
+                (format!("{prefix}{}", rand::random::<u64>()), Instant::now());
             (records.objects)
                 .put(&self.own_id.get_heartbeat_path(), content.into())
                 .await?;
@@ -242,12 +251,12 @@ impl ResponseStore {
         Ownership { owners, entry }
     }
 
-    /// Must succeed before the owner returns the response's id or makes a claim.
-    pub async fn save_ownership(
+    /// Must succeed before the owner returns a background response's id or makes a claim.
+    pub fn save_ownership(
         &self,
         ownership: &Ownership,
         deadline: Instant,
-    ) -> Result<(), ApiError> {
+    ) -> impl Future<Output = Result<(), ApiError>> + use<> {
         let (entry, max_wait) = (
             ownership.entry.clone(),
             STORE_TIMEOUT.min(deadline - Instant::now()),
@@ -259,13 +268,11 @@ impl ResponseStore {
             if heartbeat_at.is_none_or(|time| time.elapsed() > HEARTBEAT_INTERVAL * 5 / 4) {
                 owners.write_heartbeat(&records).await?;
             }
-            let path = entry.get_object_path();
-            records
-                .objects
-                .put(&path, entry.tenant.unwrap_or_default().into())
-                .await
+            let (path, tenant) = (entry.get_object_path(), entry.tenant.unwrap_or_default());
+            let write_entry = || records.objects.put(&path, tenant.clone().into());
+            // Another gateway may have just removed the empty directory.
+            write_entry().or_else(|_| write_entry()).await
         })
-        .await
     }
 
     /// The response must have an outcome.
@@ -276,6 +283,20 @@ impl ResponseStore {
         if result.is_ok() {
             (self.owners.state.lock().released_entries).remove(&entry.path);
         }
+    }
+
+    /// Until the result is dropped, this process's heartbeat says that it has not saved an outcome by its deadline.
+    pub fn announce_overdue_save(&self) -> impl Sized + use<> {
+        self.owners.state.lock().overdue_saves.clone()
+    }
+
+    /// See [`Self::announce_overdue_save`].
+    pub async fn has_overdue_save(&self, owner: OwnerId) -> Result<bool, ApiError> {
+        self.run_task(STORE_TIMEOUT, move |records| async move {
+            let content = records.read_content(&owner.get_heartbeat_path()).await?;
+            Ok(content.is_some_and(|content| content.starts_with(OVERDUE_PREFIX.as_bytes())))
+        })
+        .await
     }
 
     pub fn has_task(&self, id: ResponseId) -> bool {

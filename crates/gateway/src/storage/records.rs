@@ -30,7 +30,7 @@ use serde::Deserialize;
 use sha2::{Digest, Sha256};
 
 use super::ResponseId;
-use super::checksum::{VerifiedObject, append_checksums};
+use super::checksum::{DamagedObject, VerifiedObject, append_checksums};
 use super::objects::{ObjectPath, Objects};
 use super::turn::{Turn, encode_turn};
 use crate::json::parse_with_literals;
@@ -92,7 +92,9 @@ impl ResponseStatus {
         struct Response {
             status: ResponseStatus,
         }
-        let response: Response = parse_with_literals(response).context("a response is damaged")?;
+        let response: Response = parse_with_literals(response)
+            .context("a response has no valid status")
+            .context(DamagedObject)?;
         Ok(response.status)
     }
 

@@ -657,7 +657,7 @@ async fn the_retention_counts_from_the_save_that_commits() {
 /// Returns the id of a response without `background`, whose `deadline` is in seconds.
 fn create_id_with_deadline(deadline: u64) -> ResponseId {
     ResponseId {
-        secret: compose_secret(rand::random(), deadline * 1000 - 500),
+        secret: compose_secret(rand::random(), deadline * 1000 - 500, false),
         ..create_id(1, deadline + DAY)
     }
     .bind_to_tenant("tenant", false)
@@ -715,12 +715,19 @@ async fn a_miss_is_final_only_after_the_deadline_or_a_fence() {
         waiting.await.unwrap()
     };
     assert_eq!(read_state(id, 60).await, CommitState::Undecided);
-    // The deadline's bits in the id repeat after 24.9 days.
     for now in [61, 20 * DAY] {
         assert_eq!(read_state(id, now).await, CommitState::Precluded);
     }
+    let other_retention_id = ResponseId {
+        expires_at: id.expires_at + 7,
+        ..id
+    };
+    assert_eq!(
+        read_state(other_retention_id, 0).await,
+        CommitState::Undecided
+    );
     let old_id = ResponseId {
-        secret: compose_secret(1, DAY * 1000),
+        secret: compose_secret(1, DAY * 1000, true),
         ..id
     };
     assert_eq!(read_state(old_id, 0).await, CommitState::Precluded);
@@ -853,7 +860,7 @@ async fn an_interrupted_save_is_completed_with_its_own_answer() {
 fn an_id_has_its_deadline_to_the_millisecond() {
     for deadline_ms in [1 << 40, (1 << 40) - 1, 1_800_000_000_123] {
         let id = ResponseId {
-            secret: compose_secret(u64::MAX, deadline_ms),
+            secret: compose_secret(u64::MAX, deadline_ms, true),
             ..create_id(1, DAY)
         }
         .bind_to_tenant("tenant", true);

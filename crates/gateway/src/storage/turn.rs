@@ -1,11 +1,12 @@
 //! The format of a turn: a [`TurnHeader`], a line break, and a JSON array of the input and output items.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use object_store::PutPayload;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use super::checksum::DamagedObject;
 use super::{ResponseId, StoredInput};
 
 const FORMAT_VERSION: u32 = 1;
@@ -43,9 +44,11 @@ pub(super) struct Turn {
 
 impl Turn {
     pub fn decode(mut items: Bytes) -> Result<Self> {
-        let header_end = memchr::memchr(b'\n', &items).context("a turn has no header")?;
+        let header_end = (memchr::memchr(b'\n', &items).context("a turn has no header"))
+            .context(DamagedObject)?;
         let header: TurnHeader = serde_json::from_slice(&items.split_to(header_end + 1))
-            .context("a turn has a damaged header")?;
+            .context("a turn has an invalid header")
+            .context(DamagedObject)?;
         ensure!(
             header.version == FORMAT_VERSION,
             "a turn has format {}, but this release reads format {FORMAT_VERSION}",
@@ -53,7 +56,7 @@ impl Turn {
         );
         ensure!(
             (header.checksum).is_none_or(|checksum| checksum == header.compute_checksum([&items])),
-            "a turn does not match its checksum"
+            anyhow!("a turn does not match its checksum").context(DamagedObject)
         );
         Ok(Self {
             salt: header.salt,

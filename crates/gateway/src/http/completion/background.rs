@@ -343,6 +343,7 @@ impl AnswerSaver {
         // The reader gets an error by the deadline, even while the store keeps the outcome waiting.
         let notice_at = self.get_notice_time(failure.as_ref());
         let mut result = timeout_at(notice_at.into(), &mut saving).await;
+        let _announcement = (result.is_err()).then(|| self.unsaved.store.announce_overdue_save());
         if result.is_err()
             && let Some(error) = failure.as_ref().filter(|error| !leaves_outcome_open(error))
         {

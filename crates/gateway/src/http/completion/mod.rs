@@ -471,7 +471,7 @@ async fn write_whole_answer(
         writer.write_tokens(index, &tokens, Some(completion), &mut output);
     }
     if let Some(unsaved) = unsaved {
-        unsaved.save(&writer).await?;
+        unsaved.save(&writer, None).await?;
     }
     writer.write_end(&mut output);
     record.record_completion(writer.usage).await;

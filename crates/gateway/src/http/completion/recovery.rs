@@ -1,4 +1,5 @@
-//! Gives an outcome to the background responses that have lost both their gateway and their lease.
+//! Gives an outcome to the background responses that have lost both their gateway and their lease, and to the
+//! streams whose save was interrupted.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,8 @@ const CONCURRENT_RECOVERIES: usize = 32;
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(3600);
 /// A worker drops a lease within this time after its deadline.
 const LEASE_EXPIRY_DELAY: Duration = Duration::from_secs(1);
+/// A gateway's heartbeat shows an overdue save within this time after the deadline.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(2500);
 
 impl CompletionHandler {
     /// Looks once at each entry that has no task, and returns how many remain. `create_record` takes the tenant.
@@ -66,6 +69,14 @@ impl StoredResponse<'_> {
         create_record: impl Fn() -> Result<RequestRecord, ApiError>,
     ) -> Result<bool, ApiError> {
         let (store, tenant, id) = (self.store, &self.tenant, self.id);
+        if !id.is_background() {
+            // A running gateway may commit it until its own timeout.
+            if entry.may_be_incomplete {
+                return Ok(false);
+            }
+            store.abandon_response(tenant.clone(), id, true).await?;
+            return store.delete_input(tenant.clone(), id).await.map(|()| true);
+        }
         let pending = match store.load_state(tenant.clone(), id).await? {
             ResponseState::Pending(record) if !entry.is_unpublished => {
                 PendingResponse::parse(&record)?
@@ -132,13 +143,22 @@ impl StoredResponse<'_> {
     }
 
     /// Returns whether the deadline has passed, unless only this gateway's wall clock may say so: a lease has
-    /// outlasted it, or the response may be waiting for flex capacity.
-    pub(super) async fn is_outcome_due(&self, pending: &PendingResponse) -> bool {
-        if !pending.is_overdue_by(LEASE_EXPIRY_DELAY) {
-            return pending.get_remaining_time().is_zero();
+    /// outlasted it, or the response may be waiting for flex capacity at a gateway that has no overdue save.
+    pub(super) async fn is_outcome_due(&self, pending: &PendingResponse) -> Result<bool, ApiError> {
+        let is_flex = pending.options.service_tier.is_flex();
+        if !pending.is_overdue_by(if is_flex {
+            ANNOUNCEMENT_DELAY
+        } else {
+            LEASE_EXPIRY_DELAY
+        }) {
+            return Ok(pending.get_remaining_time().is_zero());
         }
-        !pending.options.service_tier.is_flex()
-            && !matches!(self.probe_lease(false).await, LeasePresence::Present(_))
+        if let LeasePresence::Present(_) = self.probe_lease(false).await {
+            return Ok(false);
+        } else if is_flex && let Some(owner) = self.find_holder(pending).await?.owner {
+            return self.store.has_overdue_save(owner).await;
+        }
+        Ok(!is_flex)
     }
 
     async fn find_holder(&self, pending: &PendingResponse) -> Result<ClaimHolder, ApiError> {

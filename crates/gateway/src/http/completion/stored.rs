@@ -17,7 +17,7 @@ use crate::error::ApiError;
 use crate::models::ServedModel;
 use crate::parsing::RequestOptions;
 use crate::preparation::PreparedRequest;
-use crate::storage::{ResponseId, ResponseStore, StoredInput};
+use crate::storage::{CommitGuard, ResponseId, ResponseStore, StoredInput};
 
 /// A response that must be saved before its client learns that it is complete.
 pub(super) struct UnsavedResponse {
@@ -35,15 +35,20 @@ pub(super) struct UnsavedResponse {
 
 impl UnsavedResponse {
     /// `writer` must have all its tokens. The save does not wait for the future to be polled, and so for a
-    /// client that reads slowly.
+    /// client that reads slowly. `guard` is that of a stream.
     pub fn save(
         mut self: Box<Self>,
         writer: &AnswerWriter,
+        guard: Option<&mut CommitGuard>,
     ) -> BoxFuture<'static, Result<Bytes, ApiError>> {
         let output = writer
             .build_stored_output()
             .expect("only the Responses API has a stored input");
+        let beginning = guard.map(|guard| guard.begin_save(self.deadline));
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
+            if let Some(beginning) = beginning {
+                beginning.await?;
+            }
             if let Some(input) = self.offloaded_input.take() {
                 return input.save_response(&self, output).await;
             }
@@ -99,6 +104,7 @@ impl ChoiceSubmitter<'_> {
             ),
             byte_count,
             deadline,
+            options.is_background,
         );
         Some(Box::new(UnsavedResponse {
             id: id.bind_to_tenant(tenant, options.is_background),

@@ -94,7 +94,7 @@ impl StoredResponse<'_> {
         let body = loop {
             match self.load_state().await? {
                 CurrentState::Final(response) => break response,
-                CurrentState::Pending(pending) if !self.is_outcome_due(&pending).await => {
+                CurrentState::Pending(pending) if !self.is_outcome_due(&pending).await? => {
                     break pending.response.into();
                 }
                 // Its gateway runs, but has not been able to store the outcome.

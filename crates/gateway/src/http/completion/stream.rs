@@ -181,10 +181,8 @@ impl AnswerStream {
             }
             match self.unsaved.take() {
                 Some(unsaved) => {
-                    (self.recording, self.saving) = (None, Some(unsaved.save(&self.writer)));
-                    if let Some(guard) = &mut self.commit_guard {
-                        guard.may_have_turn = true;
-                    }
+                    let saving = unsaved.save(&self.writer, self.commit_guard.as_deref_mut());
+                    (self.recording, self.saving) = (None, Some(saving));
                     context.waker().wake_by_ref();
                 }
                 None => self.writer.write_end(&mut output),
