@@ -20,12 +20,3 @@ The tests are strict expected failures in `tests/python/test_known_issues_*.py`.
 | `operations-usage-memory-grows-with-answers` | Operations | Every answer's record stays in one map, also for totals. | `test_the_memory_of_usage_totals_does_not_grow_with_the_answers` |
 | `clients-messages-stream-loses-cache-usage` | Clients | `message_start` has no cache usage. | `test_a_streamed_message_reports_the_lifetime_of_its_writes` |
 | `suspects-bench-false-wrong-tokens` | Suspected bugs | The check uses the block size of the drawn deployment, not of the one that answered. | `test_bench_verifies_two_versions_with_different_block_sizes` |
-
-## From the history checker, on 0.6.0
-
-An independent tester (a model) found these in 90 runs, which had no lost confirmed data, wrong token, wrong usage or
-broken deletion. None has a test yet.
-
-| Bug | Seeds and faults | Smallest trigger | Likely cause |
-| --- | --- | --- | --- |
-| A stream with `max_tokens: 0` gets `stream_lost` with `x-regenerate: false`, as in 0.5.0. | 9301 and 9304 with choices | No fault. | A prewarm has no decode attempt, and so no lease. |

@@ -16,8 +16,9 @@ ends without a commit writes the response's tombstone, and erases its turn if it
 **Cost.** A stored stream that fails or is closed writes two empty objects, or three during its save. `GET` of a response in
 progress takes up to 10 s instead of giving 404. After the loss of its gateway it gives 502 until the deadline or a `DELETE`.
 
-**Limit.** The id has only 31 bits of its deadline, which are random in 0.5.0, so a reader trusts them only if they match the id's
-expiry less its own retention. For an id of 0.5.0 or of another retention, and on a wall clock that is past the deadline, a
-response without a turn still gives 404.
-`test_a_gateway_with_another_retention_waits_for_a_response` is expected to fail. So is `test_an_interrupted_save_leaves_no_text`:
-only the writer erases the turn of a fenced response.
+**A bug of the first fix.** The id had 31 bits of its deadline in milliseconds, which repeat after 25 days and are random in 0.5.0. So a reader trusted them only
+if they matched the id's expiry less its own retention, and a gateway with another retention gave 404. Without `background` they are now seconds, which need no
+such check. The test is `test_a_gateway_with_another_retention_waits_for_a_response`. Under 0.1% of the ids of 0.5.0 that were never stored now get 502 for a time.
+
+**Limit.** For an id of 0.5.0, at a reader of 0.5.0, and on a wall clock that is past the deadline, a response without a turn still gives 404. That release writes
+nothing before its save, and its reader cannot be changed.

@@ -15,4 +15,7 @@ deadline. An attachment takes its deadline from the lease alone.
 alive but could not save. Such a read now waits up to 4 s for the outcome, and otherwise gives `store_failed`. The test is
 `test_a_response_is_not_in_progress_after_its_deadline`.
 
-**Cost.** That wait. A flex response has no such rule, so it reads as `in_progress` after its deadline while its gateway cannot save it.
+A waiting flex response has no lease that could show a reader's clock to be fast, so it kept reading as `in_progress`. A gateway's heartbeat now says whether it
+has missed the deadline of a save, and a reader then applies the same rule. The test is `test_an_overdue_flex_response_that_cannot_be_saved_is_not_in_progress`.
+
+**Cost.** That wait, and one more read of the store for an overdue flex response.
