@@ -106,13 +106,14 @@ fn attach_answer(
         cached_tokens: 0,
         granted_lifetime: Default::default(),
         engine_failure_score: 0,
+        max_deadline_error: Duration::ZERO,
         tokens: vec![1; token_count as usize],
         deltas: Vec::new(),
     };
     let (attempt, deadline_after) = (create_attempt(submission.id.0, 0), submission.timeout);
     let condition = AttachCondition::HasPrefix(StreamPosition::from_tokens(&lease.tokens));
     harness.events.clear();
-    (harness.manager).attach_stream(harness.now, submission, condition, ());
+    (harness.manager).attach_stream(harness.now, submission, condition, Duration::MAX, ());
     let attachment = Attachment {
         lease,
         state,
