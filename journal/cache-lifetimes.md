@@ -14,10 +14,10 @@ These options were compared by reasoning, not by runs.
 | What is a tenant's quota? | As much of a worker's share as the tenant leaves free | With a fixed share, a few tenants take everything. An equal share needs the number of tenants, and cannot be taken back. |
 | How does a grant respect the wear budget? | Unwritten blocks wait in DRAM, where their bytes are limited too. The promise then holds at any write rate. | Reserving writes needs the budget's plan in the scheduler. |
 | Which tokens? | The whole cached prompt, with the longest lifetime of the request | Locating each marker renders a chat once more for each. A lifetime is a minimum, so covering more is valid. |
-| Is a renewal free? | Yes: the scheduler remembers the ends of granted prefixes. After a failover, a renewal needs room once. | A tenant at its quota could otherwise keep no document. |
+| Is a renewal free? | Yes: workers report which blocks have a lifetime. Until 0.5.0, the scheduler remembered its grants, which [failed in three ways](bugs/core-reconnection-ends-free-renewals.md). | A tenant at its quota could otherwise keep no document. |
 | How does a prewarm skip decode? | It has an ordinary plan for one token. The decode worker holds a reservation and fetches nothing, and the gateway ends the request with its prefill. | Discarding one token moves the whole prompt to a decode engine. A plan without a decode worker would be a second case in every booking. |
 
-Orders with a lifetime are never dropped for a backlog. They are still lost if the scheduler fails between its plan and the admission, and a lifetime is not saved on disk.
+Orders with a lifetime are never dropped for a backlog. Standbys [repeat them](bugs/lifetime-ends-early.md). A lifetime is not saved on disk.
 
 ## Checks
 
@@ -31,6 +31,8 @@ at least 99%. Young documents of both kinds missed too, so plans probably comput
 On eight idle cores, with a twentieth of the caches and 99.18% good, documents without a lifetime were gone after 90 s. All 33 with one hit in full, at ages of 30 to 330 s.
 
 ## Bugs
+
+These were fixed before 0.5.0. Later ones are in `bugs/`.
 
 **Homes gave up on a long prefill.** A copy's 30 s ran from its order, so 400,000 tokens at 10,000 a second left 96 of 779 granted blocks without a home. Requests without
 a lifetime lost them too. The order now says how long the sources may compute.

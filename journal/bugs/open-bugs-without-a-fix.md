@@ -13,9 +13,6 @@ The tests are strict expected failures in `tests/python/test_known_issues_*.py`.
 | `tenants-background-reconnection-escapes-output-limit` | Tenants | Each attachment takes the next 60 s as paid. | No test yet: it takes over a minute. |
 | `tenants-long-answer-charge-lapses-each-minute` | Tenants | A charge is renewed only after it has expired. | No test yet: it takes over a minute. |
 | `clients-cached-follow-up-blocks-tenant` | Clients | An estimate is charged as wholly uncached. | `test_a_cached_text_is_not_charged_as_uncached_while_it_is_tokenized` |
-| `storage-lifetime-lost-after-cancel` | Storage | A cancelled request's copy orders form a cycle with the new fetches, and are then abandoned. | No test yet: the race does not occur in every cluster. |
-| `core-reconnection-ends-free-renewals` | Core | Each new report stream counts as a start of the worker, which hides its grants. | `test_a_renewal_is_free_after_workers_reconnect` |
-| `core-second-copies-exceed-lifetime-quota` | Core | A grant charges one home, but every home copy gets the lifetime. | `test_second_copies_stay_within_the_lifetime_quota` |
 | `clients-developer-message-discards-cached-document` | Clients | System messages are merged at the start, [deliberately](clients-developer-message-discards-cached-document.md). | `test_a_later_developer_message_keeps_the_cached_prefix` |
 | `operations-usage-memory-grows-with-answers` | Operations | Every answer's record stays in one map, also for totals. | `test_the_memory_of_usage_totals_does_not_grow_with_the_answers` |
 | `clients-messages-stream-loses-cache-usage` | Clients | `message_start` has no cache usage. | `test_a_streamed_message_reports_the_lifetime_of_its_writes` |

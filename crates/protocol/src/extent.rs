@@ -33,7 +33,7 @@ pub enum Retention {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ExtentEvent {
     /// The extent keeps its first `offset` blocks (0 creates it), followed by `fingerprints`.
-    /// With no fingerprints, only `is_home` changes. SSD extents are always home copies.
+    /// With no fingerprints, only the flags change. SSD extents are always home copies.
     Stored {
         tier: Tier,
         head: u64,
@@ -45,6 +45,9 @@ pub enum ExtentEvent {
         #[serde(with = "packed_fingerprints")]
         fingerprints: Vec<u32>,
         is_home: bool,
+        /// The blocks are home copies with a [`crate::CacheLifetime`].
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        has_lifetime: bool,
     },
     /// The extent keeps its first `block_count` blocks; 0 removes it.
     Truncated {

@@ -224,6 +224,10 @@ pub struct Plan {
     /// The blocks that prefill holds or fetches, and so does not compute.
     pub cached_blocks: u32,
     pub history: ChainHistory,
+    /// The homes of granted blocks that need a [`PoolOrder::Copy`]. Every scheduler that learns of
+    /// the admission sends those orders.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lifetime_copies: Vec<(NodeId, BlockRange)>,
     /// Workers serve a flex plan after all others, and leave it out of the load that those are planned on.
     #[serde(default, skip_serializing_if = "ServiceTier::is_default")]
     pub service_tier: ServiceTier,

@@ -39,6 +39,7 @@ impl Model {
                     blocks,
                     tier,
                     is_home: extent.is_home,
+                    has_lifetime: false,
                 });
             }
         }

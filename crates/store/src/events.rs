@@ -1,7 +1,8 @@
 //! Extent events and snapshots.
 //!
-//! Schedulers see runs: maximal ranges of one extent with one tier and retention. Events are the
-//! difference between an extent's runs and those last reported, so changes in between coalesce.
+//! Schedulers see runs: maximal ranges of one extent with one tier and retention, and all with or
+//! without a lifetime. Events are the difference between an extent's runs and those last reported, so
+//! changes in between coalesce.
 
 use std::collections::BinaryHeap;
 
@@ -16,6 +17,7 @@ pub(crate) struct ReportedRun {
     blocks: BlockRange,
     tier: Tier,
     is_home: bool,
+    has_lifetime: bool,
 }
 
 impl ReportedRun {
@@ -117,10 +119,11 @@ impl<P> Extent<P> {
                     Tier::Ssd if span.is_on_ssd() => true,
                     _ => continue,
                 };
+                let has_lifetime = is_home && span.has_lifetime();
                 match runs.last_mut() {
                     Some(run)
-                        if (run.tier, run.is_home, run.blocks.end)
-                            == (tier, is_home, blocks.start) =>
+                        if (run.tier, run.is_home, run.has_lifetime, run.blocks.end)
+                            == (tier, is_home, has_lifetime, blocks.start) =>
                     {
                         run.blocks.end = blocks.end;
                     }
@@ -129,6 +132,7 @@ impl<P> Extent<P> {
                         blocks,
                         tier,
                         is_home,
+                        has_lifetime,
                     }),
                 }
             }
@@ -146,6 +150,7 @@ impl<P> Extent<P> {
             offset: kept_end - run.blocks.start,
             fingerprints: keys.iter().map(|key| key.to_fingerprint()).collect(),
             is_home: run.is_home,
+            has_lifetime: run.has_lifetime,
         }
     }
 
@@ -168,9 +173,11 @@ impl<P> Extent<P> {
         }
         for new in &runs {
             let mut old_runs = self.reported_runs.iter();
-            match old_runs.find_map(|old| Some((find_kept_end(old, new)?, old.is_home))) {
-                Some(kept) if kept == (new.blocks.end, new.is_home) => {}
-                Some((kept_end, _)) => stores.push(self.build_stored_event(new, kept_end)),
+            match old_runs
+                .find_map(|old| Some((find_kept_end(old, new)?, old.is_home, old.has_lifetime)))
+            {
+                Some(kept) if kept == (new.blocks.end, new.is_home, new.has_lifetime) => {}
+                Some((kept_end, ..)) => stores.push(self.build_stored_event(new, kept_end)),
                 None => stores.push(self.build_stored_event(new, new.blocks.start)),
             }
         }

@@ -35,7 +35,10 @@ impl<C> RequestManager<C> {
         if std::mem::take(&mut request.attempt.participants[index].is_pending) {
             request.count_reported_prefill(computed_tokens);
             if !request.attempt.has_pending_participant() {
-                request.record_granted_lifetime();
+                let is_booked = (request.attempt.placement.as_ref()).is_some_and(|placement| {
+                    (self.schedulers).has_booking(request.attempt.asked_at, placement)
+                });
+                request.record_granted_lifetime(is_booked);
                 if request.submission.prompt.cache_hints.is_prewarm {
                     // The prefill worker's report ends the booking. A cancellation would precede that
                     // report, and hide the blocks from a question that follows at once.

@@ -201,11 +201,17 @@ impl<C> Request<C> {
             && (self.attempt.placement.as_ref()).is_some_and(|placement| placement.is_estimate)
     }
 
-    pub fn record_granted_lifetime(&mut self) {
+    /// Unless the plan `is_booked` by a connected scheduler, its copies may never have been ordered.
+    pub fn record_granted_lifetime(&mut self, is_booked: bool) {
         let plan = (self.attempt.placement.as_ref()).and_then(|placement| placement.plan.as_ref());
-        self.history.granted_lifetime = plan
-            .and_then(|plan| plan.history.lifetime)
-            .unwrap_or_default();
+        let granted = plan.and_then(|plan| {
+            let mut lifetime = plan.history.lifetime?;
+            for (_, blocks) in plan.lifetime_copies.iter().filter(|_| !is_booked) {
+                lifetime.block_count = lifetime.block_count.min(blocks.start);
+            }
+            (lifetime.block_count > 0).then_some(lifetime)
+        });
+        self.history.granted_lifetime = granted.unwrap_or_default();
     }
 
     /// Returns `None` unless the request asked for a lifetime.

@@ -415,6 +415,11 @@ impl SchedulerSet {
         self.handle_timeout(now, commands);
     }
 
+    /// Returns whether a scheduler that was told of `placement` has stayed connected since `asked_at`.
+    pub fn has_booking(&self, asked_at: Timestamp, placement: &Placement) -> bool {
+        (self.links.iter()).any(|link| link.owes_reply(asked_at, placement))
+    }
+
     /// Unsent plans go first, so that a scheduler knows the one that it cancels.
     pub fn cancel_bookings(&mut self, placement: &mut Placement, commands: &mut CommandQueue) {
         for scheduler in take(&mut placement.booking_schedulers) {

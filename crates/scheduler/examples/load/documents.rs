@@ -46,6 +46,7 @@ impl Extent {
             offset: 0,
             fingerprints: keys.map(BlockKey::to_fingerprint).collect(),
             is_home: true,
+            has_lifetime: false,
         }
     }
 

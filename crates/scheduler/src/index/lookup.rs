@@ -23,6 +23,7 @@ pub struct Holding {
     pub blocks: BlockRange,
     pub tier: Tier,
     pub is_home: bool,
+    pub has_lifetime: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -55,6 +56,7 @@ impl MatchedRun {
             blocks: self.extent_start..self.get_end(holder),
             tier: holder.get_class().get_tier(),
             is_home: holder.get_class().is_home(),
+            has_lifetime: holder.get_state().has_lifetime,
         }
     }
 }

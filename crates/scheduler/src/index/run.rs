@@ -18,12 +18,13 @@ pub(super) const NO_RUN: RunId = RunId::MAX;
 /// At 12 million entries, a shard rehashes 12,000 of them.
 const SHARD_BITS: u32 = 10;
 const LENGTH_BITS: u32 = 10;
+const OWNER_SHIFT: u32 = LENGTH_BITS + 1;
 const CLASS_SHIFT: u32 = 30;
 /// A longer extent continues in a branch.
 pub(super) const MAX_RUN_BLOCKS: usize = (1 << LENGTH_BITS) - 1;
 /// Optional checks of all holders are skipped for a run with more.
 pub(super) const MAX_SCANNED_HOLDERS: usize = 3;
-pub(super) const MAX_OWNERS: usize = 1 << (CLASS_SHIFT - LENGTH_BITS);
+pub(super) const MAX_OWNERS: usize = 1 << (CLASS_SHIFT - OWNER_SHIFT);
 
 /// Loads as many as a long document has, and leaves the rest to the hardware prefetcher.
 #[inline]
@@ -62,10 +63,17 @@ impl CopyClass {
     }
 }
 
+/// What an event can change for all blocks of an extent.
+#[derive(Clone, Copy)]
+pub(super) struct CopyState {
+    pub class: CopyClass,
+    pub has_lifetime: bool,
+}
+
 /// One extent's part of one run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Holder {
-    /// From the high bits down: class, owner, and the number of the run's blocks that are held.
+    /// From the high bits down: class, owner, `has_lifetime`, and the number of the run's blocks that are held.
     bits: u32,
     /// The branch in which the extent continues, or `NO_RUN`.
     pub next_run: RunId,
@@ -73,9 +81,12 @@ pub(super) struct Holder {
 
 impl Holder {
     #[inline]
-    pub fn new(class: CopyClass, owner: OwnerId, block_count: usize, next_run: RunId) -> Self {
+    pub fn new(state: CopyState, owner: OwnerId, block_count: usize, next_run: RunId) -> Self {
         Self {
-            bits: (class as u32) << CLASS_SHIFT | owner << LENGTH_BITS | block_count as u32,
+            bits: (state.class as u32) << CLASS_SHIFT
+                | owner << OWNER_SHIFT
+                | u32::from(state.has_lifetime) << LENGTH_BITS
+                | block_count as u32,
             next_run,
         }
     }
@@ -90,8 +101,16 @@ impl Holder {
     }
 
     #[inline]
+    pub fn get_state(self) -> CopyState {
+        CopyState {
+            class: self.get_class(),
+            has_lifetime: self.bits & 1 << LENGTH_BITS != 0,
+        }
+    }
+
+    #[inline]
     pub fn get_owner(self) -> OwnerId {
-        (self.bits >> LENGTH_BITS) % MAX_OWNERS as u32
+        (self.bits >> OWNER_SHIFT) % MAX_OWNERS as u32
     }
 
     #[inline]
@@ -101,7 +120,7 @@ impl Holder {
 
     #[inline]
     fn get_sort_key(self) -> u32 {
-        self.bits >> LENGTH_BITS
+        self.bits >> OWNER_SHIFT
     }
 }
 
@@ -170,7 +189,7 @@ impl Run {
     /// Returns the holder's position, or the position at which it belongs.
     #[inline]
     pub fn search_holder(&self, class: CopyClass, owner: OwnerId) -> Result<usize, usize> {
-        let sort_key = Holder::new(class, owner, 0, NO_RUN).get_sort_key();
+        let sort_key = (class as u32) << (CLASS_SHIFT - OWNER_SHIFT) | owner;
         self.holders
             .binary_search_by_key(&sort_key, |holder| holder.get_sort_key())
     }

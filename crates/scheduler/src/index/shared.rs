@@ -111,6 +111,7 @@ mod tests {
             offset: 0,
             fingerprints: vec![head as u32],
             is_home: true,
+            has_lifetime: false,
         };
         StreamEvents {
             worker: 0,

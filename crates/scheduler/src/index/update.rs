@@ -3,7 +3,7 @@
 use kvfleet_protocol::{ExtentEvent, Tier, TierDigest};
 
 use super::run::{
-    CopyClass, Holder, MAX_RUN_BLOCKS, MAX_SCANNED_HOLDERS, NO_RUN, OwnerId, RunId,
+    CopyClass, CopyState, Holder, MAX_RUN_BLOCKS, MAX_SCANNED_HOLDERS, NO_RUN, OwnerId, RunId,
     prefetch_fingerprints,
 };
 use super::{BlockIndex, Owner};
@@ -85,10 +85,15 @@ impl BlockIndex {
                 offset,
                 fingerprints,
                 is_home,
+                has_lifetime,
             } => {
                 let class = CopyClass::new(tier, is_home);
+                let state = CopyState {
+                    class,
+                    has_lifetime,
+                };
                 if fingerprints.is_empty() {
-                    self.truncate_extent(owner, tier, head, usize::MAX, Some(class));
+                    self.truncate_extent(owner, tier, head, usize::MAX, Some(state));
                     return;
                 }
                 let head_mask = 1 << (first_index % self.head_period.0);
@@ -97,9 +102,9 @@ impl BlockIndex {
                     && self.table.find_run(head).is_none()
                 {
                     let run = self.table.create_run(head, root, head_mask);
-                    return self.fill_new_run(run, owner, class, fingerprints);
+                    return self.fill_new_run(run, owner, state, fingerprints);
                 }
-                let mut end = self.truncate_extent(owner, tier, head, offset as usize, Some(class));
+                let mut end = self.truncate_extent(owner, tier, head, offset as usize, Some(state));
                 if offset == 0 {
                     let run = self
                         .table
@@ -108,7 +113,7 @@ impl BlockIndex {
                     end = Some(ExtentEnd { run, offset: 0 });
                 }
                 if let Some(end) = end {
-                    self.extend_extent(owner, class, end, &fingerprints);
+                    self.extend_extent(owner, state, end, &fingerprints);
                 }
             }
         }
@@ -120,17 +125,17 @@ impl BlockIndex {
         &mut self,
         id: RunId,
         owner: OwnerId,
-        class: CopyClass,
+        state: CopyState,
         fingerprints: Vec<u32>,
     ) {
-        self.count_added_blocks(owner, class, &fingerprints);
+        self.count_added_blocks(owner, state.class, &fingerprints);
         self.owners[owner as usize].holder_count += 1;
         let run = &mut self.table.runs[id];
-        run.set_holder(Holder::new(class, owner, fingerprints.len(), NO_RUN));
+        run.set_holder(Holder::new(state, owner, fingerprints.len(), NO_RUN));
         run.set_fingerprints(fingerprints);
     }
 
-    /// Keeps the first `block_count` blocks, as `new_class` if given. Returns the extent's end if
+    /// Keeps the first `block_count` blocks, in `new_state` if given. Returns the extent's end if
     /// exactly `block_count` blocks remain, and at least one.
     fn truncate_extent(
         &mut self,
@@ -138,7 +143,7 @@ impl BlockIndex {
         tier: Tier,
         head: u64,
         block_count: usize,
-        new_class: Option<CopyClass>,
+        new_state: Option<CopyState>,
     ) -> Option<ExtentEnd> {
         let mut id = self.table.find_run(head)?;
         let mut remaining_count = block_count;
@@ -157,16 +162,16 @@ impl BlockIndex {
             digest.block_count -= dropped.len() as u64;
             digest.fingerprint_sum -= sum_fingerprints(dropped);
 
-            let class = new_class.unwrap_or(holder.get_class());
-            if kept_count == 0 || class != holder.get_class() {
+            let state = new_state.unwrap_or(holder.get_state());
+            if kept_count == 0 || state.class != holder.get_class() {
                 run.holders.remove(position);
             }
             if kept_count == 0 {
                 self.owners[owner as usize].holder_count -= 1;
             } else if remaining_count > 0 {
-                run.set_holder(Holder::new(class, owner, kept_count, holder.next_run));
+                run.set_holder(Holder::new(state, owner, kept_count, holder.next_run));
             } else {
-                run.set_holder(Holder::new(class, owner, kept_count, NO_RUN));
+                run.set_holder(Holder::new(state, owner, kept_count, NO_RUN));
                 end = Some(ExtentEnd {
                     run: id,
                     offset: kept_count,
@@ -185,11 +190,11 @@ impl BlockIndex {
     fn extend_extent(
         &mut self,
         owner: OwnerId,
-        class: CopyClass,
+        state: CopyState,
         mut end: ExtentEnd,
         fingerprints: &[u32],
     ) {
-        let mut remaining = fingerprints;
+        let (mut remaining, class) = (fingerprints, state.class);
         // Only a collision of 64-bit keys finds a run that starts with another block.
         if !self.can_enter_run(end, owner, class, remaining[0]) {
             return;
@@ -231,7 +236,7 @@ impl BlockIndex {
                 }
             }
 
-            let holder = Holder::new(class, owner, end.offset, next_run);
+            let holder = Holder::new(state, owner, end.offset, next_run);
             // A resync would otherwise give each run a second holder until the sweep reaches it.
             let needs_trim = self.has_garbage()
                 && self.table.runs[end.run].holders.len() <= MAX_SCANNED_HOLDERS

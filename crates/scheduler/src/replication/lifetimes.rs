@@ -1,35 +1,38 @@
 //! Grants the lifetimes that requests ask for, as far as the homes of their blocks have capacity.
 //!
-//! Workers report what they hold, so the quotas survive a scheduler's restart. See
-//! journal/cache-lifetimes.md.
+//! Workers report their totals and which blocks have a lifetime, so quotas and free renewals survive
+//! a reconnection and a scheduler's restart. See journal/cache-lifetimes.md.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    AttemptId, BlockClass, BlockKey, CacheLifetime, LifetimeUsage, PlanRequest, TenantId,
+    AttemptId, BlockClass, BlockRange, CacheLifetime, Chain, LifetimeUsage, PlanRequest, TenantId,
     Timestamp, WorkerLoad, WorkerProfile,
 };
+use kvfleet_store::count_common_keys;
 
-use super::homes::REPORT_TIMEOUT;
+use super::homes::{REPORT_TIMEOUT, Stripes};
 use super::stripe::{Stripe, StripeState};
 use crate::WorkerIndex;
-use crate::table::{ShardedTable, hash_identifier};
+use crate::index::{ChainLookup, Holding};
 use crate::workers::WorkerMap;
 
 /// A grant that the worker's reports may not show yet.
 #[derive(Clone)]
 struct RecentGrant {
-    attempt: AttemptId,
+    /// `None` once a second plan depends on it.
+    attempt: Option<AttemptId>,
     tenant: TenantId,
+    chain: Chain,
+    blocks: BlockRange,
     byte_count: u64,
     expires_at: Timestamp,
 }
 
 #[derive(Clone, Default)]
 struct WorkerQuota {
-    /// Differs for each start of a worker, because a restart ends its lifetimes.
-    registration_number: u64,
     dram_bytes: u64,
     ssd_bytes: u64,
     usage: LifetimeUsage,
@@ -46,11 +49,31 @@ impl WorkerQuota {
         listed.map_or(self.usage.max_unlisted_bytes, |entry| entry.1)
     }
 
-    /// Only the renewal of a grant that never took effect, such as a cancelled request's, can exceed
-    /// what `count_available_bytes` allows a lone tenant. The reports then end the free renewals.
+    /// Returns false beyond what `count_available_bytes` allows a lone tenant, as after the SSD tier
+    /// has shrunk. The excess then expires.
     fn allows_renewal(&self, tenant: TenantId, share: f64) -> bool {
         let max_bytes = (self.ssd_bytes.max(self.dram_bytes) as f64 * share) as u64;
         self.usage.total_bytes <= max_bytes && self.get_reported_bytes(tenant) <= max_bytes / 2
+    }
+
+    /// Returns the end of the leading `blocks` of `chain` that recent grants have booked, and keeps
+    /// those grants until `expires_at`. Their own requests may have been cancelled.
+    fn share_recent_grants(
+        &mut self,
+        chain: &Chain,
+        mut blocks: BlockRange,
+        expires_at: Timestamp,
+    ) -> u32 {
+        for grant in &mut self.recent_grants {
+            if grant.blocks.contains(&blocks.start)
+                && let end = count_common_keys(chain, &grant.chain).min(grant.blocks.end)
+                && end.min(blocks.end) > blocks.start
+            {
+                (grant.attempt, grant.expires_at) = (None, grant.expires_at.max(expires_at));
+                blocks.start = end.min(blocks.end);
+            }
+        }
+        blocks.start
     }
 
     /// A tenant may hold as much as it leaves free, so there is always capacity for a new tenant. Blocks
@@ -76,10 +99,6 @@ pub(super) struct LifetimeQuotas {
     share: f64,
     max_duration: Duration,
     workers: WorkerMap<WorkerQuota>,
-    registration_count: u64,
-    /// The ends of the lifetimes of granted prefixes, by `hash_grant` of their home and last key.
-    /// Renewing such a prefix takes no capacity.
-    granted_prefixes: ShardedTable<Timestamp, 10>,
 }
 
 impl LifetimeQuotas {
@@ -88,15 +107,11 @@ impl LifetimeQuotas {
             share: config.pool.lifetime_share,
             max_duration: config.pool.max_idle_age,
             workers: WorkerMap::default(),
-            registration_count: 0,
-            granted_prefixes: ShardedTable::default(),
         }
     }
 
     pub fn add_worker(&mut self, worker: WorkerIndex, profile: &WorkerProfile) {
-        self.registration_count += 1;
         let quota = WorkerQuota {
-            registration_number: self.registration_count,
             dram_bytes: profile.dram_bytes,
             ..WorkerQuota::default()
         };
@@ -109,48 +124,51 @@ impl LifetimeQuotas {
         quota.usage = load.lifetimes.as_deref().cloned().unwrap_or_default();
     }
 
-    /// Books the longest requested prefix for which the homes in `stripes` have capacity.
+    /// Books the longest requested prefix for which the homes in `stripes` have capacity. Blocks
+    /// that have a lifetime on their home, or a booking for one, need none.
     pub fn grant_lifetime(
         &mut self,
         now: Timestamp,
         request: &PlanRequest,
         block_bytes: u64,
-        (stripes, stripe_blocks): (&[Stripe], u32),
+        (stripes, lookup): (&[Stripe], &ChainLookup),
         first_token_after: Duration,
     ) -> Option<CacheLifetime> {
         let requested = request.cache_hints.lifetime?;
         let keys = request.chain.iter().take(requested.block_count as usize);
         let end = (keys.take_while(|key| key.get_class() == BlockClass::Persistent)).count() as u32;
-        let chain = &request.chain[..end as usize];
+        let expires_at = now + first_token_after + REPORT_TIMEOUT;
         let mut block_count = 0;
         for stripe in stripes {
             let (start, end) = (stripe.blocks.start, stripe.blocks.end.min(end));
             if start > block_count || start >= end {
                 continue;
             }
-            let charged_start = match stripe.state {
-                StripeState::Stored(_) | StripeState::Ordered
-                    if self.workers[stripe.worker].allows_renewal(request.tenant, self.share) =>
-                {
-                    self.find_granted_end(now, chain, stripe, stripe_blocks)
-                        .min(end)
-                }
-                _ => start,
-            };
             let quota = &mut self.workers[stripe.worker];
             quota.recent_grants.retain(|grant| now < grant.expires_at);
+            let renewed_end = iter_lifetime_holdings(lookup)
+                .filter(|holding| {
+                    holding.worker == stripe.worker && holding.blocks.contains(&start)
+                })
+                .map(|holding| holding.blocks.end.min(end))
+                .max()
+                .filter(|_| quota.allows_renewal(request.tenant, self.share));
+            let unreported = renewed_end.unwrap_or(start)..end;
+            let charged_start = quota.share_recent_grants(&request.chain, unreported, expires_at);
             let available_count =
                 quota.count_available_bytes(request.tenant, self.share) / block_bytes;
             let charged_count = available_count.min((end - charged_start).into());
+            let granted_end = charged_start + charged_count as u32;
             quota
                 .recent_grants
                 .extend((charged_count > 0).then(|| RecentGrant {
-                    attempt: request.attempt,
+                    attempt: Some(request.attempt),
                     tenant: request.tenant,
+                    chain: request.chain.clone(),
+                    blocks: charged_start..granted_end,
                     byte_count: charged_count * block_bytes,
-                    expires_at: now + first_token_after + REPORT_TIMEOUT,
+                    expires_at,
                 }));
-            let granted_end = charged_start + charged_count as u32;
             block_count = match stripe.state {
                 StripeState::Duplicate => block_count.min(granted_end),
                 _ => granted_end,
@@ -165,57 +183,41 @@ impl LifetimeQuotas {
     /// Releases the quota of a plan that was not admitted.
     pub fn cancel_grant(&mut self, attempt: AttemptId, stripes: &[Stripe]) {
         for stripe in stripes {
-            (self.workers[stripe.worker].recent_grants).retain(|grant| grant.attempt != attempt);
+            (self.workers[stripe.worker].recent_grants)
+                .retain(|grant| grant.attempt != Some(attempt));
         }
     }
+}
 
-    /// Records the ends of the stripes, and each of the last `stripe_blocks` blocks: those often hold a
-    /// question, which the next request replaces.
-    pub fn record_prefix(
-        &mut self,
-        now: Timestamp,
-        chain: &[BlockKey],
-        (stripes, stripe_blocks): (&[Stripe], u32),
-        lifetime: CacheLifetime,
-    ) {
-        for stripe in stripes {
-            let end = stripe.blocks.end.min(lifetime.block_count);
-            for length in stripe.blocks.start + 1..=end {
-                if length == end
-                    || length.is_multiple_of(stripe_blocks)
-                    || length + stripe_blocks >= lifetime.block_count
-                {
-                    let key = self.hash_grant(stripe.worker, chain[length as usize - 1]);
-                    let end = self.granted_prefixes.remove(key, |_| true).unwrap_or(now);
-                    let end = end.max(now + lifetime.duration);
-                    (self.granted_prefixes).insert_expiring(key, end, |&other| other <= now);
-                }
-            }
+fn iter_lifetime_holdings(lookup: &ChainLookup) -> impl Iterator<Item = &Holding> {
+    (lookup.get_holdings().iter()).filter(|holding| holding.has_lifetime)
+}
+
+/// Returns `stripes`, in which each block with several homes has the one that has a lifetime for it.
+pub(super) fn prefer_lifetime_homes(stripes: Stripes, lookup: &ChainLookup) -> Stripes {
+    let mut parts = Stripes::new();
+    for mut stripe in stripes {
+        while !stripe.blocks.is_empty() {
+            let BlockRange { start, end } = stripe.blocks;
+            let holding = iter_lifetime_holdings(lookup)
+                .filter(|holding| holding.blocks.start < end && start < holding.blocks.end)
+                .min_by_key(|holding| {
+                    (holding.blocks.start.max(start), Reverse(holding.blocks.end))
+                });
+            let part = match holding {
+                Some(holding) if holding.blocks.start <= start => Stripe {
+                    blocks: start..holding.blocks.end.min(end),
+                    worker: holding.worker,
+                    state: StripeState::Stored(holding.tier),
+                },
+                _ => Stripe {
+                    blocks: start..holding.map_or(end, |holding| holding.blocks.start),
+                    ..stripe
+                },
+            };
+            stripe.blocks.start = part.blocks.end;
+            parts.push(part);
         }
     }
-
-    /// Returns the end of the blocks of `stripe` for which its worker has a lifetime.
-    fn find_granted_end(
-        &self,
-        now: Timestamp,
-        chain: &[BlockKey],
-        stripe: &Stripe,
-        stripe_blocks: u32,
-    ) -> u32 {
-        // The granted stripe may have been longer than `stripe`, which is in one tier.
-        let last_length =
-            (stripe.blocks.end.next_multiple_of(stripe_blocks)).min(chain.len() as u32);
-        let is_granted = |length: &u32| {
-            let key = self.hash_grant(stripe.worker, chain[*length as usize - 1]);
-            (self.granted_prefixes.find(key, |&end| now < end)).is_some()
-        };
-        ((stripe.blocks.start + 1..=last_length).rfind(is_granted)).unwrap_or(stripe.blocks.start)
-    }
-
-    fn hash_grant(&self, worker: WorkerIndex, key: BlockKey) -> u64 {
-        hash_identifier((
-            key.to_head_fingerprint(),
-            self.workers[worker].registration_number,
-        ))
-    }
+    parts
 }

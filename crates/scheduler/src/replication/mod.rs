@@ -36,7 +36,7 @@ use copies::Replicator;
 use demand::DemandTracker;
 use homes::{HomeDirectory, Stripes};
 use layout::LayoutSelector;
-use lifetimes::LifetimeQuotas;
+use lifetimes::{LifetimeQuotas, prefer_lifetime_homes};
 use placement::Placement;
 use repair::RepairScan;
 
@@ -60,11 +60,8 @@ struct PreparedPlan {
     /// False under LRU, and for a resumed request, which is no further turn.
     is_counted_turn: bool,
     stripes: Stripes,
-    stripe_blocks: u32,
     /// Each with the number of `sources` that it tries.
     copies: SmallVec<[(WorkerIndex, BlockRange, Retention, usize); 8]>,
-    /// The decode worker, whose egress is idle, and then the last prefill worker, whose egress
-    /// carries handoffs.
     sources: SmallVec<[NodeId; 2]>,
     first_token_after: Duration,
     first_token_limit: Duration,
@@ -230,8 +227,7 @@ impl Pool {
         // The decode worker of a prewarm gets no block.
         let is_prewarm = request.cache_hints.is_prewarm;
         let participants = [prefill, if is_prewarm { prefill } else { decode }];
-        let sources = assignments.into_iter().rev().skip(is_prewarm.into());
-        let sources: SmallVec<_> = sources.map(|assignment| assignment.worker).collect();
+        let sources = list_copy_sources(request, plan);
         let demand = self
             .demand
             .record_request(now, &request.chain, lookup, prices.block_bytes);
@@ -252,14 +248,16 @@ impl Pool {
         if is_prewarm {
             stripes.retain(|stripe| stripe.state != StripeState::Duplicate);
         }
+        if request.cache_hints.lifetime.is_some() {
+            stripes = prefer_lifetime_homes(stripes, lookup);
+        }
         self.handle_cancelled(request.attempt);
         let history = self.find_history(now, request);
-        let stripe_blocks = self.homes.get_stripe_blocks(prices.block_tokens);
         let lifetime = (self.lifetimes).grant_lifetime(
             now,
             request,
             prices.block_bytes as u64,
-            (&stripes, stripe_blocks),
+            (&stripes, lookup),
             plan.predicted_first_token_after,
         );
         plan.history = ChainHistory {
@@ -267,7 +265,7 @@ impl Pool {
             ..history.unwrap_or_default()
         };
         let granted_end = lifetime.map_or(0, |lifetime| lifetime.block_count);
-        let mut copies = SmallVec::new();
+        let (mut copies, mut needs_sources) = (SmallVec::new(), false);
         for Stripe {
             blocks,
             worker,
@@ -283,6 +281,10 @@ impl Pool {
             match state {
                 _ if needs_order && !keep_as_home(plan, is_prewarm, home, blocks) => {
                     copies.push((*worker, blocks.clone(), Retention::Home, sources.len()));
+                    if blocks.start < granted_end {
+                        plan.lifetime_copies.push((home, blocks.clone()));
+                        needs_sources |= !matches!(state, StripeState::Stored(_));
+                    }
                 }
                 // A home that is not read, because other copies are, would otherwise be evicted.
                 StripeState::Stored(_) if demand.is_refresh_due && !is_read_by_plan(plan, home) => {
@@ -300,6 +302,18 @@ impl Pool {
                 copies.push((prefill, blocks.clone(), Retention::Surplus { keep_for }, 1));
             }
         }
+        if needs_sources {
+            // A home repeats a failed copy of granted blocks, so a full DRAM tier must evict other copies first.
+            let keep_for = MIGRATION_COPY_KEEP_FOR;
+            for assignment in plan
+                .prefill
+                .last_mut()
+                .into_iter()
+                .chain([&mut plan.decode])
+            {
+                assignment.retention = Retention::Surplus { keep_for };
+            }
+        }
         let prepared = Box::new(PreparedPlan {
             attempt: request.attempt,
             expires_at: now + crate::PLAN_TIMEOUT,
@@ -309,7 +323,6 @@ impl Pool {
             history: plan.history,
             is_counted_turn: history.is_some(),
             stripes,
-            stripe_blocks,
             copies,
             sources,
             first_token_after: plan.predicted_first_token_after,
@@ -403,14 +416,6 @@ impl Pool {
                 },
             );
         }
-        if let Some(lifetime) = prepared.history.lifetime {
-            self.lifetimes.record_prefix(
-                now,
-                &prepared.chain,
-                (&prepared.stripes, prepared.stripe_blocks),
-                lifetime,
-            );
-        }
         if prepared.is_counted_turn {
             (self.histories).record_request(now, &prepared.chain, prepared.history);
         }
@@ -458,6 +463,40 @@ impl Pool {
         }
     }
 
+    /// Repeats the orders that another scheduler's grant depends on, because that scheduler may have
+    /// failed before the admission.
+    pub fn order_lifetime_copies(
+        &mut self,
+        request: &PlanRequest,
+        plan: &Plan,
+        workers: &WorkerTable,
+        block_bytes: f64,
+    ) {
+        for (home, blocks) in &plan.lifetime_copies {
+            let Some(worker) = workers.find_index(*home) else {
+                continue;
+            };
+            let step = FetchStep {
+                blocks: blocks.clone(),
+                sources: list_copy_sources(request, plan),
+            };
+            let context = CopyContext {
+                owner: request.get_owner(),
+                idle_for: Duration::ZERO,
+                ready_after: plan.first_token_limit,
+                history: plan.history,
+            };
+            (self.orders).push_copy(
+                worker,
+                &request.chain,
+                block_bytes,
+                step,
+                Retention::Home,
+                context,
+            );
+        }
+    }
+
     /// Does a bounded amount of work.
     pub fn handle_timeout(&mut self, now: Timestamp, index: &BlockIndex, workers: &WorkerTable) {
         self.check_next_hot_prefix(now, index, workers);
@@ -472,6 +511,15 @@ impl Pool {
     pub fn poll_order(&mut self) -> Option<(WorkerIndex, PoolOrder)> {
         self.orders.0.pop_front()
     }
+}
+
+/// Returns the decode worker, whose egress is idle, and then the last prefill worker, whose egress
+/// carries handoffs. The decode worker of a prewarm gets no block.
+fn list_copy_sources(request: &PlanRequest, plan: &Plan) -> SmallVec<[NodeId; 2]> {
+    let assignments = [&plan.decode].into_iter().chain(plan.prefill.last());
+    (assignments.skip(request.cache_hints.is_prewarm.into()))
+        .map(|assignment| assignment.worker)
+        .collect()
 }
 
 /// Returns whether `home` is a participant that obtains all of `blocks`, and marks them if so.

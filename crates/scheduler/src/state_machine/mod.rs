@@ -239,12 +239,10 @@ impl Scheduler {
                         .get_deployments()
                         .find_deployment(located.request.deployment)
                     {
-                        pool.handle_shared(
-                            now,
-                            &located.request,
-                            &located.lookup,
-                            deployment.get_block_bytes() as f64,
-                        )
+                        let (request, workers) = (&located.request, self.fleet.get_workers());
+                        let block_bytes = deployment.get_block_bytes() as f64;
+                        pool.handle_shared(now, request, &located.lookup, block_bytes);
+                        pool.order_lifetime_copies(request, &plan, workers, block_bytes);
                     }
                 }
                 PlannerTask::Admit(attempt) => pool.handle_admitted(now, attempt),

@@ -135,6 +135,7 @@ mod tests {
             blocks: 0..1,
             tier: Tier::Dram,
             is_home: true,
+            has_lifetime: false,
         }));
         let areas = workers.topology.find_areas(&locations[2]);
         for seed in 0..3 {

@@ -35,5 +35,6 @@ pub fn create_stored_event(
         offset: blocks.start - head_index,
         fingerprints: keys.iter().map(|key| key.to_fingerprint()).collect(),
         is_home,
+        has_lifetime: false,
     }
 }

@@ -462,7 +462,9 @@ impl<P: Payload> Store<P> {
                     first_slot..first_slot + count_blocks(&blocks),
                 );
             }
-            if (before.dram, before.is_on_ssd()) != (after.dram, after.is_on_ssd()) {
+            let get_reported_state =
+                |span: &Span| (span.dram, span.is_on_ssd(), span.has_lifetime());
+            if get_reported_state(&before) != get_reported_state(&after) {
                 self.changes.record_change(extent_range.id, extent);
             }
         }

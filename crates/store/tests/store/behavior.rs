@@ -53,6 +53,7 @@ fn follow_up_extends_the_extent() {
         offset: 10,
         fingerprints: vec![chain[10].to_fingerprint()],
         is_home: true,
+        has_lifetime: false,
     };
     assert_eq!(store.take_events(), [expected]);
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use kvfleet_config::BlockOrder;
 use kvfleet_protocol::{
-    Block, BlockKey, CacheLifetime, ClusterId, LogBatch, Retention, Tier, WorkerLoad,
+    Block, BlockKey, CacheLifetime, ClusterId, ExtentEvent, LogBatch, Retention, Tier, WorkerLoad,
 };
-use kvfleet_store::{MemoryDisk, Store, StoreOptions};
+use kvfleet_store::{MemoryDisk, ReservedBytes, Store, StoreOptions};
 
 use crate::support::*;
 
@@ -121,4 +121,58 @@ fn a_copy_that_replaces_a_hidden_one_takes_over_its_lifetime() {
     store.mark_verified();
     run_traffic(&mut store, 3..100);
     assert_eq!(locate_tier(&store, &chain, Tier::Dram), [(0, 12)]);
+}
+
+#[test]
+fn events_report_the_start_and_the_end_of_a_lifetime() {
+    let (mut store, _) = create_store(create_options(40, 40));
+    let list_stored_runs = |store: &mut Store<Block>| {
+        Vec::from_iter(
+            store
+                .take_events()
+                .into_iter()
+                .filter_map(|event| match event {
+                    ExtentEvent::Stored {
+                        first_index,
+                        has_lifetime,
+                        ..
+                    } => Some((first_index, has_lifetime)),
+                    ExtentEvent::Truncated { .. } => None,
+                }),
+        )
+    };
+    assert_eq!(list_stored_runs(&mut store), [(0, true), (12, false)]);
+    store.expire_blocks(convert_seconds(100));
+    assert_eq!(list_stored_runs(&mut store), [(0, false)]);
+}
+
+/// An open bug: journal/bugs/lifetime-ends-early.md.
+#[test]
+#[should_panic(expected = "the lifetime has ended with the restart")]
+fn a_lifetime_outlasts_a_restart() {
+    let (options, mut disk) = (create_options(40, 40), MemoryDisk::default());
+    let (mut store, _) = create_store(options);
+    while let Some(job) = store.begin_demotion(convert_seconds(2), 4, false) {
+        disk.write(&job).unwrap();
+        store.finish_demotion(convert_seconds(2), job, true);
+    }
+    let mut store = Store::<Block>::new(options, disk.recover());
+    assert!(store.get_digest().ssd.block_count >= 12);
+    assert!(
+        count_reported_blocks(&mut store).is_some(),
+        "the lifetime has ended with the restart"
+    );
+}
+
+/// An open bug: journal/bugs/lifetime-ends-early.md.
+#[test]
+#[should_panic(expected = "a request has evicted unwritten blocks with a lifetime")]
+fn a_lifetime_outlasts_a_request_that_needs_all_dram() {
+    let (mut store, _) = create_store(create_options(40, 40));
+    let mut reserved = ReservedBytes::default();
+    _ = store.reserve(convert_seconds(1), 40 * BLOCK_BYTES, &mut reserved);
+    assert!(
+        count_reported_blocks(&mut store) == Some([12, 12]),
+        "a request has evicted unwritten blocks with a lifetime"
+    );
 }

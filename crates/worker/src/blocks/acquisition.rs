@@ -261,7 +261,14 @@ impl Acquisition {
             store.retain(used_at, chain, range.clone(), Retention::Home);
         }
         store.apply_history(chain, options.blocks.clone(), options.history);
-        store.extend_lifetime(now, chain, options.blocks.clone(), options.history.lifetime);
+        // A request's worker may have further home copies, for which its grant was not charged.
+        let granted_ranges = match options.request {
+            Some(_) => home_ranges,
+            None => std::slice::from_ref(&options.blocks),
+        };
+        for range in granted_ranges {
+            store.extend_lifetime(now, chain, range.clone(), options.history.lifetime);
+        }
     }
 
     /// Returns the missing blocks that `chain` has too.

@@ -1,12 +1,14 @@
 //! Acquisitions without a request: the schedulers' pool orders, and the offers of a worker that
 //! leaves.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    ChainHistory, FetchStep, HandoverOffer, HandoverResult, NetworkCommand, NodeId, Payload,
-    PoolOrder, Retention, Timestamp,
+    BlockOwner, BlockRange, Chain, ChainHistory, FetchStep, HandoverOffer, HandoverResult,
+    NetworkCommand, NodeId, Payload, PoolOrder, Retention, Timestamp,
 };
+use slotmap::SecondaryMap;
 
 use super::acquirer::Acquirer;
 use super::acquisition::{AcquisitionOptions, Fallback};
@@ -19,13 +21,58 @@ use crate::priority::Priority;
 
 /// A copy that is unfinished this long after its sources should have the blocks is dropped.
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
-/// Copy orders beyond this many unfinished ones are dropped.
+/// Copy orders without a lifetime are dropped beyond this many unfinished copies.
 const MAX_COPY_COUNT: usize = 64;
+/// The delay before a copy with a lifetime is repeated. It doubles with each failed fetch.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The sources of a cancelled request never get the blocks.
+const MAX_FAILED_FETCHES: u32 = 6;
+
+/// One step of a [`PoolOrder::Copy`].
+struct CopyOrder {
+    chain: Chain,
+    step: FetchStep,
+    retention: Retention,
+    owner: BlockOwner,
+    used_at: Timestamp,
+    history: ChainHistory,
+    block_bytes: u64,
+    expires_at: Timestamp,
+    failed_fetch_count: u32,
+}
+
+impl CopyOrder {
+    /// Returns the blocks for which a client has been granted a lifetime, if there are any.
+    fn get_granted_blocks(&self) -> Option<BlockRange> {
+        let BlockRange { start, end } = self.step.blocks;
+        let granted_end = end.min(self.history.lifetime?.block_count);
+        (start < granted_end).then_some(start..granted_end)
+    }
+
+    fn retain_held_blocks<P: Payload>(&self, now: Timestamp, storage: &mut Storage<P>) {
+        let (chain, blocks) = (&self.chain, &self.step.blocks);
+        (storage.store).retain(self.used_at, chain, blocks.clone(), self.retention);
+        (storage.store).extend_lifetime(now, chain, blocks.clone(), self.history.lifetime);
+    }
+
+    fn lacks_granted_blocks<P: Payload>(&self, storage: &Storage<P>) -> bool {
+        self.get_granted_blocks().is_some_and(|blocks| {
+            let locations = storage.store.locate(&self.chain, blocks.clone());
+            let counts = locations.iter().map(|location| location.blocks.len());
+            counts.sum::<usize>() < blocks.len()
+        })
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Copies {
     /// The unfinished copies with their expiry times, the earliest first.
     unfinished: Vec<(Timestamp, AcquisitionId)>,
+    /// The orders of those that have granted blocks.
+    granted_orders: SecondaryMap<AcquisitionId, CopyOrder>,
+    /// Such orders that have failed, by the time of their next attempt. They have no acquisition
+    /// meanwhile, so no request or reader waits for their blocks.
+    retries: VecDeque<(Timestamp, CopyOrder)>,
     replies: AdoptionReplies,
 }
 
@@ -55,58 +102,108 @@ impl Copies {
                 owner,
                 idle_for,
                 ready_after,
-                history,
+                mut history,
                 block_bytes,
             } if u32::try_from(block_bytes).is_ok_and(|byte_count| byte_count > 0)
                 && ([&step].into_iter().chain(&further_steps))
                     .all(|step| is_within_chain(&step.blocks, &chain)) =>
             {
-                if storage.store.get_deletion_log().is_covered(Some(owner)) {
-                    return;
-                }
-                let used_at = now - idle_for;
+                // Only the home is charged for a lifetime.
+                history.lifetime.take_if(|_| retention != Retention::Home);
                 for step in [step].into_iter().chain(further_steps) {
-                    (storage.store).retain(used_at, &chain, step.blocks.clone(), retention);
-                    (storage.store).extend_lifetime(
-                        now,
-                        &chain,
-                        step.blocks.clone(),
-                        history.lifetime,
-                    );
-                    // The quota of lifetimes bounds their copies, which a client has been promised.
-                    let is_promised = history.lifetime.is_some() && !storage.is_closed();
-                    if step.sources.is_empty() || !(is_promised || self.can_start_copy(storage)) {
-                        continue;
-                    }
-                    let needs_dram =
-                        retention != Retention::Home || step.sources.contains(&settings.id);
-                    let options = AcquisitionOptions {
-                        request: None,
+                    let order = CopyOrder {
                         chain: chain.clone(),
-                        blocks: step.blocks.clone(),
-                        steps: vec![step],
-                        fallback: Fallback::Abandon,
-                        priority: Priority::new(now, None),
+                        step,
                         retention,
-                        owner: Some(owner),
-                        used_at: Some(used_at),
+                        owner,
+                        used_at: now - idle_for,
                         history,
-                        adoption: None,
-                        ordered_block_bytes: Some(block_bytes),
+                        block_bytes,
+                        expires_at: now + ready_after + COPY_TIMEOUT,
+                        failed_fetch_count: 0,
                     };
-                    let (id, shortfall) = acquirer.insert_entry(now, storage, options, needs_dram);
-                    let byte_count = block_bytes * u64::from(shortfall.unexpected.count_blocks());
-                    if !acquirer.reserve_dram(now, storage, id, byte_count) {
-                        acquirer.remove_entry(now, storage, id);
-                        continue;
-                    }
-                    acquirer.start_entry(id, false);
-                    self.add_copy(now + ready_after, id);
+                    self.start_copy(now, settings, storage, acquirer, order);
                 }
             }
             _ => tracing::warn!(
                 "ignored a pool order whose block_bytes is invalid, or whose blocks are outside its chain"
             ),
+        }
+    }
+
+    fn start_copy<P: Payload>(
+        &mut self,
+        now: Timestamp,
+        settings: &Settings,
+        storage: &mut Storage<P>,
+        acquirer: &mut Acquirer<P>,
+        order: CopyOrder,
+    ) {
+        if (storage.store.get_deletion_log()).is_covered(Some(order.owner)) {
+            return;
+        }
+        order.retain_held_blocks(now, storage);
+        // The quota of lifetimes bounds their copies.
+        let is_granted = order.get_granted_blocks().is_some() && !storage.is_closed();
+        let sources = &order.step.sources;
+        if sources.is_empty() || !(is_granted || self.can_start_copy(storage)) {
+            return;
+        }
+        let needs_dram = order.retention != Retention::Home || sources.contains(&settings.id);
+        let options = AcquisitionOptions {
+            request: None,
+            chain: order.chain.clone(),
+            blocks: order.step.blocks.clone(),
+            steps: vec![order.step.clone()],
+            fallback: Fallback::Abandon,
+            priority: Priority::new(now, None),
+            retention: order.retention,
+            owner: Some(order.owner),
+            used_at: Some(order.used_at),
+            history: order.history,
+            adoption: None,
+            ordered_block_bytes: Some(order.block_bytes),
+        };
+        let (id, shortfall) = acquirer.insert_entry(now, storage, options, needs_dram);
+        let byte_count = order.block_bytes * u64::from(shortfall.unexpected.count_blocks());
+        if !acquirer.reserve_dram(now, storage, id, byte_count) {
+            acquirer.remove_entry(now, storage, id);
+            if is_granted {
+                self.queue_retry(now, order);
+            }
+            return;
+        }
+        acquirer.start_entry(id, false);
+        self.add_copy(order.expires_at, id);
+        if is_granted {
+            self.granted_orders.insert(id, order);
+        }
+    }
+
+    fn queue_retry(&mut self, now: Timestamp, order: CopyOrder) {
+        let retry_at = now + RETRY_DELAY * (1 << order.failed_fetch_count);
+        if retry_at < order.expires_at && order.failed_fetch_count < MAX_FAILED_FETCHES {
+            let index = self.retries.partition_point(|entry| entry.0 <= retry_at);
+            self.retries.insert(index, (retry_at, order));
+        } else {
+            let (blocks, failed_fetch_count) = (order.step.blocks, order.failed_fetch_count);
+            tracing::debug!(
+                ?blocks,
+                failed_fetch_count,
+                "abandoned a copy with a lifetime"
+            );
+        }
+    }
+
+    pub fn start_due_retries<P: Payload>(
+        &mut self,
+        now: Timestamp,
+        settings: &Settings,
+        storage: &mut Storage<P>,
+        acquirer: &mut Acquirer<P>,
+    ) {
+        while let Some((_, order)) = self.retries.pop_front_if(|entry| entry.0 <= now) {
+            self.start_copy(now, settings, storage, acquirer, order);
         }
     }
 
@@ -135,7 +232,7 @@ impl Copies {
             return self.end_copy(now, storage, acquirer, id);
         }
         acquirer.start_entry(id, true);
-        self.add_copy(now, id);
+        self.add_copy(now + COPY_TIMEOUT, id);
     }
 
     /// Releases the copy's acquisition, finished or not, and answers its offer if it has one.
@@ -156,6 +253,13 @@ impl Copies {
             self.replies.push(now, adoption, result);
         }
         self.unfinished.retain(|entry| entry.1 != id);
+        if let Some(mut order) = self.granted_orders.remove(id)
+            && order.lacks_granted_blocks(storage)
+        {
+            order.retain_held_blocks(now, storage);
+            order.failed_fetch_count += 1;
+            self.queue_retry(now, order);
+        }
         acquirer.remove_entry(now, storage, id);
     }
 
@@ -177,8 +281,7 @@ impl Copies {
         self.unfinished.is_empty()
     }
 
-    fn add_copy(&mut self, ready_at: Timestamp, id: AcquisitionId) {
-        let expires_at = ready_at + COPY_TIMEOUT;
+    fn add_copy(&mut self, expires_at: Timestamp, id: AcquisitionId) {
         let index = (self.unfinished).partition_point(|entry| entry.0 <= expires_at);
         self.unfinished.insert(index, (expires_at, id));
     }

@@ -476,6 +476,8 @@ impl<P: Payload> BlockManager<P> {
             self.end_copy(now, id);
         }
         self.retry_reservation(now);
+        let (storage, acquirer) = (&mut self.storage, &mut self.acquirer);
+        (self.copies).start_due_retries(now, &self.settings, storage, acquirer);
         self.storage.run_tick(now);
     }
 

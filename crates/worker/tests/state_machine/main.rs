@@ -10,6 +10,7 @@ mod faults;
 mod handover;
 mod leases;
 mod lifecycle;
+mod lifetimes;
 mod prefill;
 mod random_plans;
 mod requests;

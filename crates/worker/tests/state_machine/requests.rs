@@ -101,6 +101,7 @@ impl Request {
                 decode: create_assignment(decode, block_count, &[(0..block_count, &[prefill])]),
                 cached_blocks: 0,
                 history: Default::default(),
+                lifetime_copies: Vec::new(),
                 service_tier: Default::default(),
                 is_admission_checked: true,
                 preempted_tenant: None,

@@ -9,6 +9,7 @@ mod epochs;
 mod estimates;
 mod flex;
 mod leases;
+mod lifetimes;
 mod migration;
 mod noisy_hosts;
 mod output_charges;
@@ -210,6 +211,10 @@ impl Harness {
 
     /// Delivers a plan for the prefill and decode workers of `worker_index`.
     fn receive_plan(&mut self, rank: u16, attempt: AttemptId, worker_index: u16) {
+        self.deliver_plan(rank, attempt, self.create_plan(worker_index));
+    }
+
+    fn create_plan(&self, worker_index: u16) -> Plan {
         let create_assignment = |worker| Assignment {
             ready_after: Duration::ZERO,
             worker,
@@ -220,17 +225,21 @@ impl Harness {
             home_ranges: Vec::new(),
             due_after: Duration::ZERO,
         };
-        let plan = Plan {
+        Plan {
             prefill: vec![create_assignment(get_prefill(worker_index))],
             decode: create_assignment(get_decode(worker_index)),
             cached_blocks: self.cached_blocks,
             history: Default::default(),
+            lifetime_copies: Vec::new(),
             service_tier: Default::default(),
             is_admission_checked: true,
             preempted_tenant: None,
             predicted_first_token_after: Duration::from_millis(100),
             first_token_limit: Duration::from_secs(2),
-        };
+        }
+    }
+
+    fn deliver_plan(&mut self, rank: u16, attempt: AttemptId, plan: Plan) {
         let reply = PlanReply {
             deployment: Default::default(),
             attempt,

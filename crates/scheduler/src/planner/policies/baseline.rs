@@ -409,6 +409,7 @@ fn build_plan(
         ),
         cached_blocks: prefill.cached_blocks,
         history: Default::default(),
+        lifetime_copies: Vec::new(),
         service_tier: Default::default(),
         is_admission_checked: false,
         preempted_tenant: None,

@@ -179,6 +179,7 @@ impl Harness {
             offset: 0,
             fingerprints: keys.iter().map(|key| key.to_fingerprint()).collect(),
             is_home: true,
+            has_lifetime: false,
         };
         self.index.write().apply_event(worker, event);
     }

@@ -135,6 +135,17 @@ impl Fixture {
         blocks: BlockRange,
         is_home: bool,
     ) {
+        self.report_extent(worker, chain, blocks, is_home, false);
+    }
+
+    fn report_extent(
+        &mut self,
+        worker: WorkerIndex,
+        chain: &Chain,
+        blocks: BlockRange,
+        is_home: bool,
+        has_lifetime: bool,
+    ) {
         let keys = &chain[blocks.start as usize..blocks.end as usize];
         let event = ExtentEvent::Stored {
             tier: Tier::Dram,
@@ -144,6 +155,7 @@ impl Fixture {
             offset: 0,
             fingerprints: keys.iter().map(|key| key.to_fingerprint()).collect(),
             is_home,
+            has_lifetime,
         };
         self.index.apply_event(worker, event);
     }
@@ -185,6 +197,7 @@ impl Fixture {
             decode: create_assignment(DECODE),
             cached_blocks: 0,
             history: Default::default(),
+            lifetime_copies: Vec::new(),
             service_tier: Default::default(),
             is_admission_checked: true,
             preempted_tenant: None,

@@ -45,6 +45,7 @@ fn create_reservation() -> Arc<Reservation> {
             decode: assignment,
             cached_blocks: 0,
             history: Default::default(),
+            lifetime_copies: Vec::new(),
             service_tier: Default::default(),
             is_admission_checked: true,
             preempted_tenant: None,

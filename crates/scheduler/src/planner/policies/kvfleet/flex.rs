@@ -98,6 +98,7 @@ impl KvfleetPolicy {
             ),
             cached_blocks: explanation.cached_blocks,
             history: Default::default(),
+            lifetime_copies: Vec::new(),
             service_tier: ServiceTier::Flex,
             is_admission_checked: true,
             preempted_tenant: None,

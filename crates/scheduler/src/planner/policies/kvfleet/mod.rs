@@ -451,6 +451,7 @@ impl KvfleetPolicy {
             decode: create_assignment(context, decode.worker, &decode_routes, blocks, times),
             cached_blocks: explanation.cached_blocks,
             history: Default::default(),
+            lifetime_copies: Vec::new(),
             service_tier: Default::default(),
             is_admission_checked: true,
             preempted_tenant: (decode.dominant_tenant)
