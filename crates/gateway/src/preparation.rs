@@ -18,6 +18,7 @@ use crate::parsing::{
     BodyScanner, ParsedRequest, PromptInput, RequestOptions, ScannedBody, check_token_ids,
     parse_request, reject_empty,
 };
+use crate::requests::Resumption;
 use crate::storage::ResponseId;
 use crate::tokenizer::{
     ChatContext, TYPICAL_BYTES_PER_TOKEN, TextInput, TextKind, TextPrompt, Tokenizer,
@@ -212,6 +213,7 @@ pub(crate) struct Preparer<'a> {
     pub tokenizer: &'a Tokenizer,
     /// See [`TextPrompt::deletion_batch_count`].
     pub deletion_batch_count: u64,
+    pub resumption: Option<Resumption>,
     pub template_time: LocalTime,
 }
 
@@ -295,8 +297,12 @@ impl Preparer<'_> {
                 .map(|_| breakpoint_bytes),
             ..TextInput::new(text, kind, adds_special_tokens)
         };
-        let mut text = builder.start_prompt(input, namespace, options.get_scope(self.tenant));
-        text.deletion_batch_count = self.deletion_batch_count;
+        let scope = options.get_scope(self.tenant);
+        let mut text = builder.start_prompt(input, namespace, scope);
+        text.deletion_batch_count = (self.resumption)
+            .map_or(self.deletion_batch_count, |resumption| {
+                builder.count_excluded_batches(scope, resumption)
+            });
         self.continue_tokenizing(options, text)
     }
 
@@ -421,6 +427,7 @@ pub(crate) fn run_steps_while(
         is_adapter: false,
         template_time: LocalTime::get_current(),
         deletion_batch_count: tokenizer.prompt_builder.count_deletion_batches(),
+        resumption: None,
         api: if body["prompt"].is_null() {
             Api::Chat
         } else {

@@ -235,10 +235,16 @@ impl Driver {
 
     fn handle_command(&mut self, command: Command) {
         let now = self.clock.now();
-        if let Command::Submit(submission, _, context) = &command
-            && let Destination::Progress(progress) = &context.destination
-        {
-            progress.lock().epoch_token = self.manager.get_epoch_token(submission);
+        if let Command::Submit(submission, _, context) = &command {
+            let get_epoch_token = || self.manager.get_epoch_token(submission);
+            if let Destination::Progress(progress) = &context.destination {
+                progress.lock().epoch_token = get_epoch_token();
+            }
+            if let Some(resumption) = submission.resumption
+                && get_epoch_token().is_some()
+            {
+                (self.models.tokenizers).record_verified_resumption(submission.scope, resumption);
+            }
         }
         match command {
             Command::Submit(submission, SubmitMode::Prompt, context) => {

@@ -3,10 +3,11 @@
 use std::sync::{Arc, Weak};
 
 use kvfleet_config::Config;
+use kvfleet_protocol::CacheScope;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
-use crate::requests::DeletedScopes;
+use crate::requests::{DeletedScopes, Resumption};
 use crate::tokenizer::{DeletionHistory, Tokenizer, TokenizerFiles};
 
 /// Lists a tokenizer for as long as a model or a request holds it, so that no cache misses a deletion.
@@ -51,6 +52,11 @@ impl Tokenizers {
 
     pub fn count_deletion_batches(&self) -> u64 {
         self.deletions.get_batch_count()
+    }
+
+    /// Lets the retries of `resumption`, which no deletion covers, cache their token ids.
+    pub fn record_verified_resumption(&self, scope: CacheScope, resumption: Resumption) {
+        self.deletions.record_verified_resumption(scope, resumption);
     }
 
     /// Blocks while it scans the caches.

@@ -45,9 +45,10 @@ const PREDICTION_STEP_TOKENS: u32 = 16;
 const OUTPUT_MARGIN_DIVISOR: u64 = 40;
 /// How long a prompt that did not fit keeps its repeats from asking for a plan.
 const PROMPT_REFUSAL_LIFETIME: Duration = Duration::from_secs(1);
-/// After this many within that time, the tenant's other prompts are assumed to need as much as the last.
-/// That can refuse one that fits, but bounds what a flood adds to the schedulers' demand.
+/// After this many within [`FLOOD_INTERVAL`], the tenant's other prompts are assumed to need as much as the last.
+/// That can refuse one that fits, but bounds a flood's plan requests to 100 a second.
 const MAX_REFUSED_PROMPTS: usize = 8;
+const FLOOD_INTERVAL: Duration = Duration::from_millis(80);
 const UNCACHED: usize = RateKind::UncachedTokens as usize;
 const CACHED: usize = RateKind::CachedTokens as usize;
 const OUTPUT: usize = RateKind::OutputTokens as usize;
@@ -107,7 +108,9 @@ impl TenantState {
     ) -> Option<&RefusedPrompt> {
         let mut recent = (self.refused_prompts.iter())
             .take_while(|refused| now - refused.refused_at < PROMPT_REFUSAL_LIFETIME);
-        if recent.clone().count() == MAX_REFUSED_PROMPTS {
+        if (self.refused_prompts.get(MAX_REFUSED_PROMPTS - 1))
+            .is_some_and(|oldest| now - oldest.refused_at < FLOOD_INTERVAL)
+        {
             return recent.next();
         }
         recent.find(|refused| {

@@ -3,12 +3,31 @@
 use std::hash::BuildHasher;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use kvfleet_protocol::CacheScope;
-use rustc_hash::FxBuildHasher;
+use parking_lot::Mutex;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use crate::requests::Resumption;
 
 /// Scopes share buckets, which bounds the memory. A collision only leaves one text uncached.
 const BUCKET_COUNT: usize = 1 << 14;
+/// Beyond this count, the verified resumptions are forgotten, which costs each one more retry.
+const MAX_VERIFIED_RESUMPTIONS: usize = 1 << 12;
+
+/// A scope, and the epoch token of a resumption that has one.
+type ResumptionKey = (CacheScope, Option<Option<u64>>);
+
+/// Also returns the age of a resumption without a token, and otherwise zero.
+fn create_resumption_key(scope: CacheScope, resumption: Resumption) -> (ResumptionKey, Duration) {
+    match resumption {
+        Resumption::WithToken(token) | Resumption::Resubmitted(token) => {
+            ((scope, Some(token)), Duration::ZERO)
+        }
+        Resumption::WithoutResponse { elapsed } => ((scope, None), elapsed),
+    }
+}
 
 /// Numbers the batches of deletions from 1. The first stands for the deletions before the gateway's
 /// start, and covers all scopes.
@@ -16,6 +35,8 @@ pub(crate) struct DeletionHistory {
     batch_count: AtomicU64,
     /// For each bucket, the last batch that deleted one of its scopes.
     last_batches: Box<[AtomicU64]>,
+    /// The resumptions that no deletion covered, each with its age and the `batch_count` at that time.
+    verified_resumptions: Mutex<FxHashMap<ResumptionKey, (Duration, u64)>>,
 }
 
 impl Default for DeletionHistory {
@@ -23,6 +44,7 @@ impl Default for DeletionHistory {
         Self {
             batch_count: AtomicU64::new(1),
             last_batches: (0..BUCKET_COUNT).map(|_| AtomicU64::new(1)).collect(),
+            verified_resumptions: Mutex::default(),
         }
     }
 }
@@ -30,6 +52,26 @@ impl Default for DeletionHistory {
 impl DeletionHistory {
     pub fn get_batch_count(&self) -> u64 {
         self.batch_count.load(SeqCst)
+    }
+
+    /// No deletion in the gateway's log covers `resumption`. The caller must own that log, from which every batch comes.
+    pub fn record_verified_resumption(&self, scope: CacheScope, resumption: Resumption) {
+        let (key, age) = create_resumption_key(scope, resumption);
+        let mut resumptions = self.verified_resumptions.lock();
+        if resumptions.len() >= MAX_VERIFIED_RESUMPTIONS {
+            resumptions.clear();
+        }
+        resumptions.insert(key, (age, self.get_batch_count()));
+    }
+
+    /// Returns the number of batches that are known not to cover `resumption`. Tokenizing precedes the check of a
+    /// request, so only the check of an earlier attempt can tell.
+    pub fn count_excluded_batches(&self, scope: CacheScope, resumption: Resumption) -> u64 {
+        let (key, age) = create_resumption_key(scope, resumption);
+        // A check that depends on the age accepts only half of the time for which the log keeps a record.
+        (self.verified_resumptions.lock().get(&key))
+            .filter(|(verified_age, _)| age <= verified_age.saturating_mul(2))
+            .map_or(0, |&(_, batch_count)| batch_count)
     }
 
     pub fn record_scopes(&self, scopes: &[CacheScope]) {
@@ -63,6 +105,26 @@ mod tests {
 
     use super::*;
     use crate::tokenizer::{TextInput, TextKind, Tokenizer};
+
+    #[test]
+    fn a_check_excludes_only_earlier_deletions_and_only_for_similar_resumptions() {
+        let (history, scope) = (DeletionHistory::default(), CacheScope::new("a", Some("x")));
+        let may_be_covered = |scope, resumption| {
+            history.is_deleted_after(history.count_excluded_batches(scope, resumption), scope)
+        };
+        let [young, old] = [1, 3].map(|seconds| Resumption::WithoutResponse {
+            elapsed: Duration::from_secs(seconds),
+        });
+        let [current, obsolete] = [2, 1].map(|token| Resumption::WithToken(Some(token)));
+        history.record_scopes(&[scope]);
+        for (verified, other) in [(young, old), (current, obsolete)] {
+            history.record_verified_resumption(scope, verified);
+            assert!(!may_be_covered(scope, verified) && may_be_covered(scope, other));
+            assert!(may_be_covered(CacheScope::new("a", Some("y")), verified));
+        }
+        history.record_scopes(&[CacheScope::new("a", None)]);
+        assert!(may_be_covered(scope, young) && may_be_covered(scope, current));
+    }
 
     #[test]
     fn a_text_that_is_tokenized_during_its_deletion_is_not_cached() {

@@ -16,6 +16,7 @@ use super::encoder::{Encoder, RequestEncoder, SEGMENT_BYTES, TextKind};
 use super::text_estimate::{TextEstimate, estimate_text};
 use super::word_caches::WordCaches;
 use crate::error::ApiError;
+use crate::requests::Resumption;
 
 /// The share of the cache for segments that were used again. The rest holds new ones until their first
 /// follow-up, which the library's default of 3% is too small for.
@@ -376,6 +377,11 @@ impl TextPromptBuilder {
 
     pub fn count_deletion_batches(&self) -> u64 {
         self.deletions.get_batch_count()
+    }
+
+    /// See [`DeletionHistory::count_excluded_batches`].
+    pub fn count_excluded_batches(&self, scope: CacheScope, resumption: Resumption) -> u64 {
+        self.deletions.count_excluded_batches(scope, resumption)
     }
 
     pub fn forget_all_scopes(&self) {

@@ -8,6 +8,7 @@ use super::LocatedRequest;
 use super::bookings::Bookings;
 use super::links::SharedLinks;
 use super::load::{Fleet, FleetView, get_certain_tokens};
+use super::versions::EstimateHistory;
 use crate::WorkerIndex;
 use crate::index::{BlockIndex, SharedIndex};
 use crate::topology::{AreaIndex, LocationIndex};
@@ -250,6 +251,7 @@ pub struct PlanContext<'a> {
     /// The gateway's zone, if the decode worker should be in it.
     pub preferred_zone: Option<AreaIndex>,
     pub sources: &'a ChainSources<'a>,
+    pub estimates: &'a EstimateHistory,
     pub sampled_workers: &'a [WorkerIndex],
     /// A worker is a candidate only if its weight exceeds this.
     pub min_weight: f64,

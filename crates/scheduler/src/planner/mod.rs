@@ -372,6 +372,7 @@ impl Planner {
             preferred_zone: (located.gateway_zone)
                 .filter(|&zone| self.gateway_zones.record_request(zone, &self.links)),
             sources: &sources,
+            estimates: &self.versions.estimates,
             sampled_workers: &sampled_workers,
             min_weight: min_weight.ok_or(RefusalReason::Unavailable)?,
         };

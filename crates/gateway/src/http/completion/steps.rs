@@ -148,6 +148,7 @@ impl CompletionHandler {
             },
             tokenizer: &model.tokenizer,
             deletion_batch_count: head.deletion_batch_count,
+            resumption: head.resumption.filter(|_| head.reattachment.is_none()),
             template_time: head.template_time,
         }
     }

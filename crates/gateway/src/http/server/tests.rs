@@ -419,11 +419,37 @@ async fn a_resumption_adds_no_token_ids_to_the_cache() {
     .await;
 }
 
-/// An expected failure: `journal/bugs/trace-resent-long-chat-always-refused.md`.
 #[tokio::test]
-#[should_panic(expected = "x-cache-epoch: 0")]
 async fn a_resumption_that_no_deletion_covers_keeps_its_token_ids_for_a_retry() {
-    check_segment_counts(&[("x-cache-epoch", "0", 1)]).await;
+    for (name, value, is_covered) in [
+        ("x-cache-epoch", "0", false),
+        ("x-resumed-after-ms", "900", false),
+        ("x-cache-epoch", "7", true),
+        ("x-cache-epoch", "deleted", true),
+    ] {
+        let config = Config::default();
+        let models = ModelDiscovery::new(&config).unwrap();
+        let versions = models.watch_catalog().borrow().resolve_name(None).unwrap();
+        let server = start_server_with_models(start_pool(), config, Arc::default(), models);
+        let (client, connection) = h2::client::handshake(server.await).await.unwrap();
+        tokio::spawn(connection);
+        let body = json!({"messages": [{"role": "user", "content": "word ".repeat(2000)}]});
+        let get_segment_count =
+            || (versions[0].tokenizer.prompt_builder).get_cached_segment_count();
+        // Each attempt is refused, for lack of a scheduler. A busy gateway refuses some before they are tokenized.
+        for _ in 0..if is_covered { 5 } else { 1000 } {
+            let request = Request::post("http://gateway/v1/chat/completions").header(name, value);
+            let mut client = client.clone().ready().await.unwrap();
+            let (response, mut sender) =
+                (client.send_request(request.body(()).unwrap(), false)).unwrap();
+            sender.send_data(body.to_string().into(), true).unwrap();
+            assert!([429, 503].contains(&response.await.unwrap().status().as_u16()));
+            if get_segment_count() > 0 {
+                break;
+            }
+        }
+        assert_eq!(get_segment_count() == 0, is_covered, "{name}: {value}");
+    }
 }
 
 /// Each case is a chat's header, its value, and the count of cached segments after that chat.

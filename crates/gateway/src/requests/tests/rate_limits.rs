@@ -320,6 +320,38 @@ fn a_cached_prompt_that_fits_is_admitted_after_refused_uploads() {
     assert_eq!(admit_choice(&mut harness, 6, 0), Observed::Admitted);
 }
 
+fn check_cached_prompts_beside_uploads(interval_milliseconds: u32) {
+    let mut harness = create_gateway(1, [0, 1600, 0, 0]);
+    assert_eq!(admit_choice(&mut harness, 1, 0), Observed::Admitted);
+    for id in 2..18 {
+        harness.advance_milliseconds(interval_milliseconds);
+        (0..3).for_each(|rank| harness.receive_heartbeat(rank, true));
+        let upload = create_upload(&harness, id, id as u32);
+        assert_eq!(
+            admit_submission(&mut harness, upload),
+            create_refusal(RateKind::UncachedTokens)
+        );
+    }
+    harness.cached_blocks = 1;
+    assert_eq!(
+        admit_choice(&mut harness, 20, 0),
+        Observed::Admitted,
+        "a cached prompt was refused"
+    );
+}
+
+#[test]
+fn a_cached_prompt_that_fits_is_admitted_beside_80_refused_uploads_a_second() {
+    check_cached_prompts_beside_uploads(12);
+}
+
+/// Known issue: only a plan says what is cached, and a flood gets few plans.
+#[test]
+#[should_panic(expected = "a cached prompt was refused")]
+fn a_cached_prompt_that_fits_is_admitted_during_a_flood_of_uploads() {
+    check_cached_prompts_beside_uploads(1);
+}
+
 #[test]
 fn a_flood_of_different_uploads_causes_few_plan_requests() {
     let mut harness = create_gateway(1, [0, 1600, 0, 0]);

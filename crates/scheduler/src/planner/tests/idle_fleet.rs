@@ -211,6 +211,29 @@ fn an_estimate_shares_the_computation_of_a_prompt_that_had_the_same_estimate() {
 }
 
 #[test]
+fn a_refused_estimate_of_a_cached_text_adds_no_uncached_demand() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let get_offered_seconds =
+        |harness: &Harness| harness.planner.get_demand_totals(0).offered[0][0];
+    let mut prompt = create_cached_request(&mut harness, 0, 100_000, 4);
+    let estimates = [1000, 1001].map(|document| harness.create_request(document, 100_000));
+    prompt.estimate_chain = Some(estimates[0].chain.clone());
+    (harness.planner.versions.estimates).record_request(harness.now, &prompt);
+    let is_overloaded = (1..1000).any(|index| harness.plan_document(index, 100_000).is_err());
+    assert!(is_overloaded);
+    let [cached_seconds, new_seconds] = estimates.map(|estimate| {
+        let initial_seconds = get_offered_seconds(&harness);
+        assert!(harness.plan(&estimate).is_err());
+        get_offered_seconds(&harness) - initial_seconds
+    });
+    // Uncached, a text takes 0.625 s.
+    assert!(
+        cached_seconds < 0.0625 && new_seconds > 0.6,
+        "{cached_seconds} s and {new_seconds} s"
+    );
+}
+
+#[test]
 fn a_cached_prompt_replaces_the_prefill_demand_of_its_estimate() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
     let mut prompt = create_cached_request(&mut harness, 0, 100_000, 4);

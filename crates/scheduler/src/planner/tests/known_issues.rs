@@ -1,6 +1,5 @@
 //! Decisions that are still wrong. Each test asserts the right behavior, and is expected to fail.
 
-use super::decode_admission::create_cached_request;
 use super::*;
 
 /// Known issue: a backlog of interrupted answers that takes over 8 s then yields to new requests.
@@ -22,26 +21,4 @@ fn a_large_backlog_of_interrupted_answers_goes_before_new_requests() {
     }
     assert!(backlog.len() < 20, "under 8 s of the backlog were planned");
     assert_eq!(backlog.len(), 0, "interrupted answers were deferred");
-}
-
-/// Known issue: the text of a refused estimate is never tokenized, so no prompt corrects its demand.
-#[test]
-#[should_panic(expected = "the refused estimate of a cached text counts as")]
-fn a_refused_estimate_of_a_cached_text_adds_no_uncached_demand() {
-    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
-    let get_offered_seconds =
-        |harness: &Harness| harness.planner.get_demand_totals(0).offered[0][0];
-    let prompt = create_cached_request(&mut harness, 0, 100_000, 4);
-    let is_overloaded = (1..1000).any(|index| harness.plan_document(index, 100_000).is_err());
-    assert!(is_overloaded);
-    let initial_seconds = get_offered_seconds(&harness);
-    let mut estimate = harness.create_request(1000, 100_000);
-    estimate.attempt = prompt.attempt;
-    assert!(harness.plan(&estimate).is_err());
-    // Uncached, the text takes 0.625 s.
-    let seconds = get_offered_seconds(&harness) - initial_seconds;
-    assert!(
-        seconds < 0.0625,
-        "the refused estimate of a cached text counts as {seconds} s of prefill"
-    );
 }

@@ -32,7 +32,7 @@ impl EstimateHistory {
     }
 
     /// Returns the length of a prefix of `chain` that an earlier estimate had.
-    pub(super) fn count_known_blocks(&self, now: Timestamp, chain: &[BlockKey]) -> u32 {
+    pub fn count_known_blocks(&self, now: Timestamp, chain: &[BlockKey]) -> u32 {
         self.0.lock().find_history(now, chain).reused_block_count
     }
 }

@@ -7,8 +7,10 @@
 mod precedence;
 mod shared_links;
 
+use std::time::Duration;
+
 use kvfleet_protocol::{
-    MAX_RETRY_AFTER, PlanRequest, Precedence, RefusalReason, RequestId, Role, TenantId,
+    MAX_RETRY_AFTER, PlanRequest, Precedence, RefusalReason, RequestId, Role, TenantId, Timestamp,
 };
 use rand::Rng;
 
@@ -115,6 +117,18 @@ pub struct RequestDemand {
     pub has_extended_budget: bool,
     /// The length of the shortest prefill queue.
     pub wait_seconds: f64,
+}
+
+/// A refused estimate is never tokenized, so no prompt corrects its cost. The prefix that it shares with
+/// the estimate of an admitted prompt counts as cached.
+fn predict_refused_cost(context: &PlanContext, demand: &RequestDemand) -> PerResource {
+    let now = Timestamp::ZERO + Duration::from_secs_f64(context.now);
+    let known_blocks = (context.estimates).count_known_blocks(now, &context.request.chain);
+    let planned_tokens = (f64::from(context.request.prompt_tokens) - demand.cached_tokens).max(1.0);
+    let mut cost = demand.cost;
+    cost[Resource::PrefillTime as usize] *=
+        (context.count_uncached_tokens(known_blocks) / planned_tokens).min(1.0);
+    cost
 }
 
 #[derive(Debug)]
@@ -366,8 +380,10 @@ impl Admission {
         (self.demand.weights).record_outcome(request.tenant, request.prompt_tokens, is_admitted);
         self.subtract_estimated_cost(request);
         // Refused retries would count one request's demand many times.
-        if is_admitted || precedence == Precedence::FirstAttempt {
-            self.add_cost(demand.cost, is_admitted);
+        if is_admitted {
+            self.add_cost(demand.cost, true);
+        } else if precedence == Precedence::FirstAttempt {
+            self.add_cost(predict_refused_cost(context, demand), false);
         }
         if is_admitted && request.estimate_chain.is_none() {
             (self.counted_costs).insert(request.attempt.request, demand.cost);
