@@ -23,6 +23,8 @@ pub const RATE_PREDICTION_LIFETIME: Duration = Duration::from_secs(3);
 /// A writer announces an expiry within a second. After this time, any replica does.
 const EXPIRY_ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_millis(500);
+/// A repeated update corrects the expiry of an entry that was read over this much too late.
+pub const MAX_RATE_UPDATE_DELAY: Duration = Duration::from_secs(1);
 /// Marks the second in the key of a prediction entry. To nodes of 0.5.0, that is an ordinary entry.
 const PREDICTION_FLAG: u32 = 1 << 31;
 const UNCACHED: usize = RateKind::UncachedTokens as usize;
@@ -268,7 +270,11 @@ impl RateLedger {
     pub fn merge_updates(&mut self, now: Timestamp, updates: &[RateUpdate]) -> Vec<RateUpdate> {
         let merge_update = |&RateUpdate(tenant, key, version, amounts, remaining_ms): &_| {
             let old = self.get_window(now, tenant).entries.get(&key).copied();
+            let expires_at = now + Duration::from_millis(remaining_ms.into());
             let is_new = match old {
+                Some(old) if old.version == version => {
+                    old.expires_at - expires_at > MAX_RATE_UPDATE_DELAY
+                }
                 Some(old) => old.version < version,
                 None => (self.expired_seconds.get(&key.0)).is_none_or(|&second| second < key.1),
             };
@@ -276,7 +282,7 @@ impl RateLedger {
                 let entry = Entry {
                     version,
                     amounts,
-                    expires_at: now + Duration::from_millis(remaining_ms.into()),
+                    expires_at,
                     stale_at: key.is_prediction().then(|| now + RATE_PREDICTION_LIFETIME),
                 };
                 self.get_window(now, tenant).replace_entry(key, entry);

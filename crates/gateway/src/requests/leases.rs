@@ -485,20 +485,16 @@ impl<C> RequestManager<C> {
         request.history.computed_prompt.max_cached_tokens = Some(lease.cached_tokens);
         request.history.engine_failure_score = lease.engine_failure_score;
         request.history.granted_lifetime = lease.granted_lifetime;
-        let tokens = request.delivery.advance(now, request.output.len());
         if !self.resume_rate_charge(now, slot, received_tokens, state) {
             return;
         }
-        self.requests
-            .push_event(slot, QueuedEvent::Admitted(elapsed));
-        if let AnswerState::Finished(reason) = state {
-            return self.finish_request(now, slot, QueuedEvent::Completed(0, reason));
-        }
-        if !tokens.is_empty() {
-            self.requests.push_event(slot, QueuedEvent::Tokens(tokens));
-        }
-        let AnswerState::Running { offset } = state else {
-            return self.migrate_request(now, slot);
+        self.announce_attachment(now, slot, state);
+        let offset = match state {
+            AnswerState::Finished(reason) => {
+                return self.finish_request(now, slot, QueuedEvent::Completed(0, reason));
+            }
+            AnswerState::Stopped => return self.migrate_request(now, slot),
+            AnswerState::Running { offset } => offset,
         };
         let attempt = &mut self.requests[slot].attempt;
         attempt.offset = offset;
@@ -510,5 +506,17 @@ impl<C> RequestManager<C> {
         self.workers.attach_request(now, worker, slot);
         self.workers.record_reservation_reply(now, worker);
         self.start_streaming(now, slot);
+    }
+
+    /// Queues the admission of an attached request, and the tokens of an unfinished answer.
+    pub(super) fn announce_attachment(&mut self, now: Timestamp, slot: usize, state: AnswerState) {
+        self.record_rate_statuses(now, slot);
+        let request = &mut self.requests[slot];
+        let tokens = request.delivery.advance(now, request.output.len());
+        let elapsed = now - request.submission.arrived_at;
+        (self.requests).push_event(slot, QueuedEvent::Admitted(elapsed));
+        if !tokens.is_empty() && !matches!(state, AnswerState::Finished(_)) {
+            self.requests.push_event(slot, QueuedEvent::Tokens(tokens));
+        }
     }
 }

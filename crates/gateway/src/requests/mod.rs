@@ -371,6 +371,9 @@ impl<C> RequestManager<C> {
                 return self.resume_queued_requests(now);
             }
             NetworkEvent::Received(peer, message) => {
+                if let Some(silence) = self.schedulers.measure_silence(now, peer) {
+                    self.rate_limiter.handle_scheduler_silence(now, silence);
+                }
                 if self.schedulers.record_message(now, peer, &message) {
                     self.handle_scheduler_message(now, peer, message);
                 }
@@ -580,6 +583,11 @@ impl<C> RequestManager<C> {
             _ if now < ends_at => self.requests.enter_phase(now, slot, phase, ends_at),
             Phase::Deferred => self.fail_request(now, slot, Failure::DeadlineExceeded),
             Phase::Attaching => self.fail_request(now, slot, Failure::StreamLost),
+            Phase::AwaitingReceipt => {
+                if !self.refuse_without_receipt(now, slot) {
+                    self.end_restart_wait(now, slot);
+                }
+            }
             Phase::Waiting => self.start_next_attempt(now, slot),
             Phase::Planning => self.handle_planning_timeout(now, slot),
             Phase::Reserving => self.handle_reservation_timeout(now, slot),

@@ -14,9 +14,9 @@ use std::time::Duration;
 
 use kvfleet_config::TenantConfig;
 use kvfleet_protocol::{
-    AnswerState, AttemptId, LeaseKind, Message, NetworkCommand, NodeId, RATE_PREDICTION_LIFETIME,
-    RATE_WINDOW, RateAmounts, RateEntryKey, RateKind, RateLedger, RateUpdate, RequestId, TenantId,
-    Timestamp, pack_rate_updates,
+    AnswerState, AttemptId, LeaseKind, MAX_RATE_UPDATE_DELAY, Message, NetworkCommand, NodeId,
+    RATE_PREDICTION_LIFETIME, RATE_WINDOW, RateAmounts, RateEntryKey, RateKind, RateLedger,
+    RateUpdate, RequestId, TenantId, Timestamp, pack_rate_updates,
 };
 
 use super::answer_lengths::AnswerLengths;
@@ -39,6 +39,8 @@ const UNREPORTED_DIVISOR: u64 = 256;
 const UNCONFIRMED_DIVISOR: u64 = 20;
 /// A gateway can do so again after this time, which is when it asks another scheduler in place of a silent one.
 const UNCONFIRMED_INTERVAL: Duration = HEARTBEAT_TIMEOUT;
+/// The longest wait of a stopped choice for its receipt. No refusal cutoff applies to an attachment.
+const RESTART_RECEIPT_TIMEOUT: Duration = Duration::from_millis(250);
 /// The prediction of an answer's length is repeated after this many tokens.
 const PREDICTION_STEP_TOKENS: u32 = 16;
 /// The fraction of an output limit that is kept for the answers that outgrow their predictions.
@@ -297,6 +299,15 @@ impl RateLimiter {
 
     pub fn merge_updates(&mut self, now: Timestamp, updates: &[RateUpdate]) {
         self.ledger.merge_updates(now, updates);
+    }
+
+    /// A scheduler has sent a message after `silence`. If it was paused, it has read this gateway's updates late.
+    pub fn handle_scheduler_silence(&mut self, now: Timestamp, silence: Duration) {
+        if silence > MAX_RATE_UPDATE_DELAY && !self.own_entries.is_empty() {
+            let entries = self.own_entries.iter().map(|&(key, tenant)| (tenant, key));
+            self.unreported_entries.extend(entries);
+            self.next_report_at = Some(now);
+        }
     }
 
     pub fn create_snapshot(
@@ -860,7 +871,9 @@ impl<C> RequestManager<C> {
         attempt: AttemptId,
         totals: RateAmounts,
     ) {
-        let Some(slot) = self.requests.find_attempt(attempt, Phase::Reserving) else {
+        let restarting_slot = self.requests.find_attempt(attempt, Phase::AwaitingReceipt);
+        let Some(slot) = restarting_slot.or(self.requests.find_attempt(attempt, Phase::Reserving))
+        else {
             return;
         };
         let (limiter, request) = (&mut self.rate_limiter, &self.requests[slot]);
@@ -868,7 +881,7 @@ impl<C> RequestManager<C> {
         let parts = (limiter.receipts.get(&attempt.request))
             .zip(limiter.charges.get(&(tenant, attempt.request)))
             .zip(limiter.tenants.get(&tenant))
-            .filter(|_| !request.is_admitted());
+            .filter(|_| !request.is_admitted() || restarting_slot.is_some());
         let exceeded = parts.and_then(|((receipt, charge), state)| {
             state.iter_limits().find(|&(kind, limit)| {
                 let (index, required) = (kind as usize, receipt.required[kind as usize]);
@@ -885,13 +898,16 @@ impl<C> RequestManager<C> {
             self.refuse_for_receipt(now, slot, kind);
         } else if now >= request.get_failure_time() {
             self.handle_request_timer(now, slot);
+        } else if restarting_slot.is_some() {
+            self.end_restart_wait(now, slot);
         } else if !self.end_rate_receipt_wait(now, slot) {
             self.rate_limiter.receipts.remove(&attempt.request);
         }
     }
 
     /// Charges the rest of an attached answer, and its tokens beyond the `received_tokens` that its client has. A
-    /// background response has been charged for all its tokens. Returns `false` if it has refused the request.
+    /// background response has been charged for all its tokens. Returns `false` if it has refused the request, or that
+    /// must wait for a receipt.
     pub(super) fn resume_rate_charge(
         &mut self,
         now: Timestamp,
@@ -899,14 +915,18 @@ impl<C> RequestManager<C> {
         received_tokens: u32,
         answer_state: AnswerState,
     ) -> bool {
-        if answer_state == AnswerState::Stopped
-            && let Some(wait) = self.find_restart_wait(now, slot)
+        let tenant = self.requests[slot].submission.scope.tenant;
+        let required = (answer_state == AnswerState::Stopped)
+            .then(|| self.find_restart_amounts(slot))
+            .flatten();
+        if let Some(required) = required
+            && let Some((kind, wait)) = self.rate_limiter.find_exceeded_limit(now, tenant, required)
         {
-            self.refuse_with_forecast(now, slot, Refusal::RateLimit(RateKind::OutputTokens), wait);
+            self.refuse_with_forecast(now, slot, Refusal::RateLimit(kind), wait);
             return false;
         }
         let (limiter, request) = (&mut self.rate_limiter, &self.requests[slot]);
-        let (submission, tenant) = (&request.submission, request.submission.scope.tenant);
+        let (submission, attempt) = (&request.submission, request.attempt.id);
         if let Some(state) = limiter.tenants.get(&tenant) {
             let token_count = request.output.len() as u32;
             let paid_tokens = match submission.is_background() {
@@ -923,16 +943,46 @@ impl<C> RequestManager<C> {
                 ..limiter.create_charge(now, tenant, amounts, [0, 0, 0, remaining_count.into()])
             };
             limiter.charges.insert((tenant, submission.id), charge);
-            self.send_urgent_rate_report(now);
         }
-        self.record_rate_statuses(now, slot);
-        true
+        // Other gateways may be restarting the tenant's choices too.
+        let receipt = (required.zip(self.schedulers.find_first_live(now)))
+            .filter(|_| self.rate_limiter.is_report_urgent);
+        self.send_urgent_rate_report(now);
+        let Some((required, scheduler)) = receipt else {
+            return true;
+        };
+        let receipt = AwaitedReceipt {
+            attempt,
+            scheduler: Some(scheduler),
+            exceeded_kind: None,
+            required,
+            is_reserved: false,
+        };
+        self.rate_limiter.receipts.insert(attempt.request, receipt);
+        (self.commands).push_back(NetworkCommand::Send(
+            scheduler,
+            Message::RateQuery(attempt, tenant),
+        ));
+        (self.requests).enter_phase(
+            now,
+            slot,
+            Phase::AwaitingReceipt,
+            now + RESTART_RECEIPT_TIMEOUT,
+        );
+        false
     }
 
-    /// A client can stop a choice at will, which refunds its prediction, so its rest must fit again. Returns
-    /// the wait if it does not.
-    fn find_restart_wait(&mut self, now: Timestamp, slot: usize) -> Option<Duration> {
-        let (limiter, request) = (&mut self.rate_limiter, &self.requests[slot]);
+    /// Continues a request in [`Phase::AwaitingReceipt`].
+    pub(super) fn end_restart_wait(&mut self, now: Timestamp, slot: usize) {
+        (self.rate_limiter.receipts).remove(&self.requests[slot].submission.id);
+        self.announce_attachment(now, slot, AnswerState::Stopped);
+        self.migrate_request(now, slot);
+    }
+
+    /// Returns what a stopped answer needs of the limits, if anything. A client can stop a choice at will, which
+    /// refunds its prediction, so its rest must fit again.
+    fn find_restart_amounts(&self, slot: usize) -> Option<RateAmounts> {
+        let (limiter, request) = (&self.rate_limiter, &self.requests[slot]);
         let tenant = request.submission.scope.tenant;
         let terms = (request.submission.lease.as_ref())
             .filter(|terms| terms.kind == LeaseKind::ResumableChoice)?;
@@ -941,15 +991,18 @@ impl<C> RequestManager<C> {
             state.predict_length(request, RATE_WINDOW) - request.output.len() as u32;
         // The margin covers the tokens that the client lacks of the earlier choices, which are charged twice.
         let margin = state.limits[OUTPUT]?.get() / OUTPUT_MARGIN_DIVISOR;
-        let required = u64::from(remaining_count).saturating_sub(margin).max(1);
-        let (_, wait) = limiter.find_exceeded_limit(now, tenant, [0, 0, 0, required])?;
         // The attachment of a running choice makes its former gateway stop the others.
         let has_running_choice = iter_tenant_charges(&limiter.charges, tenant)
             .filter_map(|(id, _)| Some(&self.requests[self.requests.find_slot(id)?]))
             .filter(|other| other.phase == Phase::Streaming)
             .filter_map(|other| other.submission.lease.as_ref()?.request_digest)
             .any(|digest| Some(digest) == terms.request_digest);
-        (!has_running_choice).then_some(wait)
+        (!has_running_choice).then_some([
+            0,
+            0,
+            0,
+            u64::from(remaining_count).saturating_sub(margin).max(1),
+        ])
     }
 
     /// Replaces the prediction by the answer's length. A request that never started pays nothing.
@@ -982,7 +1035,9 @@ impl<C> RequestManager<C> {
             }
             let mut amounts = charge.amounts;
             amounts[OUTPUT] = paid_length.saturating_sub(charge.paid_tokens).into();
-            if request.history.started_attempt_count == 0 {
+            if request.history.started_attempt_count == 0
+                || matches!(event, QueuedEvent::Refused(..))
+            {
                 amounts = RateAmounts::default();
                 if let Some((key, paid_amounts)) = charge.admission {
                     limiter.correct_entry(now, tenant, key, [paid_amounts, amounts]);

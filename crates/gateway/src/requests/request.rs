@@ -23,6 +23,8 @@ pub(super) enum Phase {
     Deferred,
     /// It looks for the lease of an answer that another request began.
     Attaching,
+    /// It has attached to a stopped choice, and waits for the receipt of its charge until `phase_ends_at`.
+    AwaitingReceipt,
     Planning,
     Reserving,
     /// The workers hold the reservations of an estimate or a held request, which are renewed at `phase_ends_at`.

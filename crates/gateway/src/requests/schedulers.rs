@@ -269,6 +269,12 @@ impl SchedulerSet {
         live.min_by_key(|link| link.rank).map(|link| link.id)
     }
 
+    /// Returns the time since the last message of `id`, if that is a scheduler.
+    pub fn measure_silence(&self, now: Timestamp, id: NodeId) -> Option<Duration> {
+        let link = self.links.iter().find(|link| link.id == id)?;
+        Some(now - link.last_received_at)
+    }
+
     /// Returns `None` unless a scheduler has said it.
     pub fn find_gateway_count(&self) -> Option<u32> {
         let counts = self.links.iter().map(|link| link.heartbeat.gateway_count);

@@ -85,13 +85,26 @@ fn create_background_kind() -> LeaseKind {
     }
 }
 
-/// Attaches to an answer of which the client has all `token_count` tokens. Returns the first event.
+/// Like [`start_attachment`], with a receipt that has no other charges. Returns the first event.
 fn attach_answer(
+    harness: &mut Harness,
+    submission: Submission,
+    terms: (LeaseKind, u64),
+    answer: (AnswerState, u32),
+) -> Observed {
+    let receipt = Message::RateReceipt(create_attempt(submission.id.0, 0), Box::default());
+    start_attachment(harness, submission, terms, answer);
+    harness.receive(get_scheduler(0), receipt);
+    harness.events[0].clone()
+}
+
+/// Attaches to an answer of which the client has all `token_count` tokens.
+fn start_attachment(
     harness: &mut Harness,
     mut submission: Submission,
     (kind, request_digest): (LeaseKind, u64),
     (state, token_count): (AnswerState, u32),
-) -> Observed {
+) {
     let terms = LeaseTerms {
         stream: StreamKey([submission.id.0 as u8; 16]),
         kind,
@@ -121,7 +134,6 @@ fn attach_answer(
     };
     let message = LeaseMessage::Attached(attempt, Some(attachment));
     harness.receive(get_decode(0), message.into());
-    harness.events[0].clone()
 }
 
 #[test]
@@ -231,6 +243,44 @@ fn a_stopped_choice_restarts_only_if_it_fits_or_another_choice_of_its_stream_run
         let terms = (LeaseKind::ResumableChoice, digest);
         let event = attach_answer(&mut harness, submission, terms, (state, 10));
         assert_eq!(event, expected, "request {id}");
+    }
+}
+
+#[test]
+fn a_receipt_orders_the_restart_of_a_choice_with_those_at_other_gateways() {
+    let admission = vec![Observed::Admitted, Observed::Tokens(vec![1; 10])];
+    for (total, max_tokens, expected, remainder) in [
+        (Some(1000), 410, admission.clone(), 600),
+        (
+            Some(1200),
+            410,
+            vec![create_refusal(RateKind::OutputTokens)],
+            1000,
+        ),
+        (None, 410, admission, 600),
+        (
+            None,
+            610,
+            vec![Observed::Refused(Refusal::Unavailable)],
+            1000,
+        ),
+    ] {
+        let mut harness = create_gateway(1, [0, 0, 0, 1000]);
+        let submission = create_request(&harness, 1, max_tokens, true);
+        let terms = (LeaseKind::ResumableChoice, 1);
+        start_attachment(&mut harness, submission, terms, (AnswerState::Stopped, 10));
+        assert_eq!(harness.events, []);
+        match total {
+            Some(total) => {
+                let receipt = Message::RateReceipt(create_attempt(1, 0), [0, 0, 0, total].into());
+                harness.receive(get_scheduler(0), receipt);
+            }
+            None => (0..5).for_each(|_| advance_step(&mut harness)),
+        }
+        assert_eq!(harness.events, expected);
+        // A request is charged at most the whole limit.
+        assert!(admit_request(&mut harness, 2, 1, true));
+        check_remainder(&mut harness, remainder - 1, 0);
     }
 }
 

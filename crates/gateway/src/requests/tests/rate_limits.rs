@@ -535,7 +535,31 @@ fn another_replica_announces_the_expiries_of_a_stopped_gateway() {
     check_window_after_pause(Some(1));
 }
 
-/// Known issue: no node knows when an entry expires if its writer has stopped, and all others have read it late.
+#[test]
+fn a_gateway_corrects_the_expiries_of_a_scheduler_that_was_paused() {
+    let (mut writer, mut ledger) = (create_gateway(1, [1, 0, 0, 0]), RateLedger::default());
+    let mut relay_updates = |writer: &mut Harness| {
+        for command in std::mem::take(&mut writer.commands) {
+            if let NetworkCommand::Send(_, Message::RateUpdates(updates)) = command {
+                ledger.merge_updates(writer.now, &updates);
+            }
+        }
+    };
+    assert_eq!(admit_choice(&mut writer, 1, 0), Observed::Admitted);
+    writer.manager.cancel(writer.now, RequestId(1));
+    writer.advance_milliseconds(20_000);
+    relay_updates(&mut writer);
+    writer.receive_heartbeat(0, true);
+    writer.advance_milliseconds(1);
+    relay_updates(&mut writer);
+    let count_requests = |seconds| {
+        let now = Timestamp::ZERO + Duration::from_secs(seconds);
+        ledger.get_totals(now, TenantId::from_name("acme"))[0]
+    };
+    assert_eq!([59, 61].map(count_requests), [1, 0]);
+}
+
+/// Known issue: no node knows when an entry expires if its writer has stopped before any other has read it.
 #[test]
 #[should_panic(expected = "an expired charge counts")]
 fn a_pause_does_not_extend_the_window_of_a_stopped_gateway() {
