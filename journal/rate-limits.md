@@ -54,19 +54,19 @@ a new entry, so that an answer of ten minutes counts at its speed.
 Fault seed 21004208 served 39 requests with a limit of 30. Its two gateways planned with different schedulers, and each scheduler saw its own
 gateway's half of a burst first. A request now waits for the receipt of the live scheduler of the lowest rank, and also asks its plan's.
 That did not fix the seed: on its saturated zone links, neither scheduler had the other zone's charges after 18 ms. Only refusing without
-a receipt would, at the price of refusing tenants below their limits whenever a scheduler stalls. It remains a known issue.
+a receipt would, at the price of refusing tenants below their limits whenever a scheduler stalls. [A later fix](bugs/rate-limit-exceeded-with-late-receipts.md) pays a part of that price.
 
 ## Bug: a refused upload caused refusals of cached follow-ups
 
 To keep refused prompts out of the schedulers' demand, a gateway assumed for a second that every prompt of the tenant was as uncached as the last
 refused one. With 4 refused uploads a second, 15 of 15 follow-ups that fit got 429. The assumption now covers only repeats of a refused prompt,
-until 8 were refused within a second. Planning every prompt would be exact, but would let a limited tenant add unbounded demand. The 8 is not tuned.
+until 8 were refused within a second (now within 80 ms). Planning every prompt would be exact, but would let a limited tenant add unbounded demand. The 8 is not tuned.
 
 ## Bug: resumed output was free
 
 A gateway refunds the prediction when its client disconnects, but the gateway that attached took the prediction as paid. Streams with `n` = 2 that
 reconnected once got 20,000 tokens with a limit of 2,000. The attaching gateway now charges from the client's position, and a superseded one refunds.
-The lease's length would not do, since a client could wait until the answer is complete. After a kill, the rest of an answer is charged twice.
+The lease's length would not do, since a client could wait until the answer is complete. After a kill, the rest of an answer was charged twice.
 
 ## Bugs of waiting flex requests
 
@@ -89,6 +89,21 @@ It now withdraws a planned request that a limit refuses, with the table that rep
 A charge of under 1/32 of the remainder needed no receipt. With a limit of 100, each of three gateways could so admit 3 requests after the fourth had
 used it up. The fraction is now 1/256. The wait for a receipt also ended after 11 ms, although the request had 30; it now lasts until the cutoff.
 With both changes, `benchmarks/rate_limit_burst.py` on 32 cores served 100 in 29 of 30 bursts at four gateways, and 101 in the other. They were not measured apart.
+
+## Output is charged to the answer
+
+Five bugs had one cause: a charge belonged to one request, and each handover had its own rule for who had paid. Now there is one. Whichever request
+has the answer pays for the tokens that it receives, and holds the prediction of the rest. It gives that up when it ends. A killed gateway cannot, so:
+
+| Option | Result |
+| --- | --- |
+| One ledger entry for each answer, which its next owner takes over | Not built: 180,000 entries at 3,000 requests/s, each updated four times a second |
+| The lease carries the charge, and the next owner inherits it | Not built: the worker cannot know whether a silent gateway will refund, and each new prediction needs a message to it |
+| Predictions are separate entries, which count only while their writer reports them (chosen) | No new message, and it also frees the predictions of answers that nobody resumes |
+
+A prediction entry has the inverted writer id and a flag in its second, so nodes of 0.5.0 add and relay it like any other. Its lifetime of 3 s is not tuned.
+With 10 s, the lease's duration, no late resumption could exceed the limit, but each prompt one would count twice for that long.
+With this change, the simulation below gives a mean of 98.5% and a peak of 102.6% for output tokens (1 seed).
 
 ## Checks
 

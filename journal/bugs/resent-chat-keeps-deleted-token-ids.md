@@ -12,6 +12,6 @@ Fix: a resumption has the count 0, and a gateway's history starts with one batch
 that started after the deletion. Only the request manager can tell whether a resumption is covered, and tokenizing starts before the submission.
 The script now measures 117 to 139 ms after the deletion.
 
-Cost: the new text of a resumption that no deletion covers is tokenized again for its first follow-up.
+Cost: the new text of a resumption that no deletion covers is tokenized again for its first follow-up. [Its retries](trace-resent-long-chat-always-refused.md) can cache.
 
 Test: `a_resumption_adds_no_token_ids_to_the_cache`.

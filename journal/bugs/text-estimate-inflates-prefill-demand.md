@@ -29,7 +29,12 @@ No request was refused in these four runs.
 **Tests.** `a_cached_prompt_replaces_the_prefill_demand_of_its_estimate`, `a_text_counts_once_although_its_estimate_and_its_prompt_are_planned_repeatedly`
 and `a_fall_of_the_totals_is_subtracted_from_later_demand`. All fail without the fix.
 
-**Remaining.** A refused estimate is never tokenized, and counts as uncached. Load shedding also ranks a text by its estimate, whose booking
-holds that capacity until the prompt arrives. `a_refused_estimate_of_a_cached_text_adds_no_uncached_demand` is an expected failure for the first of these.
+**Refused estimates.** These are never tokenized, and counted as uncached. The scheduler already remembers the estimates of admitted prompts, to find their
+sessions. The prefix that a refused request shares with those now counts as cached. `a_refused_estimate_of_a_cached_text_adds_no_uncached_demand` was an
+expected failure whose estimate was indistinguishable from a new document. Its text is now uploaded with an estimate, as a long one is, and it checks
+that a new text still counts. This was not measured on a cluster.
+
+**Remaining.** A text that was only ever sent as token ids has no estimate, and an evicted one counts as cached for up to two hours. Load shedding ranks a text
+by its estimate, whose booking holds that capacity until the prompt arrives.
 
 **Cost.** A table of 768 KiB in each scheduler, and one write to it for each admitted request.
