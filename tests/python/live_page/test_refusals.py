@@ -30,12 +30,15 @@ PREAMBLE_SIZE = 8
 CHECKSUM_SIZE = 8
 
 
+def read_metrics(node):
+    headers = {"authorization": f"Bearer {TOKEN}"}
+    return send_request(node["admin_url"] + "/metrics", None, headers)[2]
+
+
 def count_refusals(cluster):
     counts = Counter()
-    headers = {"authorization": f"Bearer {TOKEN}"}
     for node in cluster.list_nodes("gateway"):
-        text = send_request(node["admin_url"] + "/metrics", None, headers)[2]
-        for reason, value in re.findall(REFUSAL_SAMPLE, text):
+        for reason, value in re.findall(REFUSAL_SAMPLE, read_metrics(node)):
             counts[reason] += int(value)
     return counts
 
@@ -103,6 +106,9 @@ def exceed_tenant_memory(start_cluster, reason):
         b"POST /v1/completions HTTP/1.1\r\nhost: test\r\ncontent-length: 10000\r\n"
         b"authorization: Bearer key-of-a\r\n\r\n" + b" " * 9999
     )
+    # If a prompt were charged first, the upload itself would be refused.
+    gateway = cluster.nodes["gateway-0"]
+    wait_until(lambda: re.search(r"gateway_body_bytes [1-9]", read_metrics(gateway)))
     headers = {"authorization": "Bearer key-of-a"}
     send_until_refused(reason, lambda: cluster.send_prompt(headers=headers))
     return cluster
