@@ -195,7 +195,8 @@ async fn record_run(args: &Args) -> anyhow::Result<Report> {
         .for_each(|record| recorder.add_record(record));
     let (mut report, mut usage_records) = (recorder.create_report(observations), Vec::new());
     read_usage_records(usage_directory.path(), &mut |record| {
-        usage_records.push(record)
+        usage_records.push(record);
+        Ok(())
     })?;
     // A drain that is cut short ends with SIGKILL. A pause loses no record.
     faults.retain(|fault| {

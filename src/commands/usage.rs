@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 
-use kvfleet_bench::{MergedUsage, read_usage_records};
+use kvfleet_bench::{UsageSorter, read_usage_records};
 use serde_json::json;
 
 #[derive(clap::Args)]
@@ -18,18 +18,22 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let mut merged = MergedUsage::default();
+    let mut sorter = UsageSorter::default();
     for path in &args.paths {
-        read_usage_records(path, &mut |record| merged.add_record(record))?;
+        read_usage_records(path, &mut |record| sorter.add_record(record))?;
     }
     let mut output = BufWriter::new(std::io::stdout().lock());
     let mut totals = BTreeMap::<_, [u64; 4]>::new();
-    for record in merged.iter_records() {
+    sorter.visit_answers(|record| {
         if args.records {
-            writeln!(output, "{}", serde_json::to_string(record)?)?;
-            continue;
+            return Ok(writeln!(output, "{}", serde_json::to_string(record)?)?);
         }
-        let sums = totals.entry((&record.tenant, &record.model, &record.tier, &record.outcome));
+        let sums = totals.entry((
+            record.tenant.clone(),
+            record.model.clone(),
+            record.tier.clone(),
+            record.outcome.clone(),
+        ));
         let counts = [
             1,
             record.prompt_tokens,
@@ -38,7 +42,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         ];
         (sums.or_default().iter_mut().zip(counts))
             .for_each(|(sum, count)| *sum += u64::from(count));
-    }
+        Ok(())
+    })?;
     for ((tenant, model, tier, outcome), [requests, prompt, cached, generated]) in totals {
         let row = json!({
             "tenant": tenant, "model": model, "tier": tier, "outcome": outcome, "requests": requests,

@@ -16,6 +16,7 @@ mod report;
 mod retry;
 mod statistics;
 mod usage_log;
+mod usage_sort;
 mod workload;
 
 pub use check::{
@@ -33,4 +34,5 @@ pub use record::{
 pub use report::*;
 pub use retry::RetryPolicy;
 pub use usage_log::{MergedUsage, read_usage_records};
+pub use usage_sort::UsageSorter;
 pub use workload::*;

@@ -13,7 +13,7 @@ use kvfleet_protocol::UsageRecord;
 /// loss has partly replaced by NUL bytes.
 pub fn read_usage_records(
     path: &Path,
-    handle_record: &mut dyn FnMut(UsageRecord),
+    handle_record: &mut dyn FnMut(UsageRecord) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let describe_error = || format!("cannot read {}", path.display());
     if path.is_dir() {
@@ -45,12 +45,12 @@ pub fn read_usage_records(
                     .filter(|part| !part.is_empty());
                 parts
                     .flat_map(serde_json::from_slice)
-                    .for_each(&mut *handle_record);
+                    .try_for_each(&mut *handle_record)?;
             }
             Err(_) if line.trim_ascii().is_empty() => {}
             result => handle_record(
                 result.with_context(|| format!("{}, line {line_number}", path.display()))?,
-            ),
+            )?,
         }
         line.clear();
     }
