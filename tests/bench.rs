@@ -189,3 +189,11 @@ fn a_rollout_and_a_rollback_of_two_models_give_each_answer_from_the_version_that
         );
     }
 }
+
+#[test]
+fn attached_load_asks_for_the_clusters_models_and_verifies_each_versions_block_size() {
+    let flags = format!("--models m@v1:1:256,m@v2:1:512 {SHORT_ANSWERS}");
+    let cluster = TestCluster::start(&flags.split(' ').collect::<Vec<_>>());
+    let arguments = "--attach . --workload tight-deadlines --rate 15 --duration 2s";
+    assert_answers_verified(&run_for_report(cluster.state_directory.path(), arguments));
+}

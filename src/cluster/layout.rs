@@ -293,6 +293,7 @@ pub fn build_layout(
     }
     let manifest = ClusterManifest {
         model: models[0].clone(),
+        models: deployments.models.clone(),
         gateway_urls,
         processes,
         engines: Vec::new(),

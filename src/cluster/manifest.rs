@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use kvfleet_bench::FleetSize;
+use kvfleet_bench::{FleetSize, ModelShare};
 use kvfleet_model::ModelConfig;
 use kvfleet_protocol::{Location, Role};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,9 @@ const RETIRED_FILE_NAME: &str = "cluster.json.old";
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterManifest {
     pub model: ModelConfig,
+    /// The value of `--models`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub models: Vec<ModelShare>,
     pub gateway_urls: Vec<String>,
     /// Schedulers come first, in rank order.
     pub processes: Vec<ProcessEntry>,

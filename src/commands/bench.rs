@@ -326,6 +326,7 @@ async fn measure_running_cluster(args: &Args) -> anyhow::Result<Report> {
         args.workload.deployments.rollout.is_none(),
         "--rollout needs a cluster that `bench` starts; pass it to `kvfleet up` instead"
     );
+    let mut workload = args.workload.clone();
     let (config, fleet, urls, monitor) = match &args.target.attach {
         Some(directory) => {
             let manifest = ClusterManifest::read(directory)?;
@@ -337,6 +338,9 @@ async fn measure_running_cluster(args: &Args) -> anyhow::Result<Report> {
             .load_config()?;
             let fleet = manifest.get_fleet();
             let monitor = create_monitor(&manifest, &config);
+            if workload.deployments.models.is_empty() {
+                workload.deployments.models = manifest.models;
+            }
             (config, fleet, manifest.gateway_urls, Some(monitor))
         }
         None => (
@@ -347,7 +351,7 @@ async fn measure_running_cluster(args: &Args) -> anyhow::Result<Report> {
         ),
     };
     let mut adjusted_config = config.clone();
-    args.workload.adjust_config(&mut adjusted_config);
+    workload.adjust_config(&mut adjusted_config);
     let (actual, expected) = (
         config.model.mean_output_tokens,
         adjusted_config.model.mean_output_tokens,
@@ -360,7 +364,7 @@ async fn measure_running_cluster(args: &Args) -> anyhow::Result<Report> {
     client.api_key = args.target.api_key.clone().or(client.api_key);
     client.ca_file = args.target.ca_file.clone().or(client.ca_file);
     let shard = args.generator.shard.unwrap_or(Shard::WHOLE);
-    let job = LoadJob::new_shard(&args.workload, &config, fleet, client, shard)?;
+    let job = LoadJob::new_shard(&workload, &config, fleet, client, shard)?;
     let (recorder, observations) =
         record_run(job, &args.generator, monitor.as_ref(), false).await?;
     Ok(recorder.create_report(observations))

@@ -12,7 +12,8 @@ use tokio::task::JoinSet;
 use super::verifier::Verifier;
 use super::{Corpus, LoadJob};
 use crate::{
-    DeploymentOptions, Outcome, RequestRecord, RetryPolicy, ScheduledRequest, TenantShare, Workload,
+    DeploymentOptions, Outcome, RequestRecord, RetryPolicy, ScheduledRequest, TenantShare,
+    Workload, derive_next_version,
 };
 use kvfleet_model::ModelConfig;
 
@@ -207,13 +208,23 @@ impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
         }
     }
 
+    /// The workload chooses only the name. The scheduler chooses the version, and with it the block size.
+    fn find_answering_model(&self, request: &EndedRequest) -> ModelConfig {
+        let drawn = self.get_model(&request.arrival);
+        let version = request.record.version.as_deref().map(str::to_owned);
+        let versions = || self.models.iter().filter(|model| model.name == drawn.name);
+        let model = (versions().find(|model| model.version == version))
+            .or_else(|| versions().find(|model| Some(derive_next_version(model)) == version));
+        ModelConfig {
+            version,
+            ..model.unwrap_or(drawn).clone()
+        }
+    }
+
     fn verify_request(&self, mut request: EndedRequest) {
         if !request.tokens.is_empty() || request.finish_reason.is_some() {
             let ScheduledRequest { prompt, limits, .. } = &request.arrival;
-            let model = ModelConfig {
-                version: request.record.version.as_deref().map(str::to_owned),
-                ..self.get_model(&request.arrival).clone()
-            };
+            let model = self.find_answering_model(&request);
             let expected = self
                 .verifier
                 .compute_answer(&model, &self.corpus, prompt, *limits);
