@@ -19,6 +19,7 @@ pub fn reject_joined_secrets() -> Result<(), clap::Error> {
                 true => {
                     prefix.ends_with([',', ';', ' ', '\t', '\n'])
                         && !prefix.trim_end().ends_with(" =")
+                        && can_lose_setting(&flag, &value, index)
                 }
                 false => !prefix.is_empty(),
             }
@@ -32,6 +33,17 @@ pub fn reject_joined_secrets() -> Result<(), clap::Error> {
         )),
         None => Ok(()),
     }
+}
+
+/// Returns whether a node would start without the setting at `index` of the secret's `value`. A command
+/// with a wrong `--admin-token` or `--api-key` only fails, and a TOML value has quotes around its secrets.
+fn can_lose_setting(flag: &str, value: &str, index: usize) -> bool {
+    let rest = value[index..].to_lowercase().replace('-', "_");
+    let is_setting = ["security", "admin_token", "api_keys", "__"]
+        .iter()
+        .any(|name| rest.starts_with(name));
+    let is_toml = |(_, text): (_, &str)| text.trim().parse::<toml::Value>().is_ok();
+    flag == "--set" && is_setting && !value.split_once('=').is_some_and(is_toml)
 }
 
 /// Refuses a secret's assignment as a value of anything but `--set`, such as `--config`.

@@ -39,6 +39,7 @@ fn a_secret_in_json_or_after_another_setting_is_refused_and_not_quoted() {
         "--set|worker.jitter=1,security.api_keys.0.key=7654321",
         "--set|worker.jitter=1,api_keys[0].key=7654321",
         "--set|security.admin_token=a,security.api_keys=[{key='7654321'}]",
+        "--set|security.admin_token=a,api_keys=[{key='7654321'}]",
         "--set|security.admin_token=a== security.api_keys=[{key='7654321'}]",
     ] {
         let error = get_error(&format!("simulate|{arguments}"));
@@ -72,12 +73,19 @@ fn a_request_id_and_a_chat_template_may_resemble_the_assignment_of_a_secret() {
     }
 }
 
-/// Known issue: the text equals that of two settings which a comma has joined.
 #[test]
-#[should_panic(expected = "joins several arguments")]
 fn a_secret_may_contain_a_comma_before_the_name_of_a_setting() {
-    let error = get_error("status|--state-dir|absent-path|--admin-token|a,api_key=7654321");
-    assert!(error.contains("absent-path"), "{error}");
+    for arguments in [
+        "status|--state-dir|absent-path|--admin-token|a,api_key=7654321",
+        "delete-cache|--state-dir|absent-path|--api-key|a,security.api_keys=7654321",
+        "simulate|--config|absent-path|--set|security.admin_token=a,api_key=7654321",
+        "simulate|--config|absent-path|--set|security.admin_token='a,security.api_keys=7654321'",
+        "simulate|--config|absent-path|--set|security.api_keys=[{key='a,admin_token=7654321'}]",
+    ] {
+        let error = get_error(arguments);
+        assert!(error.contains("absent-path"), "{arguments}: {error}");
+        assert!(!error.contains("7654321"), "{error}");
+    }
 }
 
 #[test]

@@ -9,8 +9,8 @@ use bytesize::ByteSize;
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
-use crate::secrets::redact_error;
-use crate::{Config, PolicyName};
+use crate::secrets::{find_secret_names, redact_error};
+use crate::{Config, PolicyName, SecurityConfig};
 
 /// No message may quote what the user wrote in this section.
 const SECRET_SECTION: &str = "security";
@@ -117,8 +117,8 @@ fn parse_config(text: &str) -> anyhow::Result<Config> {
     if let Ok(document) = DeTable::parse(text)
         && let Some(offset) = document
             .get_ref()
-            .values()
-            .find_map(find_enclosed_secret_section)
+            .iter()
+            .find_map(|(key, value)| find_enclosed_secret_section(key.get_ref(), value))
     {
         let line_number = text[..offset].matches('\n').count() + 1;
         anyhow::bail!(
@@ -141,7 +141,7 @@ fn parse_config(text: &str) -> anyhow::Result<Config> {
 
 /// Returns the offset of a string in `value` with a line that opens [`SECRET_SECTION`] and one
 /// that assigns a key. Errors and logs would quote it, and the enclosed keys would have no effect.
-fn find_enclosed_secret_section(value: &Spanned<DeValue>) -> Option<usize> {
+fn find_enclosed_secret_section(key: &str, value: &Spanned<DeValue>) -> Option<usize> {
     let opens_section = |line: &str| {
         DeTable::parse(line).is_ok_and(|table| table.get_ref().contains_key(SECRET_SECTION))
     };
@@ -152,13 +152,30 @@ fn find_enclosed_secret_section(value: &Spanned<DeValue>) -> Option<usize> {
         DeValue::String(text)
             if text.contains('\n')
                 && text.lines().any(opens_section)
-                && text.lines().any(assigns_key) =>
+                && text.lines().any(assigns_key)
+                // Any text is valid in a template, so only the section's own keys show a mistake.
+                && (key != "chat_template" || text.lines().any(has_security_key)) =>
         {
             Some(value.span().start)
         }
-        DeValue::Array(values) => values.iter().find_map(find_enclosed_secret_section),
-        DeValue::Table(table) => table.values().find_map(find_enclosed_secret_section),
+        DeValue::Array(values) => values
+            .iter()
+            .find_map(|value| find_enclosed_secret_section(key, value)),
+        DeValue::Table(table) => table
+            .iter()
+            .find_map(|(key, value)| find_enclosed_secret_section(key.get_ref(), value)),
         _ => None,
+    }
+}
+
+/// Returns whether `line` sets a key of [`SECRET_SECTION`], or opens one of its tables.
+fn has_security_key(line: &str) -> bool {
+    let is_header =
+        |table: toml::Table| table.get(SECRET_SECTION) == Some(&toml::Table::new().into());
+    let is_valid_key = |config: SecurityConfig| config != SecurityConfig::default();
+    match line.parse::<toml::Table>() {
+        Ok(table) if table.contains_key(SECRET_SECTION) => !is_header(table),
+        _ => toml::from_str(line).is_ok_and(is_valid_key) || !find_secret_names(line).is_empty(),
     }
 }
 
@@ -329,11 +346,18 @@ mod tests {
         assert_eq!(config.api.chat_template.as_deref(), Some(template));
     }
 
-    /// Known issue: the text equals that of a section which a missing quote has enclosed.
     #[test]
-    #[should_panic(expected = "a multi-line string encloses")]
     fn a_chat_template_may_have_that_header_and_an_assignment() {
         parse_config("[api]\nchat_template = '''[security]\nlevel = high'''").unwrap();
+        for text in [
+            "[security]\nadmin_token = '7654321'",
+            "[security]\napi-keys = [\n{ key = '7654321' }]",
+            "[security]\ncertificate_directory = 'a'",
+            "[[ 'security' . api_keys ]]\nkey = '7654321'",
+        ] {
+            let error = get_error(&format!("[api]\nchat_template = '''a\n{text}\n'''"));
+            assert!(error.contains("a multi-line string encloses"), "{error}");
+        }
     }
 
     #[test]
