@@ -332,6 +332,27 @@ def test_no_instruction_is_lost_to_a_template_that_prints_only_the_first(
     assert request_answer(truncating_client, "/responses", body) == expected
 
 
+def test_a_later_developer_message_keeps_its_position(client: openai.OpenAI) -> None:
+    later = {"role": "developer", "content": "Cite."}
+    chat = {"messages": [QUESTION, later | {"role": "system"}, QUESTION]}
+    expected = request_answer(client, "/chat/completions", chat)
+    messages = [QUESTION, later, QUESTION]
+    assert request_answer(client, "/responses", {"input": messages}) == expected
+    assert request_answer(client, "/messages", {"messages": messages}) == expected
+    # Those at the start are merged, as in a chat.
+    messages = [later, later, QUESTION]
+    expected = request_answer(client, "/chat/completions", {"messages": messages})
+    assert request_answer(client, "/responses", {"input": messages}) == expected
+
+
+def test_a_later_developer_message_is_merged_for_a_strict_template(
+    strict_client: openai.OpenAI,
+) -> None:
+    messages = [QUESTION, {"role": "developer", "content": "Cite."}]
+    chat = request_answer(strict_client, "/chat/completions", {"messages": messages})
+    assert request_answer(strict_client, "/responses", {"input": messages}) == chat
+
+
 def test_the_tool_runner_works_at_its_defaults(strict_client: openai.OpenAI) -> None:
     base_url = str(strict_client.base_url.join("/"))
     client = anthropic.Anthropic(base_url=base_url, api_key="unused", max_retries=10)

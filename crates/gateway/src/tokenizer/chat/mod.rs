@@ -229,7 +229,10 @@ impl ChatTemplate {
             roles::merge_instructions(&mut messages, has_parts, continues_final_message);
         }
         if !template.has_developer_role {
-            roles::convert_developer_messages(&mut messages);
+            match merge_policy {
+                MergePolicy::Never => roles::convert_developer_messages(&mut messages),
+                _ => roles::convert_developer_messages_in_place(&mut messages),
+            }
         }
         if merge_policy == MergePolicy::Always {
             roles::merge_messages(&mut messages, has_parts);

@@ -52,6 +52,19 @@ pub(super) fn convert_developer_messages(messages: &mut Vec<Message>) {
     }
 }
 
+/// Like [`convert_developer_messages`], but merges only the messages before the first turn. A later one
+/// keeps its position, so that the turns before it stay cached.
+pub(super) fn convert_developer_messages_in_place(messages: &mut Vec<Message>) {
+    let leading_count = messages
+        .iter()
+        .take_while(|message| is_instruction(message))
+        .count();
+    let mut later_messages = messages.split_off(leading_count);
+    convert_developer_messages(messages);
+    rename_developer_messages(&mut later_messages);
+    messages.append(&mut later_messages);
+}
+
 fn rename_developer_messages(messages: &mut [Message]) {
     for message in messages {
         if message["role"] == "developer" {
