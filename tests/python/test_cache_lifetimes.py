@@ -222,3 +222,18 @@ def test_an_invalid_cache_control_is_rejected(cluster, control):
         anthropic_client.messages.create(model=MODEL, messages=messages, max_tokens=1)
     with pytest.raises(openai.BadRequestError, match="`cache_control` must be"):
         client.chat.completions.create(model=MODEL, messages=messages)
+
+
+def test_a_streamed_message_reports_the_lifetime_of_its_writes(cluster):
+    client = create_clients(cluster)[1].with_options(max_retries=20)
+    with client.messages.stream(
+        model=MODEL,
+        messages=[{"role": "user", "content": create_text()}],
+        max_tokens=30,
+        cache_control={"type": "ephemeral", "ttl": "1h"},
+        extra_body={"ignore_eos": True},
+    ) as stream:
+        usage = stream.get_final_message().usage
+    written_count = usage.cache_creation_input_tokens
+    assert usage.cache_creation.ephemeral_1h_input_tokens == written_count > 0
+    assert usage.cache_lifetime == {"tokens": written_count, "seconds": 3600}

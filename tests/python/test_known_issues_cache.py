@@ -2,7 +2,6 @@
 
 from pathlib import Path
 
-import anthropic
 from known_issues import check_promise, expect_failure
 from tenant_clients import wait_until
 from test_openai import MODEL, start_cluster
@@ -25,20 +24,3 @@ def test_a_later_developer_message_keeps_the_cached_prefix(tmp_path: Path) -> No
 
         wait_until(lambda: count_cached_tokens("system"))
         check_promise(count_cached_tokens("developer"), "no token was cached")
-
-
-def test_a_streamed_message_reports_the_lifetime_of_its_writes(tmp_path: Path) -> None:
-    with (
-        start_cluster(tmp_path) as cluster,
-        anthropic.Anthropic(
-            base_url=cluster.url, api_key="a", max_retries=20
-        ) as client,
-        client.messages.stream(
-            model=MODEL,
-            messages=[{"role": "user", "content": DOCUMENT}],
-            max_tokens=2,
-            cache_control={"type": "ephemeral", "ttl": "1h"},
-        ) as stream,
-    ):
-        usage = stream.get_final_message().usage
-    check_promise(usage.cache_creation, f"`cache_creation` is absent from {usage}")

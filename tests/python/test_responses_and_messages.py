@@ -182,3 +182,25 @@ def test_litellm_uses_both_apis(base_url, chat_text):
     assert (
         "".join(chunk.choices[0].delta.content or "" for chunk in chunks) == chat_text
     )
+
+
+def test_an_empty_answer_has_a_message(base_url, openai_client, chat_text):
+    client = openai_client.with_options(max_retries=20)
+    request = {"input": MESSAGES, "extra_body": {"stop": [chat_text[:3]]}}
+    whole = client.responses.create(model=MODEL, **request)
+    with client.responses.stream(model=MODEL, **request) as stream:
+        for response in whole, stream.get_final_response():
+            assert [item.content[0].text for item in response.output] == [""]
+    assert client.responses.create(
+        model=MODEL, input="Why?", previous_response_id=whole.id, max_output_tokens=1
+    ).output
+
+
+def test_null_stands_for_an_omitted_unsupported_field(anthropic_client):
+    tool = {"name": "find", "input_schema": {"type": "object"}, "input_examples": None}
+    assert anthropic_client.messages.count_tokens(
+        model=MODEL,
+        messages=MESSAGES,
+        tools=[tool],
+        output_config={"task_budget": None},
+    ).input_tokens

@@ -120,11 +120,11 @@ impl fmt::Display for RequestId {
     }
 }
 
-/// Also takes the `id` of an answer, which has a prefix.
+/// Also takes the `id` of an answer, which has a prefix. That of a stored response has no request id.
 impl std::str::FromStr for RequestId {
     type Err = std::num::ParseIntError;
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let digits = ["cmpl-", "chatcmpl-"]
+        let digits = ["cmpl-", "chatcmpl-", "resp_", "msg_"]
             .iter()
             .find_map(|prefix| text.strip_prefix(prefix));
         u64::from_str_radix(digits.unwrap_or(text), 16).map(Self)

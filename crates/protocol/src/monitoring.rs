@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, RequestId, SchedulerHeartbeat};
+use crate::{DeploymentId, NodeId, RequestId, SchedulerHeartbeat};
 
 /// A gateway's state, sent to every scheduler twice a second.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -19,6 +19,10 @@ pub struct GatewayReport {
     pub active_request_count: u64,
     pub connected_worker_count: u64,
     pub outcomes: OutcomeTotals,
+    /// Since its start: the refusals that miss a target, by the version that should have served the request.
+    pub refused_counts_by_deployment: BTreeMap<DeploymentId, u64>,
+    /// Since its start: the requests that continue one whose connection was lost.
+    pub resumed_count: u64,
     /// Its list of schedulers, without the receiver.
     pub other_schedulers: Vec<ListedScheduler>,
 }

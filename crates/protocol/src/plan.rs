@@ -278,7 +278,7 @@ impl RefusalReason {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PlanReply {
     pub attempt: AttemptId,
-    /// The version that `result` is for.
+    /// The version that `result` is for. If all of them refuse, it is the preferred one.
     pub deployment: DeploymentId,
     pub result: Result<Arc<Plan>, RefusalReason>,
     /// For a shed request, the forecast time until there is room for it.

@@ -67,7 +67,7 @@ pub struct DeploymentStatus {
     pub prefill_worker_count: u32,
     pub decode_worker_count: u32,
     pub needed_worker_count: u32,
-    /// The last 15 s. Only this scheduler's own refusals count.
+    /// The last 15 s. A refusal counts against the version that should have served the request.
     pub recent_traffic: TrafficSample,
     /// Since this scheduler learned of the deployment.
     pub totals: TrafficSummary,

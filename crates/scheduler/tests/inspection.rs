@@ -10,6 +10,7 @@ use kvfleet_protocol::{
     BlockRange, FetchStep, GatewayReport, Message, PoolQuery, RefusalReason, RequestId, Role, Tier,
     TrafficSummary,
 };
+use kvfleet_scheduler::Scheduler;
 use kvfleet_scheduler::status::WorkerCondition;
 use kvfleet_scheduler::telemetry::{DecisionResult, PlanState};
 
@@ -486,4 +487,140 @@ fn a_worker_that_moves_back_is_listed_once_although_another_took_its_second_addr
             "does_return {does_return}"
         );
     }
+}
+
+const OTHER_GATEWAY: u16 = GATEWAY + 1;
+
+fn send_gateway_report(
+    harness: &mut Harness,
+    port: u16,
+    active_request_count: u64,
+    resumed_count: u64,
+) {
+    let report = GatewayReport {
+        is_ready: true,
+        active_request_count,
+        resumed_count,
+        ..GatewayReport::default()
+    };
+    harness.receive_message(port, Message::GatewayReport(report.into()));
+}
+
+/// `GATEWAY` reports one good request each second.
+fn serve_good_requests(harness: &mut Harness, request_count: u32, resumed_count: u64) {
+    let mut summary = TrafficSummary::default();
+    summary.record_completion(1, 0, true);
+    for _ in 0..request_count {
+        send_gateway_report(harness, GATEWAY, 0, resumed_count);
+        harness.receive_message(GATEWAY, Message::TrafficSummary(summary.into()));
+        harness.advance_time(Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn only_the_unresumed_requests_of_a_lost_gateway_count_as_failed() {
+    for (resumed_count, is_silent_first) in [(0, false), (6, false), (10, false), (6, true)] {
+        let mut harness = start_fleet(2);
+        harness.connect(OTHER_GATEWAY, Role::Gateway, 1);
+        send_gateway_report(&mut harness, OTHER_GATEWAY, 10, 0);
+        serve_good_requests(&mut harness, 3, 0);
+        serve_good_requests(&mut harness, 1, resumed_count * u64::from(is_silent_first));
+        harness.disconnect(OTHER_GATEWAY);
+        serve_good_requests(&mut harness, 8, resumed_count);
+        let (status, failed_count) = (
+            harness.scheduler.get_status(harness.now),
+            10 - resumed_count,
+        );
+        assert_eq!(
+            status.recent_traffic.good_ratio,
+            Some(12.0 / (12 + failed_count) as f32)
+        );
+        assert_eq!(status.gateways[1].outcomes.failed_count, failed_count);
+    }
+}
+
+#[test]
+fn the_requests_of_a_gateway_fail_with_its_process_and_not_with_its_connection() {
+    for (incarnation, expected) in [(1, 1.0), (2, 0.5)] {
+        let mut harness = start_fleet(2);
+        harness.connect(OTHER_GATEWAY, Role::Gateway, 1);
+        send_gateway_report(&mut harness, OTHER_GATEWAY, 10, 0);
+        harness.disconnect(OTHER_GATEWAY);
+        harness.connect(OTHER_GATEWAY, Role::Gateway, incarnation);
+        serve_good_requests(&mut harness, 10, 0);
+        send_gateway_report(&mut harness, OTHER_GATEWAY, 0, 0);
+        let traffic = harness.scheduler.get_status(harness.now).recent_traffic;
+        assert_eq!(traffic.good_ratio, Some(expected));
+    }
+}
+
+#[test]
+fn no_target_is_met_during_an_outage_or_while_a_gateway_is_silent() {
+    let mut harness = start_fleet(2);
+    let check_status = |harness: &Harness, expected_summary: &str, expected_ratio| {
+        let status = harness.scheduler.get_status(harness.now);
+        assert!(
+            status.verdict.summary.starts_with(expected_summary),
+            "{:?}",
+            status.verdict
+        );
+        assert_eq!(status.recent_traffic.good_ratio, expected_ratio);
+    };
+    harness.connect(OTHER_GATEWAY, Role::Gateway, 1);
+    send_gateway_report(&mut harness, OTHER_GATEWAY, 10, 0);
+    serve_good_requests(&mut harness, 3, 0);
+    check_status(&harness, "Good share unknown", None);
+    send_gateway_report(&mut harness, OTHER_GATEWAY, 10, 0);
+    check_status(&harness, "Meeting the target", Some(1.0));
+    harness.disconnect(1);
+    check_status(&harness, "Not serving", None);
+}
+
+#[test]
+fn absent_nodes_stay_listed_across_restarts_until_they_return() {
+    let list_absent_nodes = |harness: &Harness| {
+        let status = harness.scheduler.get_status(harness.now);
+        let workers = (status.workers.iter())
+            .filter(|node| node.absent_seconds.is_some())
+            .map(|node| format!("{} {:?}", node.name, node.condition));
+        let gateways = (status.gateways.iter().skip(1))
+            .map(|node| format!("{} {:?}", node.name, node.condition));
+        std::collections::BTreeSet::from_iter(workers.chain(gateways))
+    };
+    let mut harness = start_fleet(5);
+    harness.connect(OTHER_GATEWAY, Role::Gateway, 1);
+    harness.get_worker_mut(4).is_draining = true;
+    harness.advance_time(Duration::from_millis(100));
+    // Worker 5 dies together with the scheduler.
+    [3, 4, OTHER_GATEWAY]
+        .into_iter()
+        .for_each(|port| harness.disconnect(port));
+    let expected = [
+        "prefill-3 Lost",
+        "decode-4 Stopped",
+        "prefill-5 Lost",
+        "gateway-9001 Lost",
+    ];
+    for restart_index in 0..2 {
+        let records = harness.scheduler.list_node_records(harness.now).unwrap();
+        harness.disconnect(5);
+        harness.disconnect(2 + 10 * restart_index);
+        harness.scheduler = Scheduler::new(&harness.config, 2, harness.now, None);
+        harness.scheduler.restore_nodes(harness.now, records);
+        assert_eq!(harness.scheduler.list_node_records(harness.now), None);
+        harness.connect(GATEWAY, Role::Gateway, 0);
+        harness.start_worker(1, Role::Prefill);
+        let new_port = 12 + 10 * restart_index;
+        harness.node_names.insert(new_port, "decode-2".to_owned());
+        harness.start_worker(new_port, Role::Decode);
+        serve_good_requests(&mut harness, 4, 0);
+        assert_eq!(
+            list_absent_nodes(&harness),
+            expected.map(String::from).into()
+        );
+        let verdict = harness.scheduler.get_status(harness.now).verdict;
+        assert_eq!(verdict.summary, "Meeting the target, with impaired nodes");
+    }
+    harness.start_worker(3, Role::Prefill);
+    assert_eq!(list_absent_nodes(&harness).len(), 3);
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    BlockKey, Deployment, DeploymentId, FetchSample, Message, PlanRequest, RequestVersion, Role,
-    Tier, TrafficRules,
+    BlockKey, Deployment, DeploymentId, FetchSample, GatewayReport, Message, PlanRequest,
+    RequestVersion, Role, Tier, TrafficRules,
 };
 
 use common::harness::{GATEWAY, Harness, get_node_id};
@@ -557,5 +557,71 @@ fn the_sessions_of_a_version_whose_roles_are_cut_off_from_each_other_fall_back()
             let version = fleet.select_version(&[(1, 21)], None);
             assert_eq!(version, Some(expected), "{pair_counts:?}");
         }
+    }
+}
+
+#[test]
+fn a_request_that_both_versions_refuse_counts_against_the_one_with_the_share() {
+    for version in [OLD, NEW] {
+        let mut fleet = Fleet::new([1, 1]);
+        fleet.set_share(version, Some(1.0));
+        assert_eq!(fleet.select_version(&[(1, 5000)], None), None);
+        let harness = &mut fleet.harness;
+        let deployment = harness
+            .get_messages_to(GATEWAY)
+            .find_map(|message| match message {
+                Message::PlanReply(reply) => Some(reply.deployment),
+                _ => None,
+            });
+        assert_eq!(deployment, Some(fleet.ids[version]));
+        for refused_count in [10, 25] {
+            let report = GatewayReport {
+                refused_counts_by_deployment: [(fleet.ids[version], refused_count)].into(),
+                ..GatewayReport::default()
+            };
+            harness.receive_message(GATEWAY, Message::GatewayReport(report.into()));
+        }
+        harness.advance_time(Duration::from_secs(2));
+        for status in harness.scheduler.list_deployments() {
+            let expected = status.label.ends_with(VERSIONS[version]).then_some(0.0);
+            assert_eq!(
+                status.recent_traffic.good_ratio, expected,
+                "{}",
+                status.label
+            );
+        }
+    }
+}
+
+#[test]
+fn the_verdict_names_a_version_or_model_that_lacks_a_role() {
+    for (names, expected_summary, expected_problem) in [
+        (
+            ["a", "a"],
+            "Idle, with impaired nodes",
+            "a@new (no decode worker)",
+        ),
+        (
+            ["a", "b"],
+            "Some models are unavailable",
+            "b@new (lacks a role)",
+        ),
+    ] {
+        let mut harness = Fleet::with_harness(Harness::new(), [1, 1], names).harness;
+        harness.get_worker_mut(get_first_port(NEW) + 1).is_draining = true;
+        harness.advance_time(Duration::from_millis(100));
+        harness.disconnect(get_first_port(NEW) + 1);
+        harness.advance_time(Duration::from_millis(100));
+        let report = GatewayReport {
+            is_ready: true,
+            ..GatewayReport::default()
+        };
+        harness.receive_message(GATEWAY, Message::GatewayReport(report.into()));
+        let verdict = harness.scheduler.get_status(harness.now).verdict;
+        assert!(verdict.summary.starts_with(expected_summary), "{verdict:?}");
+        assert!(
+            verdict.problems[0].contains(expected_problem),
+            "{verdict:?}"
+        );
     }
 }

@@ -33,6 +33,12 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let schedulers = args.target.connect()?;
     let text = match &args.request {
+        // Only gateways know the request of a stored response.
+        Some(id) if args.json && id.starts_with("resp_") && id.parse::<RequestId>().is_err() => {
+            let text = describe_request(&schedulers, id).await?;
+            let first_request = (text.lines().rev()).find_map(|line| line.strip_prefix("Request "));
+            list_decisions(&schedulers, first_request.unwrap_or_default().parse()?).await?
+        }
         Some(id) if args.json => {
             let request = id.parse().map_err(|_| {
                 anyhow!("--request {id:?} is not an id from a gateway, which --json requires")

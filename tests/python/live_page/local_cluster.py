@@ -9,7 +9,7 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 
 BINARY = os.environ.get("KVFLEET_BINARY", "target/debug/kvfleet")
 TOKEN = "token-of-the-live-page-test"
@@ -86,6 +86,11 @@ class Cluster:
         node = self.nodes[name]
         wait_until(lambda: not os.path.exists(f"/proc/{node['pid']}"))
         self.start_process(*node["argv"][1:], *flags, **options)
+
+    def is_listening(self, name):
+        with suppress(OSError):
+            return send_request(self.get_page_url(name))[0] == 401
+        return False
 
     def run_command(self, *arguments):
         flags = ["--url", self.get_page_url(), "--admin-token", TOKEN]

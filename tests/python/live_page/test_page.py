@@ -1,5 +1,6 @@
 """The live page of a healthy cluster."""
 
+import json
 import random
 import re
 
@@ -64,6 +65,29 @@ def test_any_scheduler_explains_a_request_by_any_of_its_ids(start_cluster, page)
             assert re.search(r"scheduler-\d placed .* on prefill-\d", text), text
     expect(page.locator("img")).to_have_count(0)
     save_screenshot(page, "lookup")
+
+
+def test_responses_and_messages_are_found_by_their_ids(start_cluster, page):
+    cluster = start_cluster()
+    page.goto(cluster.get_page_url())
+    messages = [{"role": "user", "content": "Hello"}]
+    for path, fields in [
+        ("responses", {"input": messages, "max_output_tokens": 2}),
+        ("responses", {"input": messages, "max_output_tokens": 2, "store": False}),
+        ("messages", {"messages": messages, "max_tokens": 2}),
+    ]:
+        url, body = f"{cluster.gateway_urls[0]}/v1/{path}", json.dumps(fields).encode()
+
+        def get_answer(url=url, body=body):
+            status, headers, text = send_request(url, body)
+            return status == 200 and (headers["x-request-id"], json.loads(text)["id"])
+
+        request_id, answer_id = wait_until(get_answer)
+        assert f"Request {request_id}" in look_up_request(page, answer_id)
+        result = cluster.run_command("status", "--request", answer_id)
+        assert f"Request {request_id}" in result.stdout, result
+    for text in [".", "..", "a&b #+"]:
+        assert f'No request has the id "{text}"' in look_up_request(page, text)
 
 
 def test_a_role_switch_reveals_its_section_and_its_reason_is_text(start_cluster, page):

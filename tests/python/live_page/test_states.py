@@ -5,6 +5,7 @@ import shutil
 import signal
 import socket
 from itertools import count
+from pathlib import Path
 
 from local_cluster import repeat_in_background, wait_until
 from page_queries import expect_verdict, find_row, save_screenshot
@@ -204,3 +205,44 @@ def test_the_table_of_deployments_compares_a_canary(start_cluster, page):
         ):
             expect(cells.nth(7)).to_contain_text("ms")
     save_screenshot(page, "deployments")
+
+
+def test_a_dead_zone_stays_listed_after_a_schedulers_restart(start_cluster, page):
+    cluster = start_cluster("--prefill=2", "--decode=2", "--zones=2", "--gateways=2")
+    zone_names = ["prefill-1", "decode-1", "gateway-1"]
+    path = Path(cluster.nodes["scheduler-0"]["data_dir"]) / "nodes.json"
+    wait_until(lambda: path.exists() and all(n in path.read_text() for n in zone_names))
+    for name in [*zone_names, "scheduler-0", "scheduler-2"]:
+        cluster.send_signal(name, signal.SIGKILL)
+    damaged = cluster.nodes["scheduler-2"]
+    wait_until(lambda: not Path(f"/proc/{damaged['pid']}").exists())
+    Path(damaged["data_dir"], "nodes.json").write_text("{")
+    for name in ["scheduler-0", "scheduler-2"]:
+        cluster.restart_node(name)
+        wait_until(lambda name=name: cluster.is_listening(name))
+    page.goto(cluster.get_page_url())
+    expect_verdict(page, "warning", "Workers: decode-1 (lost), prefill-1 (lost).")
+    expect(page.locator("#gateways tr.critical")).to_contain_text("gateway-1")
+    expect(page.locator("#areas tr.zone.critical")).to_contain_text("zone-1")
+    save_screenshot(page, "dead-zone-after-restart")
+    page.goto(cluster.get_page_url("scheduler-2"))
+    expect_verdict(page, "warning", "started: decode-1 (absent), prefill-1 (absent).")
+
+
+def test_refusals_and_a_missing_role_are_shown_for_their_version(start_cluster, page):
+    flags = ["--models=m@v1:1,m@v2:1", "--set=hardware.prefill_tokens_per_second=2000"]
+    cluster = start_cluster("--prefill=2", "--decode=2", *flags)
+    assert cluster.run_command("traffic", "m@v2", "--share=100%").returncode == 0
+    # A standby decides on none of the requests.
+    page.goto(cluster.get_page_url("scheduler-2"))
+    old_row, new_row = (find_row(page, "deployments", f"m@v{n}") for n in (1, 2))
+    expect(new_row.locator("td").nth(2)).to_have_text("100.0%")
+    with repeat_in_background(
+        lambda: cluster.send_prompt([1] * 20_000, model="m"), 0.1
+    ):
+        expect(new_row.locator("td").nth(6)).to_have_text("0.0%")
+    expect(find_row(page, "workers", "decode-1")).to_contain_text("decode of m@v2")
+    cluster.send_signal("decode-0", signal.SIGTERM)
+    expect(page.locator("#problems")).to_contain_text("m@v1 (no decode worker)")
+    expect(old_row).to_have_class("warning")
+    save_screenshot(page, "refused-version")

@@ -14,6 +14,7 @@ use crate::error::ApiError;
 use crate::json::{write_field, write_integer, write_token_ids, write_value};
 use crate::parsing::RequestOptions;
 use crate::preparation::PreparedRequest;
+use crate::requests::GrantedLifetime;
 
 pub(super) struct ChoicesFormat {
     options: Arc<RequestOptions>,
@@ -218,7 +219,7 @@ impl AnswerFormat for ChoicesFormat {
         self.event_ids = Some(EventIdWriter::new(last_id));
     }
 
-    fn record_cached_tokens(&mut self, cached_tokens: u32) {
+    fn record_cache_usage(&mut self, cached_tokens: u32, _lifetime: Option<GrantedLifetime>) {
         if let Some(ids) = &mut self.event_ids {
             ids.record_cached_tokens(cached_tokens);
         }

@@ -41,6 +41,14 @@ pub(super) struct ItemList {
 }
 
 impl ItemList {
+    /// Gives an answer without any item an empty text.
+    pub fn fill_if_empty(&mut self, observe: &mut impl FnMut(&Item, ItemChange<'_>)) {
+        if self.items.is_empty() {
+            self.start_item(ItemKind::Text, observe);
+            self.report_pending_start(observe);
+        }
+    }
+
     pub fn append_event(
         &mut self,
         event: &AnswerEvent<'_>,

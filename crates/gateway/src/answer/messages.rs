@@ -11,6 +11,7 @@ use crate::api::Api;
 use crate::error::ApiError;
 use crate::json::{parse_with_literals, serialize_with_literals, write_field};
 use crate::parsing::RequestOptions;
+use crate::requests::GrantedLifetime;
 
 pub(super) struct MessagesFormat {
     id: RequestId,
@@ -18,6 +19,8 @@ pub(super) struct MessagesFormat {
     is_streaming: bool,
     service_tier: ServiceTier,
     blocks: ItemList,
+    /// The cached tokens and the lifetime at the first token.
+    cache_usage: (u32, Option<GrantedLifetime>),
 }
 
 impl MessagesFormat {
@@ -28,6 +31,7 @@ impl MessagesFormat {
             is_streaming: options.is_streaming,
             service_tier: options.service_tier,
             blocks: ItemList::default(),
+            cache_usage: (0, None),
         }
     }
 
@@ -72,8 +76,14 @@ impl AnswerFormat for MessagesFormat {
             return output.extend_from_slice(serialize_with_literals(&message).as_bytes());
         }
         if event.is_first {
-            // The cached part is known only at the end, where `message_delta` replaces these counts.
-            let usage = json!({"input_tokens": usage.prompt_tokens, "output_tokens": 0});
+            // Anthropic's client takes `cache_creation` only from this event. `message_delta` replaces
+            // the counts, which a migration can change.
+            let mut usage = *usage;
+            if !usage.is_final() {
+                (usage.cached_tokens, usage.lifetime) = self.cache_usage;
+            }
+            usage.completion_tokens = 0;
+            let usage = build_usage(&usage);
             write_event(
                 "message_start",
                 [("message", self.build_message(None, usage))],
@@ -96,6 +106,10 @@ impl AnswerFormat for MessagesFormat {
             );
             write_event("message_stop", [], output);
         }
+    }
+
+    fn record_cache_usage(&mut self, cached_tokens: u32, lifetime: Option<GrantedLifetime>) {
+        self.cache_usage = (cached_tokens, lifetime);
     }
 
     fn write_error(&mut self, error: &ApiError, output: &mut Vec<u8>) {

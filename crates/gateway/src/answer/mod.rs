@@ -44,6 +44,7 @@ pub(crate) use self::text::AnswerText;
 use crate::api::Api;
 use crate::error::ApiError;
 use crate::preparation::PreparedRequest;
+use crate::requests::GrantedLifetime;
 use crate::storage::{ResponseId, StoredOutput};
 use crate::tokenizer::Tokenizer;
 
@@ -74,8 +75,8 @@ trait AnswerFormat: Send {
     /// Gives the events ids that follow `last_id`, and omits those up to it.
     fn set_last_event_id(&mut self, _last_id: EventId) {}
 
-    /// See [`OriginExtension::cached_tokens`].
-    fn record_cached_tokens(&mut self, _cached_tokens: u32) {}
+    /// See [`AnswerWriter::record_cache_usage`].
+    fn record_cache_usage(&mut self, _cached_tokens: u32, _lifetime: Option<GrantedLifetime>) {}
 
     /// Returns whether the answer differs from the one that it resumes.
     fn has_diverged(&self) -> bool {
@@ -194,9 +195,9 @@ impl AnswerWriter {
         self.format.set_last_event_id(last_id);
     }
 
-    /// Takes the count of a choice as soon as it is known, for the event ids.
-    pub fn record_cached_tokens(&mut self, cached_tokens: u32) {
-        self.format.record_cached_tokens(cached_tokens);
+    /// Takes the figures of a choice as soon as they are known, for [`OriginExtension::cached_tokens`] and `message_start`.
+    pub fn record_cache_usage(&mut self, cached_tokens: u32, lifetime: Option<GrantedLifetime>) {
+        self.format.record_cache_usage(cached_tokens, lifetime);
     }
 
     pub fn has_diverged(&self) -> bool {

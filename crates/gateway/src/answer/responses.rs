@@ -140,19 +140,27 @@ impl AnswerFormat for ResponsesFormat {
             Some(_) if self.options.is_prewarm => COMPLETED,
             Some(FinishReason::Length) => INCOMPLETE,
         };
+        // LiteLLM raises for a response without a message. An upload has no answer, and so adds no turn.
+        let needs_item = event.end.is_some() && !self.options.is_prewarm;
         if !self.options.is_streaming {
             self.items.append_event(&event, &mut |_, _| ());
+            if needs_item {
+                self.items.fill_if_empty(&mut |_, _| ());
+            }
             self.final_response = self.build_response(status, Some(usage));
             return;
         }
         self.write_start(output);
         let events = &mut self.events;
-        self.items
-            .append_event(&event, &mut |item, change| match change {
-                ItemChange::Started => events.write_item_start(item, output),
-                ItemChange::Appended(text) => events.write_item_delta(item, text, output),
-                ItemChange::Ended => events.write_item_end(item, COMPLETED, output),
-            });
+        let mut write_change = |item: &Item, change: ItemChange<'_>| match change {
+            ItemChange::Started => events.write_item_start(item, output),
+            ItemChange::Appended(text) => events.write_item_delta(item, text, output),
+            ItemChange::Ended => events.write_item_end(item, COMPLETED, output),
+        };
+        self.items.append_event(&event, &mut write_change);
+        if needs_item {
+            self.items.fill_if_empty(&mut write_change);
+        }
         if usage.is_final() {
             if let Some(item) = self.items.items.last() {
                 events.write_item_end(item, status, output);

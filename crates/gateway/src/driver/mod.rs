@@ -179,6 +179,7 @@ impl Driver {
 
     fn end_report_interval(&mut self) {
         let unreachable_count = self.manager.get_unreachable_count();
+        (self.reporter.refused_counts).clone_from(self.manager.get_refused_counts());
         (self.reporter).end_interval(self.clock.now(), unreachable_count, &mut self.endpoint);
     }
 
@@ -359,6 +360,7 @@ impl Driver {
                     event,
                     received_tokens,
                     cached_tokens,
+                    lifetime,
                     rate_statuses,
                 } => {
                     if (rate_statuses.is_some() || cached_tokens.is_some())
@@ -372,6 +374,7 @@ impl Driver {
                             || matches!(event, RequestEvent::Completed { .. })
                         {
                             progress.cached_tokens = cached_tokens.or(progress.cached_tokens);
+                            progress.lifetime = lifetime.or(progress.lifetime);
                         }
                     }
                     let is_terminal = event.is_terminal();

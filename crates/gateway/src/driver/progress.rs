@@ -9,7 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::mailbox::MailboxAddress;
 use super::mailbox::Outcome;
-use crate::requests::RateStatus;
+use crate::requests::{GrantedLifetime, RateStatus};
 
 /// What the state machine has said about one request since its HTTP task last looked. Tokens
 /// accumulate while a client does not read, which costs at most 4 bytes for each of `max_tokens`.
@@ -27,6 +27,8 @@ pub(crate) struct Progress {
     pub first_token_at: Option<Timestamp>,
     /// Present from the first token or the completion on.
     pub cached_tokens: Option<u32>,
+    /// The one that was granted by the first token.
+    pub lifetime: Option<GrantedLifetime>,
     /// Those of the plan at the admission.
     pub planned_cached_tokens: Option<u32>,
     /// All that `tokens` has had.

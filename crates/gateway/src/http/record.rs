@@ -20,6 +20,7 @@ use crate::error::{ApiError, ErrorKind};
 use crate::metrics::Metrics;
 use crate::monitoring::{CountGuard, RequestEnd, RequestLog, Tracer, UsageLog};
 use crate::requests::Failure;
+use crate::storage::ResponseId;
 
 /// The headers in which a caller gives its own id of a request. OpenAI documents the second.
 const CALLER_ID_HEADERS: [&str; 2] = ["x-request-id", "x-client-request-id"];
@@ -123,6 +124,16 @@ impl RequestRecord {
     /// The request outlives its connection.
     pub fn release_connection(&mut self) {
         self.active_guards.1 = None;
+    }
+
+    /// Lets an operator look the request up by the id of its stored response.
+    pub fn record_response_id(&self, id: ResponseId) {
+        (self.sinks.log).record_response_id(self.log_index, &id.to_string());
+    }
+
+    /// Tells the schedulers that an interrupted request gets its outcome from this one.
+    pub fn record_resumption(&self) {
+        self.sinks.log.record_resumption();
     }
 
     pub fn has_usage_log(&self) -> bool {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    GatewayReport, ListedScheduler, LookupBody, LookupMessage, Message, NetworkCommand,
-    NetworkEvent, NodeId, SchedulerContact, Timestamp,
+    DeploymentId, GatewayReport, ListedScheduler, LookupBody, LookupMessage, Message,
+    NetworkCommand, NetworkEvent, NodeId, SchedulerContact, Timestamp,
 };
 use kvfleet_transport::Endpoint;
 
@@ -29,6 +29,8 @@ pub(crate) struct Reporter {
     log: Arc<RequestLog>,
     overload: OverloadDetector,
     schedulers: BTreeMap<NodeId, SchedulerView>,
+    /// The value of [`GatewayReport::refused_counts_by_deployment`].
+    pub refused_counts: BTreeMap<DeploymentId, u64>,
 }
 
 impl Reporter {
@@ -38,6 +40,7 @@ impl Reporter {
             log,
             overload: OverloadDetector::default(),
             schedulers: BTreeMap::new(),
+            refused_counts: BTreeMap::new(),
         }
     }
 
@@ -133,6 +136,8 @@ impl Reporter {
                 active_request_count: self.status.active_requests.get_count() as u64,
                 connected_worker_count: manager.state.connected_worker_count,
                 outcomes: self.log.get_totals(),
+                refused_counts_by_deployment: self.refused_counts.clone(),
+                resumed_count: self.log.get_resumed_count(),
                 other_schedulers: others.map(describe_scheduler).collect(),
             };
             endpoint.execute(NetworkCommand::Send(

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use kvfleet_protocol::{LookupFinding, OutcomeTotals, RequestId};
 use parking_lot::Mutex;
+use twox_hash::XxHash3_64;
 
 /// The most requests that one lookup returns. A caller may reuse its id for retries.
 const MAX_FINDING_COUNT: usize = 10;
@@ -26,6 +27,8 @@ pub(crate) struct RequestEnd {
 struct Entry {
     id: RequestId,
     caller_ids: Box<[Box<str>]>,
+    /// A hash of the id of its stored response, which is long and has a secret.
+    response_id_hash: Option<u64>,
     started_at: Instant,
     end: Option<RequestEnd>,
 }
@@ -36,6 +39,7 @@ struct State {
     /// The entries that have left the front of `entries`.
     dropped_count: usize,
     totals: OutcomeTotals,
+    resumed_count: u64,
 }
 
 pub(crate) struct RequestLog {
@@ -60,6 +64,7 @@ impl RequestLog {
         let entry = Entry {
             id,
             caller_ids: caller_ids.iter().copied().map(Box::from).collect(),
+            response_id_hash: None,
             started_at: Instant::now(),
             end: None,
         };
@@ -72,11 +77,28 @@ impl RequestLog {
         state.dropped_count + state.entries.len() - 1
     }
 
+    pub fn record_response_id(&self, index: usize, id: &str) {
+        let hash = XxHash3_64::oneshot(id.as_bytes());
+        let mut state = self.state.lock();
+        if let Some(position) = index.checked_sub(state.dropped_count) {
+            state.entries[position].response_id_hash = Some(hash);
+        }
+    }
+
+    pub fn record_resumption(&self) {
+        self.state.lock().resumed_count += 1;
+    }
+
+    pub(super) fn get_resumed_count(&self) -> u64 {
+        self.state.lock().resumed_count
+    }
+
     pub fn record_end(&self, index: usize, end: RequestEnd) {
         let State {
             entries,
             dropped_count,
             totals,
+            ..
         } = &mut *self.state.lock();
         match end.outcome {
             "completed" => totals.completed_count += 1,
@@ -93,11 +115,15 @@ impl RequestLog {
         self.state.lock().totals.clone()
     }
 
-    /// Returns the latest requests whose own id or caller's id is `text`, the newest first.
+    /// Returns the latest requests whose own id, response's id or caller's id is `text`, the newest first.
     pub(super) fn find_requests(&self, text: &str) -> Vec<LookupFinding> {
-        let id = text.parse().ok();
+        let (id, hash) = (text.parse().ok(), XxHash3_64::oneshot(text.as_bytes()));
         (self.state.lock().entries.iter().rev())
-            .filter(|entry| Some(entry.id) == id || entry.caller_ids.iter().any(|id| **id == *text))
+            .filter(|entry| {
+                Some(entry.id) == id
+                    || entry.response_id_hash == Some(hash)
+                    || entry.caller_ids.iter().any(|id| **id == *text)
+            })
             .take(MAX_FINDING_COUNT)
             .map(|entry| LookupFinding {
                 request: entry.id,

@@ -244,6 +244,8 @@ pub enum Output<'a, C> {
         /// Present with the first token and with a terminal event, also a failure. An admission has the count
         /// of its plan.
         cached_tokens: Option<u32>,
+        /// Present with the first token, if the request asked for a lifetime.
+        lifetime: Option<GrantedLifetime>,
         /// Present with an admission or a refusal, if the tenant has limits.
         rate_statuses: Option<Box<[RateStatus]>>,
     },

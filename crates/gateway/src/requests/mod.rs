@@ -617,15 +617,7 @@ impl<C> RequestManager<C> {
 
     /// The one terminal transition.
     fn finish_request(&mut self, now: Timestamp, slot: usize, event: QueuedEvent) {
-        if self.requests[slot].is_flex() {
-            // The summary is of the latency targets, and the request has none.
-        } else if let QueuedEvent::Completed(..) = event {
-            let targets = self.get_targets(slot);
-            (self.summary).record_completion(now, &self.requests[slot], targets);
-        } else if let QueuedEvent::Failed(_) = event {
-            self.summary
-                .record_failure(now, self.requests[slot].submission.deployment);
-        }
+        self.summarize_outcome(now, slot, &event);
         self.settle_credit(slot);
         self.settle_rate_charge(now, slot, &event);
         self.abandon_attempt(now, slot);

@@ -250,6 +250,13 @@ impl<C> RequestManager<C> {
                 credit.record_decision(asked.tenant, asked.precedence, reply.result.is_err());
             }
         }
+        // These two refusals precede the choice of a version.
+        if !matches!(
+            reply.result,
+            Err(RefusalReason::Unavailable | RefusalReason::SchedulerOverload)
+        ) {
+            request.history.decided_version = Some(reply.deployment);
+        }
         let is_flex = request.submission.service_tier.is_flex();
         match reply.result {
             Ok(plan)

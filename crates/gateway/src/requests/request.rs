@@ -1,6 +1,8 @@
 //! The state of one open request.
 
-use kvfleet_protocol::{AttemptId, CacheLifetime, Chain, NodeId, Precedence, StreamKey, Timestamp};
+use kvfleet_protocol::{
+    AttemptId, CacheLifetime, Chain, DeploymentId, NodeId, Precedence, StreamKey, Timestamp,
+};
 use smallvec::SmallVec;
 
 use super::attempt::Attempt;
@@ -64,6 +66,8 @@ pub(super) enum PromptState {
 /// What earlier attempts mean for the next one.
 #[derive(Default)]
 pub(super) struct AttemptHistory {
+    /// The version of the last plan, or the one that a scheduler preferred when it refused them all.
+    pub decided_version: Option<DeploymentId>,
     /// Workers that rejected, aborted or stalled an attempt since the last backoff or token.
     pub avoided_workers: Vec<NodeId>,
     /// Attempts that did not start, since the last one that did.

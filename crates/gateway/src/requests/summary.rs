@@ -6,6 +6,8 @@ use std::time::Duration;
 use kvfleet_protocol::{DeploymentId, LatencyTargets, Timestamp, TrafficSummary};
 
 use super::request::Request;
+use super::table::QueuedEvent;
+use super::{Failure, Refusal, RequestManager};
 
 /// The longest time from an outcome to the summary that has it.
 const SUMMARY_INTERVAL: Duration = Duration::from_secs(1);
@@ -17,10 +19,47 @@ pub(super) struct OutcomeSummary {
     summaries: BTreeMap<DeploymentId, TrafficSummary>,
     /// `None` while `summaries` is empty.
     due_at: Option<Timestamp>,
+    /// Since the gateway's start, for the deployments that schedulers list.
+    refused_counts: BTreeMap<DeploymentId, u64>,
+}
+
+impl<C> RequestManager<C> {
+    pub(super) fn summarize_outcome(&mut self, now: Timestamp, slot: usize, event: &QueuedEvent) {
+        let request = &self.requests[slot];
+        match event {
+            // The summary is of the latency targets, and the request has none.
+            _ if request.is_flex() => {}
+            QueuedEvent::Completed(..) => {
+                let targets = self.get_targets(slot);
+                self.summary.record_completion(now, request, targets);
+            }
+            // The client has caused these.
+            QueuedEvent::Failed(Failure::Superseded | Failure::Revoked)
+            | QueuedEvent::Refused(Refusal::RateLimit(_), _) => {}
+            QueuedEvent::Failed(_) => {
+                (self.summary).record_failure(now, request.submission.deployment)
+            }
+            QueuedEvent::Refused(..) => {
+                let deployment = (request.history.decided_version)
+                    .unwrap_or_else(|| self.select_default_version(slot));
+                let counts = &mut self.summary.refused_counts;
+                if !counts.contains_key(&deployment) {
+                    counts.retain(|id, _| self.deployment_ids.contains(id));
+                }
+                *counts.entry(deployment).or_default() += 1;
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the value of [`kvfleet_protocol::GatewayReport::refused_counts_by_deployment`].
+    pub fn get_refused_counts(&self) -> &BTreeMap<DeploymentId, u64> {
+        &self.summary.refused_counts
+    }
 }
 
 impl OutcomeSummary {
-    pub fn record_completion<C>(
+    fn record_completion<C>(
         &mut self,
         now: Timestamp,
         request: &Request<C>,
@@ -41,7 +80,7 @@ impl OutcomeSummary {
         );
     }
 
-    pub fn record_failure(&mut self, now: Timestamp, deployment: DeploymentId) {
+    fn record_failure(&mut self, now: Timestamp, deployment: DeploymentId) {
         self.get_summary_mut(now, deployment).failed_count += 1;
     }
 

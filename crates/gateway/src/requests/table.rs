@@ -189,6 +189,9 @@ impl<C> RequestTable<C> {
             cached_tokens: (has_first_token || event.is_terminal())
                 .then(|| request.get_cached_tokens())
                 .or(planned_cached_tokens),
+            lifetime: has_first_token
+                .then(|| request.get_granted_lifetime())
+                .flatten(),
             rate_statuses,
             context: &mut request.context,
             event,

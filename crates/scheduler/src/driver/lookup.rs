@@ -3,9 +3,10 @@
 use std::fmt::Write;
 use std::time::{Duration, Instant};
 
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use kvfleet_protocol::{LookupBody, RequestId};
+use serde::Deserialize;
 
 use super::inspector::{ErrorResponse, Inspector};
 use crate::telemetry::LookupReply;
@@ -32,6 +33,19 @@ async fn wait_for_replies(
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+#[derive(Deserialize)]
+pub(super) struct LookupParameters {
+    id: String,
+}
+
+/// Serves `/lookup?id=`. A browser cannot put the ids `.` and `..` into a path.
+pub(super) async fn look_up_request_by_query(
+    state: State<Inspector>,
+    Query(parameters): Query<LookupParameters>,
+) -> Result<String, ErrorResponse> {
+    look_up_request(state, Path(parameters.id)).await
 }
 
 pub(super) async fn look_up_request(

@@ -11,6 +11,7 @@ mod inspector;
 mod log_writer;
 mod lookup;
 mod metrics;
+mod node_list;
 mod planner_thread;
 mod relay;
 mod routes;
@@ -98,6 +99,15 @@ pub async fn run_scheduler(
     scheduler.set_clock_origin(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
     scheduler.set_listed_count(endpoint.count_schedulers());
     scheduler.merge_traffic_rules(&rules);
+    if let Some(directory) = data_directory.clone() {
+        let records = node_list::read_records(&directory);
+        scheduler.restore_nodes(clock.now(), records.clone());
+        tokio::spawn(node_list::save_changes(
+            inspector.clone(),
+            directory,
+            records,
+        ));
+    }
     let index = scheduler.get_index().clone();
     let (relay, relay_task) = Relay::spawn(&relay_runtime, workers, index);
     let decision_loop = DecisionLoop {

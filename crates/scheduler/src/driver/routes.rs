@@ -8,7 +8,7 @@ use axum::{Json, Router};
 use kvfleet_protocol::RequestId;
 
 use super::inspector::{ErrorResponse, Inspector};
-use super::lookup::look_up_request;
+use super::lookup::{look_up_request, look_up_request_by_query};
 
 /// Names that nodes chose cannot run as script even if the page had a bug.
 const CONTENT_SECURITY_POLICY: &str =
@@ -35,6 +35,7 @@ pub(super) fn create_router(inspector: Inspector) -> Router {
         .route("/state", get(get_state))
         .route("/status", get(get_status))
         .route("/requests/{id}", get(get_decisions))
+        .route("/lookup", get(look_up_request_by_query))
         .route("/lookup/{id}", get(look_up_request))
         .route("/deletions", get(get_deletion_status))
         .route("/roster", post(confirm_roster))

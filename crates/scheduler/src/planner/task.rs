@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    AttemptId, AttemptUpdate, Deployment, NodeId, Plan, PlanRequest, RefusalReason, RequestId,
-    Timestamp, WorkerProfile, WorkerReport,
+    AttemptId, AttemptUpdate, Deployment, DeploymentId, NodeId, Plan, PlanRequest, RefusalReason,
+    RequestId, Timestamp, WorkerProfile, WorkerReport,
 };
 
 use super::bookings::Bookings;
@@ -56,6 +56,8 @@ pub struct Decision {
     /// The same request for the other versions of its model. The planner swaps the chosen one with `located`.
     pub other_versions: Vec<LocatedRequest>,
     pub result: Result<Plan, RefusalReason>,
+    /// If every version refuses, the one that gave the reason. `located` is the last one that was tried.
+    pub refused_version: Option<DeploymentId>,
     pub explanation: Explanation,
     /// `None` under a policy that has no prices, and so leaves homes to its plans.
     pub prices: Option<PriceForecast>,
@@ -93,6 +95,7 @@ impl Decision {
             located,
             other_versions: Vec::new(),
             result: Err(RefusalReason::Unavailable),
+            refused_version: None,
             explanation: Explanation::default(),
             prices: None,
             duration: Duration::ZERO,

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    DeploymentState, LatencyTargets, Message, Role, RoleAuthority, Timestamp, TrafficSummary,
+    DeploymentState, GatewayReport, LatencyTargets, Message, NodeId, Role, RoleAuthority,
+    Timestamp, TrafficSummary,
 };
 
 use super::Scheduler;
@@ -92,6 +93,26 @@ impl Scheduler {
             control.totals.add_summary(summary);
             control.traffic.current.summary.add_summary(summary);
             control.traffic.record_lost_requests(summary.failed_count);
+        }
+    }
+
+    /// A report has totals, so the first one of a connection adds nothing.
+    pub(super) fn record_gateway_report(
+        &mut self,
+        now: Timestamp,
+        gateway: NodeId,
+        report: &GatewayReport,
+    ) {
+        let monitor = &mut self.telemetry.gateway_monitor;
+        let Some(previous) = monitor.record_report(now, gateway, report, &mut self.outputs) else {
+            return;
+        };
+        (self.telemetry.traffic).record_outcomes(&previous.outcomes, &report.outcomes);
+        for (id, total) in &report.refused_counts_by_deployment {
+            if let Some(control) = self.controls.get_mut(id) {
+                let earlier = previous.refused_counts_by_deployment.get(id);
+                (control.traffic).record_refusals(total.saturating_sub(*earlier.unwrap_or(&0)));
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! What the admin port and the checks read from the scheduler, and ask of it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kvfleet_protocol::{
     LookupBody, LookupFinding, RequestId, Role, SchedulerState, Tier, Timestamp,
@@ -15,7 +16,9 @@ use crate::status::{
     GatewayStatus, HotPrefix, Overview, RefusalCount, SchedulerStatus, SharedLinkStatus, Targets,
     Totals, Verdict, WorkerCondition, WorkerCounts, WorkerStatus, WorkerUsage,
 };
-use crate::telemetry::{DecisionRecord, LookupReply, compute_verdict, summarize_areas};
+use crate::telemetry::{
+    DecisionRecord, EarlierNodes, LookupReply, NodeRecord, apply_verdict, summarize_areas,
+};
 use crate::workers::{Suspension, WorkerState};
 
 /// The share of requests that must be good.
@@ -167,7 +170,7 @@ impl Scheduler {
 
     /// The name is left empty, for the driver.
     pub fn get_status(&self, now: Timestamp) -> SchedulerStatus {
-        let gateways = self.telemetry.gateway_monitor.list_gateways(now);
+        let (gateways, workers) = self.list_nodes(now);
         let (mut recent_traffic, refusal_rates) = self.telemetry.traffic.summarize_recent_traffic();
         if !self.telemetry.gateway_monitor.has_current_report(now) {
             // The requests that clients now fail to send are counted nowhere.
@@ -175,12 +178,6 @@ impl Scheduler {
             recent_traffic.first_token_p50_seconds = None;
             recent_traffic.first_token_p99_seconds = None;
         }
-        let mut workers = self.list_current_workers(now);
-        workers.extend(self.telemetry.departures.iter_workers(now));
-        let decommissioned_names = self.deletions.list_decommissioned_names();
-        workers.retain(|worker| {
-            worker.condition.is_available() || !decommissioned_names.contains(&*worker.name)
-        });
         let connected = self.telemetry.gateway_monitor.iter_connected();
         let requests = &self.config.requests;
         let mut status = SchedulerStatus {
@@ -208,8 +205,44 @@ impl Scheduler {
             recent_traffic,
             history: self.telemetry.traffic.samples.iter().copied().collect(),
         };
-        status.verdict = compute_verdict(&status);
+        apply_verdict(&mut status);
         status
+    }
+
+    fn get_unix_time(&self, now: Timestamp) -> Duration {
+        self.clock_origin + (now - Timestamp::ZERO)
+    }
+
+    /// Includes the absent nodes.
+    fn list_nodes(&self, now: Timestamp) -> (Vec<GatewayStatus>, Vec<WorkerStatus>) {
+        let (earlier_nodes, unix_time) = (&self.telemetry.earlier_nodes, self.get_unix_time(now));
+        let mut gateways = self.telemetry.gateway_monitor.list_gateways(now);
+        gateways.extend(earlier_nodes.iter_gateways(unix_time));
+        let mut workers = self.list_current_workers(now);
+        workers.extend(self.telemetry.departures.iter_workers(now));
+        workers.extend(earlier_nodes.iter_workers(unix_time));
+        let decommissioned_names = self.deletions.list_decommissioned_names();
+        workers.retain(|worker| {
+            worker.condition.is_available() || !decommissioned_names.contains(&*worker.name)
+        });
+        (gateways, workers)
+    }
+
+    /// Returns what the next process needs for [`Self::restore_nodes`], or `None` while the earlier records are more complete.
+    pub fn list_node_records(&self, now: Timestamp) -> Option<Vec<NodeRecord>> {
+        let unix_time = self.get_unix_time(now);
+        if self.telemetry.earlier_nodes.is_awaiting_nodes(unix_time) {
+            return None;
+        }
+        let (gateways, workers) = self.list_nodes(now);
+        let gateways = (gateways.iter()).map(|status| NodeRecord::from_gateway(unix_time, status));
+        let workers = (workers.iter()).map(|status| NodeRecord::from_worker(unix_time, status));
+        Some(gateways.chain(workers).collect())
+    }
+
+    /// Call it before the first connection.
+    pub fn restore_nodes(&mut self, now: Timestamp, records: Vec<NodeRecord>) {
+        self.telemetry.earlier_nodes = EarlierNodes::new(self.get_unix_time(now), records);
     }
 
     /// Omits the old entry of a worker that has returned at another address.

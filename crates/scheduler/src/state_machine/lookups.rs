@@ -33,13 +33,6 @@ impl Telemetry {
                 *good_count = good_count.wrapping_add(summary.good_count);
                 self.traffic.current.summary.add_summary(summary);
             }
-            Message::GatewayReport(report) => {
-                if let Some(previous) =
-                    (self.gateway_monitor).record_report(now, gateway, report, outputs)
-                {
-                    self.traffic.record_outcomes(&previous, &report.outcomes);
-                }
-            }
             Message::Lookup(lookup) => self.handle_lookup(gateway, lookup, fleet, outputs),
             _ => {}
         }

@@ -201,12 +201,16 @@ impl Scheduler {
             Disposition::Decide => {}
             Disposition::Refuse(reason) => {
                 self.record_decision(now, &request, Err(reason), None);
-                self.send_reply(gateway, &request, Err(reason), 0.0);
+                self.send_reply(gateway, &request, None, Err(reason), 0.0);
             }
             // Nothing is recorded. The reply only shows the gateway that this scheduler runs.
-            Disposition::Expire => {
-                self.send_reply(gateway, &request, Err(RefusalReason::Unavailable), 0.0)
-            }
+            Disposition::Expire => self.send_reply(
+                gateway,
+                &request,
+                None,
+                Err(RefusalReason::Unavailable),
+                0.0,
+            ),
         }
         Some(disposition)
     }
@@ -280,6 +284,7 @@ impl Scheduler {
         self.send_reply(
             gateway,
             request,
+            decision.refused_version,
             decision.result.map(Arc::new),
             retry_after_seconds,
         );
@@ -306,11 +311,6 @@ impl Scheduler {
         (self.telemetry).record_decision(now, request, plan, explanation);
         if let Some(control) = self.controls.get_mut(&request.deployment) {
             control.last_planned_at = now;
-            if let Err(reason) = plan
-                && !request.is_admitted
-            {
-                control.traffic.record_refusal(reason);
-            }
             control.roles.manager.record_decision(request, plan.err());
         }
     }
@@ -319,10 +319,14 @@ impl Scheduler {
         &mut self,
         gateway: NodeId,
         request: &PlanRequest,
+        refused_version: Option<DeploymentId>,
         result: Result<Arc<Plan>, RefusalReason>,
         retry_after_seconds: f32,
     ) {
-        let (attempt, deployment) = (request.attempt, request.deployment);
+        let (attempt, deployment) = (
+            request.attempt,
+            refused_version.unwrap_or(request.deployment),
+        );
         self.send(
             gateway,
             Message::PlanReply(PlanReply {
@@ -501,6 +505,9 @@ impl Scheduler {
     }
 
     fn handle_gateway_message(&mut self, now: Timestamp, gateway: NodeId, message: Message) {
+        if let Message::GatewayReport(report) = &message {
+            return self.record_gateway_report(now, gateway, report);
+        }
         let fleet = &mut self.fleet;
         (self.telemetry).handle_gateway_message(now, gateway, &message, fleet, &mut self.outputs);
         match message {
@@ -550,7 +557,7 @@ impl Scheduler {
 
     fn handle_tick(&mut self, now: Timestamp) {
         let tick_gap = now - std::mem::replace(&mut self.last_tick_at, now);
-        self.telemetry.traffic.handle_tick(now);
+        self.telemetry.handle_tick(now);
         self.deletions.handle_tick(now);
         let expired = self.refused_workers.extract_if(.., |_, refused_at| {
             now - *refused_at > self.config.scheduler.worker_timeout

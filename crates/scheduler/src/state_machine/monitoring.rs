@@ -8,7 +8,8 @@ use kvfleet_protocol::{
 use crate::roles::SwitchLog;
 use crate::status::Totals;
 use crate::telemetry::{
-    DecisionLog, Departures, Explanation, GatewayMonitor, Lookups, PrefixSampler, TrafficHistory,
+    DecisionLog, Departures, EarlierNodes, Explanation, GatewayMonitor, Lookups, PrefixSampler,
+    TrafficHistory,
 };
 
 pub(super) struct Telemetry {
@@ -19,6 +20,7 @@ pub(super) struct Telemetry {
     pub traffic: TrafficHistory,
     pub gateway_monitor: GatewayMonitor,
     pub departures: Departures,
+    pub earlier_nodes: EarlierNodes,
     pub switch_log: SwitchLog,
     pub lookups: Lookups,
 }
@@ -33,6 +35,7 @@ impl Telemetry {
             traffic: TrafficHistory::new(now),
             gateway_monitor: GatewayMonitor::default(),
             departures: Departures::default(),
+            earlier_nodes: EarlierNodes::default(),
             switch_log: SwitchLog::default(),
             lookups: Lookups::default(),
         }
@@ -64,15 +67,23 @@ impl Telemetry {
             .record_chain(now, &request.chain, request.deployment);
     }
 
+    pub fn handle_tick(&mut self, now: Timestamp) {
+        while let Some(request_count) = self.gateway_monitor.poll_lost_requests(now) {
+            self.traffic.record_lost_requests(request_count);
+        }
+        self.traffic.handle_tick(now);
+    }
+
     pub fn observe_connection(&mut self, now: Timestamp, event: &NetworkEvent) {
         match event {
-            NetworkEvent::Connected { peer, .. } if peer.role == Role::Gateway => {
-                self.gateway_monitor.record_connection(now, peer)
+            NetworkEvent::Connected { peer, .. } => {
+                self.earlier_nodes.record_connection(peer);
+                if peer.role == Role::Gateway {
+                    self.gateway_monitor.record_connection(now, peer)
+                }
             }
             NetworkEvent::Disconnected(peer) => {
-                if let Some(request_count) = self.gateway_monitor.record_disconnection(*peer) {
-                    self.traffic.record_lost_requests(request_count);
-                }
+                self.gateway_monitor.record_disconnection(now, *peer)
             }
             _ => {}
         }

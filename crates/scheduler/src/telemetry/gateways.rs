@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    GatewayReport, Location, Message, NetworkCommand, NodeId, NodeInfo, OutcomeTotals,
-    SchedulerContact, Timestamp,
+    GatewayReport, Location, Message, NetworkCommand, NodeId, NodeInfo, SchedulerContact, Timestamp,
 };
 
 use super::departures::{DEPARTURE_RETENTION, can_be_successor};
+use super::open_requests::OpenRequests;
 use crate::status::{GatewayCondition, GatewayStatus, PeerSchedulerStatus, SchedulerCondition};
 
 /// A gateway that has sent no report for this long is silent.
@@ -18,10 +18,13 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const WITHDRAWAL_DIVISOR: usize = 3;
 /// Beyond this number, the gateway that left first is forgotten.
 const MAX_GATEWAY_COUNT: usize = 1000;
+/// The open requests of a lost gateway count as failed unless other gateways resume them within this time.
+const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct Gateway {
     name: String,
     location: Location,
+    incarnation: u64,
     is_connected: bool,
     /// The first connection from its address.
     first_seen_at: Timestamp,
@@ -29,6 +32,17 @@ struct Gateway {
     /// The latest one of the latest connection.
     report: Option<GatewayReport>,
     has_permit: bool,
+    open_requests: OpenRequests,
+    /// Those that have counted as failed since it disconnected.
+    lost_request_count: u64,
+}
+
+/// The open requests of a gateway that has disconnected, while other gateways can resume them.
+struct Interruption {
+    gateway: NodeId,
+    incarnation: u64,
+    open_requests: OpenRequests,
+    ends_at: Timestamp,
 }
 
 impl Gateway {
@@ -54,12 +68,17 @@ impl Gateway {
 #[derive(Default)]
 pub(crate) struct GatewayMonitor {
     gateways: BTreeMap<NodeId, Gateway>,
+    /// The oldest first.
+    interruptions: VecDeque<Interruption>,
     /// By the address in the gateways' lists: each scheduler's name and when it was last reached.
     scheduler_contacts: BTreeMap<String, (String, Timestamp)>,
 }
 
 impl GatewayMonitor {
     pub fn record_connection(&mut self, now: Timestamp, peer: &NodeInfo) {
+        // The same process reports the outcomes of its requests itself.
+        (self.interruptions)
+            .retain(|entry| (entry.gateway, entry.incarnation) != (peer.id, peer.incarnation));
         // A gateway at its previous address replaces only that entry, because names need not be unique.
         let first_seen_at = (self.gateways.get(&peer.id))
             .filter(|known| known.name == peer.name && !self.has_successor(peer.id))
@@ -80,30 +99,62 @@ impl GatewayMonitor {
         let gateway = Gateway {
             name: peer.name.clone(),
             location: peer.location.clone(),
+            incarnation: peer.incarnation,
             is_connected: true,
             first_seen_at: first_seen_at.unwrap_or(now),
             last_seen_at: now,
             report: None,
             has_permit: false,
+            open_requests: OpenRequests::default(),
+            lost_request_count: 0,
         };
         self.gateways.insert(peer.id, gateway);
     }
 
-    /// Returns the number of requests that the gateway had in progress, unless it was draining.
-    pub fn record_disconnection(&mut self, peer: NodeId) -> Option<u64> {
-        let gateway = self
-            .gateways
-            .get_mut(&peer)
-            .filter(|gateway| gateway.is_connected)?;
+    pub fn record_disconnection(&mut self, now: Timestamp, peer: NodeId) {
+        let Some(gateway) = (self.gateways.get_mut(&peer)).filter(|gateway| gateway.is_connected)
+        else {
+            return;
+        };
         gateway.is_connected = false;
-        let request_count = (gateway.report.as_ref())
-            .filter(|report| !report.is_draining)
-            .map(|report| report.active_request_count);
+        let open_requests = std::mem::take(&mut gateway.open_requests);
+        if open_requests.count > 0 {
+            self.interruptions.push_back(Interruption {
+                gateway: peer,
+                incarnation: gateway.incarnation,
+                open_requests,
+                ends_at: now + RESUMPTION_TIMEOUT,
+            });
+        }
         // The gateway may have returned at another address before this connection timed out.
         if self.has_successor(peer) {
             self.gateways.remove(&peer);
         }
-        request_count
+    }
+
+    /// A client can give up on a silent gateway before its connection to this scheduler closes.
+    fn record_resumptions(&mut self, now: Timestamp, mut resumed_count: u64) {
+        let silent = (self.gateways.values_mut())
+            .filter(|gateway| gateway.get_current_report(now).is_none())
+            .map(|gateway| &mut gateway.open_requests);
+        let lost = (self.interruptions.iter_mut()).map(|entry| &mut entry.open_requests);
+        for requests in lost.chain(silent) {
+            resumed_count -= requests.match_resumptions(resumed_count);
+        }
+    }
+
+    /// Returns the number of requests of one lost gateway whose [`RESUMPTION_TIMEOUT`] has passed.
+    pub fn poll_lost_requests(&mut self, now: Timestamp) -> Option<u64> {
+        let entry = self
+            .interruptions
+            .pop_front_if(|entry| entry.ends_at <= now)?;
+        let lost_count = entry.open_requests.estimate_lost_count();
+        if let Some(gateway) = self.gateways.get_mut(&entry.gateway)
+            && gateway.incarnation == entry.incarnation
+        {
+            gateway.lost_request_count = lost_count;
+        }
+        Some(lost_count)
     }
 
     /// Returns whether a connected gateway can be the known gateway `peer` at another address.
@@ -121,17 +172,23 @@ impl GatewayMonitor {
         (self.gateways.values()).any(|gateway| gateway.get_current_report(now).is_some())
     }
 
-    /// Returns the totals of the previous report on this connection.
+    /// Returns the previous report on this connection.
     pub fn record_report(
         &mut self,
         now: Timestamp,
         peer: NodeId,
         report: &GatewayReport,
         outputs: &mut VecDeque<NetworkCommand>,
-    ) -> Option<OutcomeTotals> {
+    ) -> Option<GatewayReport> {
         let gateway = self.gateways.get_mut(&peer)?;
         gateway.last_seen_at = now;
+        (gateway.open_requests).record_report(gateway.report.as_ref(), report);
         let previous = gateway.report.replace(report.clone());
+        if let Some(previous) = &previous
+            && report.resumed_count > previous.resumed_count
+        {
+            self.record_resumptions(now, report.resumed_count - previous.resumed_count);
+        }
         for listed in &report.other_schedulers {
             if let Some(contact) = &listed.contact {
                 self.scheduler_contacts
@@ -141,7 +198,7 @@ impl GatewayMonitor {
         self.scheduler_contacts
             .retain(|_, (_, seen_at)| now - *seen_at < DEPARTURE_RETENTION);
         self.update_permits(now, outputs);
-        Some(previous?.outcomes)
+        previous
     }
 
     /// Overloaded gateways may leave only while they are a small minority. Otherwise the load is
@@ -207,6 +264,11 @@ impl GatewayMonitor {
     pub fn list_gateways(&self, now: Timestamp) -> Vec<GatewayStatus> {
         let describe_gateway = |(id, gateway): (&NodeId, &Gateway)| {
             let current = gateway.get_current_report(now);
+            let mut outcomes = (gateway.report.as_ref())
+                .map(|report| report.outcomes.clone())
+                .unwrap_or_default();
+            outcomes.failed_count =
+                (outcomes.failed_count).saturating_add(gateway.lost_request_count);
             GatewayStatus {
                 name: gateway.name.clone(),
                 location: gateway.location.clone(),
@@ -217,11 +279,7 @@ impl GatewayMonitor {
                     .then(|| (now - gateway.last_seen_at).as_secs_f64()),
                 active_request_count: current.map(|report| report.active_request_count),
                 connected_worker_count: current.map(|report| report.connected_worker_count),
-                outcomes: gateway
-                    .report
-                    .as_ref()
-                    .map(|report| report.outcomes.clone())
-                    .unwrap_or_default(),
+                outcomes,
             }
         };
         self.gateways.iter().map(describe_gateway).collect()

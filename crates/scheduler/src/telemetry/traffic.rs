@@ -65,19 +65,17 @@ impl TrafficHistory {
         }
     }
 
-    pub fn record_refusal(&mut self, reason: RefusalReason) {
-        match self.current.refused_counts.get_mut(reason.as_str()) {
-            Some(count) => *count += 1,
-            None => {
-                _ = self
-                    .current
-                    .refused_counts
-                    .insert(reason.as_str().to_owned(), 1)
-            }
-        }
+    /// Counts refusals that miss a target, and whose codes are unknown.
+    pub fn record_refusals(&mut self, request_count: u64) {
+        let count = self
+            .current
+            .refused_counts
+            .entry(String::new())
+            .or_default();
+        *count = count.saturating_add(request_count);
     }
 
-    /// Counts the requests of a lost gateway as failed, since it gives them no outcome.
+    /// Counts requests as failed.
     pub fn record_lost_requests(&mut self, request_count: u64) {
         self.current.failed_count = self.current.failed_count.saturating_add(request_count);
     }

@@ -1,7 +1,10 @@
 //! Compares a scheduler's status with the targets, for the live page and `kvfleet status`.
 
+use std::collections::BTreeSet;
+
 use kvfleet_protocol::{CONFIRM_ROSTER_ACTION, Role};
 
+use super::earlier_nodes::RECONNECTION_TIMEOUT;
 use crate::deletion::DeletionStatus;
 use crate::status::{
     GatewayCondition, SchedulerCondition, SchedulerStatus, Severity, Verdict, WorkerCondition,
@@ -46,16 +49,6 @@ fn find_outages(status: &SchedulerStatus) -> Vec<String> {
             problems.push(format!("No {role} worker takes requests."));
         }
     }
-    if problems.is_empty() {
-        let unavailable = status
-            .deployments
-            .iter()
-            .filter(|deployment| deployment.is_model_unavailable);
-        problems.extend(describe_nodes(
-            "These models take no requests",
-            unavailable.map(|deployment| (deployment.label.as_str(), "lacks a role")),
-        ));
-    }
     if overview.are_pools_partitioned {
         problems.push("The decode workers cannot fetch from the prefill workers.".to_owned());
     }
@@ -65,6 +58,54 @@ fn find_outages(status: &SchedulerStatus) -> Vec<String> {
         problems.push("No gateway is serving.".to_owned());
     }
     problems
+}
+
+fn find_unavailable_models(status: &SchedulerStatus) -> Option<String> {
+    let unavailable =
+        (status.deployments.iter()).filter(|deployment| deployment.is_model_unavailable);
+    describe_nodes(
+        "These models take no requests",
+        unavailable.map(|deployment| (deployment.label.as_str(), "lacks a role")),
+    )
+}
+
+/// Covers the versions that have workers or a share to serve, and whose model has another version that serves.
+fn find_incomplete_versions(status: &SchedulerStatus) -> Option<String> {
+    let versions = status.deployments.iter().filter_map(|deployment| {
+        let state = match (
+            deployment.prefill_worker_count,
+            deployment.decode_worker_count,
+        ) {
+            _ if deployment.is_model_unavailable => return None,
+            (0, 0) if deployment.fixed_share > Some(0.0) => "no worker",
+            (0, 1..) => "no prefill worker",
+            (1.., 0) => "no decode worker",
+            _ => return None,
+        };
+        Some((deployment.label.as_str(), state))
+    });
+    describe_nodes("These versions take no requests", versions)
+}
+
+/// Covers the workers that this scheduler has never seen, as after a start on an empty disk.
+fn find_unlisted_workers(status: &SchedulerStatus) -> Option<String> {
+    if !(RECONNECTION_TIMEOUT.as_secs_f64()..LOSS_WARNING_SECONDS).contains(&status.uptime_seconds)
+    {
+        return None;
+    }
+    let mut names = BTreeSet::from_iter(status.deletions.absent_workers.iter().map(String::as_str));
+    for worker in &status.workers {
+        names.remove(&*worker.name);
+    }
+    describe_nodes(
+        "Workers of the roster that have not connected since this scheduler started",
+        names.into_iter().map(|name| (name, "absent")),
+    )
+}
+
+/// A gateway is also silent between its connection and its first report.
+fn has_silent_gateway(status: &SchedulerStatus) -> bool {
+    (status.gateways.iter()).any(|gateway| gateway.condition == GatewayCondition::Silent)
 }
 
 fn find_missed_target(status: &SchedulerStatus) -> Option<String> {
@@ -204,20 +245,42 @@ fn find_node_problems(status: &SchedulerStatus) -> Vec<String> {
         describe_nodes("Gateways", gateways),
         describe_nodes("Schedulers", schedulers),
         describe_nodes("Workers", workers),
+        find_unlisted_workers(status),
+        has_silent_gateway(status)
+            .then(|| "The figures lack the requests of a silent gateway.".to_owned()),
         index,
     ];
     problems.into_iter().flatten().collect()
 }
 
-pub(crate) fn compute_verdict(status: &SchedulerStatus) -> Verdict {
+/// Sets the verdict. It also removes a good share that meets the target only for the requests that are counted.
+pub(crate) fn apply_verdict(status: &mut SchedulerStatus) {
+    if has_silent_gateway(status) || !find_outages(status).is_empty() {
+        (status.recent_traffic.good_ratio).take_if(|ratio| *ratio >= status.targets.good_ratio);
+    }
+    status.verdict = compute_verdict(status);
+}
+
+fn compute_verdict(status: &SchedulerStatus) -> Verdict {
     let (outages, missed_target) = (find_outages(status), find_missed_target(status));
-    let node_problems = find_node_problems(status);
+    let [unavailable_models, incomplete_versions] =
+        [find_unavailable_models, find_incomplete_versions]
+            .map(|find_problem| find_problem(status).filter(|_| outages.is_empty()));
+    let node_problems = Vec::from_iter(
+        incomplete_versions
+            .into_iter()
+            .chain(find_node_problems(status)),
+    );
     let mut deletion_problems = find_deletion_problems(&status.deletions);
     deletion_problems.extend(find_missing_members(status));
     let (severity, summary) = if !outages.is_empty() {
         (Severity::Critical, "Not serving")
+    } else if unavailable_models.is_some() {
+        (Severity::Critical, "Some models are unavailable")
     } else if missed_target.is_some() {
         (Severity::Critical, "Missing the target")
+    } else if has_silent_gateway(status) {
+        (Severity::Warning, "Good share unknown")
     } else if status.recent_traffic.good_ratio.is_some() {
         (Severity::Good, "Meeting the target")
     } else if (status.gateways.iter()).any(|gateway| gateway.active_request_count > Some(0)) {
@@ -236,6 +299,7 @@ pub(crate) fn compute_verdict(status: &SchedulerStatus) -> Verdict {
         summary: format!("{summary}{qualifier}"),
         problems: outages
             .into_iter()
+            .chain(unavailable_models)
             .chain(missed_target)
             .chain(node_problems)
             .chain(deletion_problems)

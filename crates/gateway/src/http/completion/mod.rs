@@ -126,6 +126,9 @@ impl CompletionHandler {
         socket: &SocketActivity,
         mut record: RequestRecord,
     ) -> Response {
+        if head.resumption.is_some() || head.reattachment.is_some() {
+            record.record_resumption();
+        }
         let mut choices = Choices::default();
         // Boxed, so that an open stream does not keep the memory of this stage.
         let mut result =
@@ -419,6 +422,7 @@ impl ChoiceSubmitter<'_> {
             (self.handler.body_memory).charge_options(&self.head.tenant, &prepared.options);
         self.set_answer_id(record, id, &prepared);
         if let Some(unsaved) = &mut unsaved {
+            record.record_response_id(unsaved.id);
             unsaved.offload_input(&self.handler.body_memory);
             prepared.options = unsaved.options.clone();
         }

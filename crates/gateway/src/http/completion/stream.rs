@@ -203,7 +203,8 @@ impl AnswerStream {
             self.tokens.clear();
             let poll = request.poll_progress(context, |progress| {
                 if let Some(cached_tokens) = progress.cached_tokens {
-                    self.writer.record_cached_tokens(cached_tokens);
+                    self.writer
+                        .record_cache_usage(cached_tokens, progress.lifetime);
                 }
                 std::mem::swap(&mut self.tokens, &mut progress.tokens);
                 // Tokens that precede a failure are delivered first, for a client that resumes.

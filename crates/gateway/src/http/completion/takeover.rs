@@ -180,6 +180,8 @@ impl StoredResponse<'_> {
         record: &mut RequestRecord,
     ) -> BackgroundTask {
         let head = pending.get_answer_head(self.id);
+        record.record_response_id(self.id);
+        record.record_resumption();
         record.prompt_tokens = head.prompt_tokens;
         record.options_charge =
             (self.handler.body_memory).charge_options(&self.tenant, &prepared.options);

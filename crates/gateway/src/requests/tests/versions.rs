@@ -102,3 +102,24 @@ fn only_the_version_of_the_previous_turn_has_a_follow_ups_cached_prefix() {
     assert_ne!(request.chain[0], prefix.first_key);
     assert_eq!(request.other_versions[0].chain[0], prefix.first_key);
 }
+
+#[test]
+fn a_refusal_counts_against_the_version_that_should_have_served_it() {
+    for (reason, is_version_decided) in [
+        (RefusalReason::PrefillOverload, true),
+        (RefusalReason::SchedulerOverload, false),
+    ] {
+        let mut harness = Harness::new();
+        let version_with_share = submit_two_versions(&mut harness);
+        // The reply names the default version.
+        harness.receive_refusal(0, get_attempt(1), reason);
+        let expected = match is_version_decided {
+            true => DeploymentId::default(),
+            false => version_with_share,
+        };
+        assert_eq!(
+            *harness.manager.get_refused_counts(),
+            [(expected, 1)].into()
+        );
+    }
+}

@@ -101,7 +101,12 @@ const WORKER_METRICS = {
 };
 
 const isSwitching = (worker) => worker.next_role !== null && !isAbsent(worker);
-const describeRole = (worker) => (isSwitching(worker) ? `${worker.role} → ${worker.next_role}` : worker.role);
+let hasSeveralDeployments = false;
+
+function describeRole(worker) {
+  const role = isSwitching(worker) ? `${worker.role} → ${worker.next_role}` : worker.role;
+  return hasSeveralDeployments ? `${role} of ${worker.deployment}` : role;
+}
 
 const describeNode = (node) => [node.name, describeLocation(node)].filter(Boolean).join(" · ");
 
@@ -150,6 +155,12 @@ const SCHEDULER_TABLE = createNodeTable("scheduler", {}, { Workers: (node) => fo
 const formatShare = (value) => (value === null ? ABSENT : `${(value * 100).toFixed(1)}%`);
 const formatLatency = (value) => (value === null ? ABSENT : formatSeconds(value));
 
+function getDeploymentSeverity(deployment) {
+  const counts = [deployment.prefill_worker_count, deployment.decode_worker_count];
+  if (deployment.is_model_unavailable) return "critical";
+  return counts.includes(0) && (addNumbers(counts) > 0 || deployment.fixed_share > 0) ? "warning" : "";
+}
+
 const DEPLOYMENT_TABLE = {
   columns: {
     Deployment: (deployment) => deployment.label,
@@ -165,6 +176,7 @@ const DEPLOYMENT_TABLE = {
   },
   textColumnCount: 1,
   getKey: (deployment) => deployment.label,
+  getClassName: getDeploymentSeverity,
   emptyText: "",
 };
 
@@ -282,6 +294,7 @@ function renderCells(role, workers, metric) {
 
 function renderWorkers() {
   const workers = sortNodes(latestStatus?.workers ?? []);
+  hasSeveralDeployments = workers.some((worker) => worker.deployment !== workers[0].deployment);
   const cellSize = workers.length <= 100 ? 26 : workers.length <= 2000 ? 13 : 6;
   getElement("fleet").style.setProperty("--size", `${cellSize}px`);
   for (const role of ["prefill", "decode"]) {
@@ -291,8 +304,9 @@ function renderWorkers() {
   const filter = getElement("filter").value.trim().toLowerCase();
   const getRatio = WORKER_METRICS[getElement("order").value] ?? (() => 0);
   const getRank = (worker) => ({ critical: 4, warning: 3, draining: 2, muted: -1 })[getSeverity(worker)] ?? getRatio(worker);
+  const getSearchText = (worker) => `${describeNode(worker)} ${worker.address} ${worker.condition} ${describeRole(worker)}`;
   const matches = workers
-    .filter((worker) => `${describeNode(worker)} ${worker.address} ${worker.condition}`.toLowerCase().includes(filter))
+    .filter((worker) => getSearchText(worker).toLowerCase().includes(filter))
     .sort((left, right) => getRank(right) - getRank(left));
   patchTable(getElement("workers"), WORKER_TABLE, matches);
   patchText(getElement("worker-caption"), `Showing ${formatCount(matches.length)} of ${formatCount(workers.length)}`);
@@ -400,6 +414,6 @@ getElement("request-form").addEventListener("submit", async (event) => {
   event.preventDefault();
   const id = encodeURIComponent(getElement("request-id").value.trim());
   getElement("lookup").textContent = "Asking the gateways and schedulers…";
-  getElement("lookup").textContent = await fetchText(`lookup/${id}`).catch((error) => error.message);
+  getElement("lookup").textContent = await fetchText(`lookup?id=${id}`).catch((error) => error.message);
 });
 pollStatus();

@@ -236,7 +236,7 @@ pub fn decide_among_versions(
         Some(holder) => order_for_session(holder, &candidates),
         None => order_for_new_session(&candidates),
     };
-    let mut refusal = RefusalReason::Unavailable;
+    let (mut refusal, mut refused_version) = (RefusalReason::Unavailable, None);
     for Candidate { deployment, .. } in order {
         if let Some(other) = decision
             .other_versions
@@ -258,9 +258,11 @@ pub fn decide_among_versions(
                 }
                 return;
             }
-            (&Err(reason), _) if refusal == RefusalReason::Unavailable => refusal = reason,
+            (&Err(reason), _) if refusal == RefusalReason::Unavailable => {
+                (refusal, refused_version) = (reason, Some(decision.located.request.deployment))
+            }
             (Err(_), _) => {}
         }
     }
-    decision.result = Err(refusal);
+    (decision.result, decision.refused_version) = (Err(refusal), refused_version);
 }
