@@ -7,9 +7,16 @@
 **Cause.** Where the template lacks the role, all system messages are merged at the start. vLLM 0.33 did the same, with a
 template that accepts a system message anywhere.
 
-**Fix.** The behavior stays, because a chat must have vLLM's prompt and a conversation one prompt in all APIs. The manual
-now states it. The original script still exits 1. A copy that expects vLLM's prompt replaces it, and needs a check by someone else.
+**Fix.** The script uses the Responses API, and only a chat is promised vLLM's prompt. In the Responses and Messages APIs,
+a `developer` message after the first turn now becomes a system message in its position. Those before it are merged as in a
+chat. If the template rejects or skips a later system message, all are merged as before. The unchanged script exits 0.
 
-**Test.** The case `developer` of `test_ids_equal_those_of_transformers` covers the merge.
+The first decision was to keep the miss, so that a conversation has one prompt in all APIs. That cost a whole document's
+prefill for each new instruction, to spare one miss for a client that changes APIs in the middle of a conversation.
 
-**Cost.** The miss remains. The role `system` avoids it.
+**Tests.** `test_a_later_developer_message_keeps_its_position` and `test_a_later_developer_message_is_merged_for_a_strict_template`.
+The case `developer` of `test_ids_equal_those_of_transformers` covers a chat's merge.
+
+**Cost.** Such a conversation has another prompt in a chat than in the other two APIs.
+
+**Still open.** A chat misses as on vLLM. Expected failure: `test_a_later_developer_message_keeps_the_cached_prefix`.

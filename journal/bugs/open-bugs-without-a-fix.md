@@ -8,7 +8,4 @@ The tests are strict expected failures in `tests/python/test_known_issues_*.py`.
 
 | Script | Area | Cause | Test |
 | --- | --- | --- | --- |
-| `clients-developer-message-discards-cached-document` | Clients | System messages are merged at the start, [deliberately](clients-developer-message-discards-cached-document.md). | `test_a_later_developer_message_keeps_the_cached_prefix` |
-| `operations-usage-memory-grows-with-answers` | Operations | Every answer's record stays in one map, also for totals. | `test_the_memory_of_usage_totals_does_not_grow_with_the_answers` |
-| `clients-messages-stream-loses-cache-usage` | Clients | `message_start` has no cache usage. | `test_a_streamed_message_reports_the_lifetime_of_its_writes` |
-| `suspects-bench-false-wrong-tokens` | Suspected bugs | The check uses the block size of the drawn deployment, not of the one that answered. | `test_bench_verifies_two_versions_with_different_block_sizes` |
+| `clients-developer-message-discards-cached-document` | Clients | In a chat, system messages are merged at the start, [deliberately](clients-developer-message-discards-cached-document.md). | `test_a_later_developer_message_keeps_the_cached_prefix` |

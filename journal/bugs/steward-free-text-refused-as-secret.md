@@ -13,7 +13,7 @@ that assigns a key. The script and its control exit 0.
 **Tests.** `a_request_id_and_a_chat_template_may_resemble_the_assignment_of_a_secret` and
 `a_chat_template_may_have_a_line_like_the_header_of_the_security_section`, which fail without the fix.
 
-**Still open.** A template with both lines cannot be told from a section that a missing quote has enclosed, and is refused.
-Expected failure: `a_chat_template_may_have_that_header_and_an_assignment`.
+**Second fix.** A template with both lines was still refused. In a template, the assignment must now be of one of the section's
+own keys. Test: `a_chat_template_may_have_that_header_and_an_assignment`, which was an expected failure.
 
 **Cost.** A secret that wrong quotes join to one of those two arguments is not noticed.

@@ -12,4 +12,8 @@
 
 **Test.** `a_secret_may_contain_the_name_of_a_setting`.
 
-**Cost.** A secret that contains `,api_key=` or the like still needs the config file or the environment, which an expected failure shows. Nothing on the request path.
+**Second fix.** A secret with `,api_key=` was still refused. The check now applies only where a node would lose a setting: in
+`--set`, before the name of a real setting, and outside TOML's quotes. A wrong `--admin-token` or `--api-key` only makes its
+command fail. Test: `a_secret_may_contain_a_comma_before_the_name_of_a_setting`, which was an expected failure.
+
+**Cost.** In `--set`, a secret that contains `,security.api_keys=` needs TOML's quotes. Nothing on the request path.
