@@ -139,10 +139,10 @@ def test_a_store_that_is_delayed_past_the_retention_revives_nothing(
     wait_for_completion(adapter, adapter.submit_batch_exists(prompt_keys))
     delete_salt_and_drop_record(pool, "outlived")
     for keys in [prompt_keys, answer_keys]:
-        # A dropped record no longer shows which salt it covered.
-        assert store_values(adapter, keys) == [False] * 2
+        # The other salt may be stored, because the deletion does not cover it.
+        assert not store_values(adapter, keys)[0]
     later_keys = start_requests("a") + start_requests("b")
-    assert read_values(adapter, later_keys) == [None] * 4
+    assert read_values(adapter, later_keys)[::2] == [None] * 2
     wait_until("later requests store", lambda: all(store_values(adapter, later_keys)))
     # Only the keys of the L1 tier have changed.
     for earlier_key, later_key in zip(

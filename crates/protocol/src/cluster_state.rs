@@ -67,8 +67,7 @@ pub struct RosterEntry {
     /// although the worker has kept their pool values.
     #[serde(default)]
     pub is_count_limited: bool,
-    /// The worker has confirmed at least these deletions. It is larger than `confirmed_count`, so
-    /// only a disconnection saves it.
+    /// The worker has confirmed at least these deletions. Release 0.5.0 saves it only at a disconnection.
     #[serde(default)]
     pub confirmed_version: LogVersion,
     /// The highest known [`DirectoryStart::revision`].

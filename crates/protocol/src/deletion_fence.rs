@@ -63,6 +63,21 @@ impl LogView<'_> {
             || (self.log.is_covered(Some(owner)) && !known.includes(&bounds.end))
     }
 
+    /// Applies this log's truncations to a pool scope, whose `owner` was current at `position`. It
+    /// changes nothing if a truncated record may have followed the scope and covered it, so such a
+    /// scope stays obsolete. The keys of requests contain their epoch, so this is not for them.
+    pub fn advance_scope(self, owner: &mut BlockOwner, position: &mut LogPosition) {
+        let start = &self.log.get_bounds().start;
+        if self.cluster == position.cluster
+            && !position.bounds.start.includes(start)
+            && let Some(epoch) = self.log.advance_epoch(*owner, &position.bounds)
+        {
+            owner.epoch = epoch;
+            position.bounds.start.merge(start);
+            position.bounds.end.merge(start);
+        }
+    }
+
     /// Returns whether the keys of `owner` may name deleted blocks on this node, because `position`
     /// has truncated a record of the salt that this log lacks or still retains.
     pub fn lacks_truncation(self, owner: BlockOwner, position: &LogPosition) -> bool {

@@ -13,6 +13,8 @@ use crate::TenantId;
 
 /// See [`DeletionLog::has_record_after`].
 pub const MAX_SEARCHED_RECORDS: usize = 4096;
+/// The truncated records of one issuer that stay in memory for [`DeletionLog::advance_epoch`].
+const MAX_REMEMBERED_RECORDS: usize = 1024;
 
 /// A tenant, or one `cache_salt` of a tenant.
 #[derive(
@@ -141,16 +143,43 @@ pub struct LogSegment {
     start: u64,
     /// [`IssuerRecords::truncated_digests`], for a receiver whose log ends before `start`.
     truncated_digests: Option<BTreeMap<TenantId, u64>>,
+    /// For the same receiver, up to `start`. Release 0.5.0 omits it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    truncated_tenants: Option<TenantIndex>,
     first_index: u64,
     /// Each record's tenant and salt.
     pub(crate) scopes: Vec<(TenantId, u64)>,
 }
 
+/// Which tenants the records of one issuer are of, truncated or not.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct TenantIndex {
+    /// The records before this index may be of any tenant.
+    unknown_end: u64,
+    /// No record of the tenant is at or after this index.
+    ends: BTreeMap<TenantId, u64>,
+}
+
+impl TenantIndex {
+    fn get_end(&self, tenant: TenantId) -> u64 {
+        (self.ends.get(&tenant).copied().unwrap_or(0)).max(self.unknown_end)
+    }
+
+    fn copy_before(&self, max_end: u64) -> Self {
+        let ends = self.ends.iter();
+        Self {
+            unknown_end: self.unknown_end,
+            ends: (ends.map(|(&tenant, &end)| (tenant, end.min(max_end)))).collect(),
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 struct IssuerRecords {
     scopes: VecDeque<CacheScope>,
-    /// The index after each tenant's last retained record.
-    tenant_ends: BTreeMap<TenantId, u64>,
+    /// The last of the records before `scopes`.
+    truncated_scopes: VecDeque<CacheScope>,
+    tenants: TenantIndex,
     /// The digests of the truncated deletions of whole tenants. Without them a truncation would
     /// change every key of such a tenant.
     truncated_digests: BTreeMap<TenantId, u64>,
@@ -188,14 +217,11 @@ impl DeletionLog {
         &self.bounds.end
     }
 
-    /// Returns the least version with every record that may be of `tenant`. A truncated one may.
+    /// Returns the least version with every record that may be of `tenant`.
     pub fn get_tenant_version(&self, tenant: TenantId) -> LogVersion {
-        let mut version = self.bounds.start.clone();
+        let mut version = LogVersion::default();
         for (&issuer, records) in &self.records_by_issuer {
-            version.raise_index(
-                issuer,
-                records.tenant_ends.get(&tenant).copied().unwrap_or(0),
-            );
+            version.raise_index(issuer, records.tenants.get_end(tenant));
         }
         version
     }
@@ -235,9 +261,9 @@ impl DeletionLog {
         let issuer = segment.issuer;
         match &segment.truncated_digests {
             Some(digests) if self.ends_before(segment) => {
-                self.skip_records(issuer, segment.start, digests);
+                self.skip_records(segment, digests);
             }
-            _ => _ = self.truncate_issuer(issuer, segment.start),
+            _ => self.merge_truncation(segment),
         }
         let end = self.bounds.end.get_index(issuer);
         let new_scopes = (end.checked_sub(segment.first_index))
@@ -252,10 +278,22 @@ impl DeletionLog {
             }
             let records = self.records_by_issuer.entry(issuer).or_default();
             records.scopes.push_back(scope);
-            records.tenant_ends.insert(scope.tenant, index + 1);
+            records.tenants.ends.insert(scope.tenant, index + 1);
             self.bounds.end.raise_index(issuer, index + 1);
         }
         new_scopes
+    }
+
+    /// Yields the scopes of the retained records that `segment` truncates.
+    pub fn iter_truncated_scopes(&self, segment: &LogSegment) -> impl Iterator<Item = CacheScope> {
+        let count = (segment.start).saturating_sub(self.bounds.start.get_index(segment.issuer));
+        let records = self.records_by_issuer.get(&segment.issuer).into_iter();
+        (records.flat_map(|records| records.scopes.iter().copied())).take(count as usize)
+    }
+
+    /// Drops those records, and adds none.
+    pub fn merge_truncation(&mut self, segment: &LogSegment) {
+        self.truncate_issuer(segment.issuer, segment.start);
     }
 
     /// Returns whether records that this log lacks are truncated in the log that `segment` is from.
@@ -299,6 +337,8 @@ impl DeletionLog {
                     start,
                     truncated_digests: (known_end < start)
                         .then(|| records.truncated_digests.clone()),
+                    truncated_tenants: (known_end < start)
+                        .then(|| records.tenants.copy_before(start)),
                     first_index,
                     scopes,
                 });
@@ -317,6 +357,32 @@ impl DeletionLog {
         let get_digest = |salt| self.digests.get(&CacheScope { salt, ..scope }).copied();
         let salt_digest = get_digest(scope.salt).filter(|_| scope.salt != 0);
         (get_digest(0).unwrap_or(0)).wrapping_add(salt_digest.unwrap_or(0))
+    }
+
+    /// Returns what the epoch of `owner` becomes if a log with `bounds` truncates what this one has.
+    ///
+    /// Returns `None` if a truncated record that `bounds` lacks covers `owner`, or if this log no
+    /// longer remembers all the records between the two truncations.
+    pub(crate) fn advance_epoch(&self, owner: BlockOwner, bounds: &LogBounds) -> Option<u64> {
+        let mut epoch = owner.epoch;
+        for (issuer, start) in self.bounds.start.iter_indices() {
+            let indices = bounds.start.get_index(issuer)..start;
+            let scopes = &self.records_by_issuer.get(&issuer)?.truncated_scopes;
+            if start.saturating_sub(indices.start) > scopes.len() as u64 {
+                return None;
+            }
+            let known_end = bounds.end.get_index(issuer);
+            for (index, deleted) in indices.rev().zip(scopes.iter().rev()) {
+                if index >= known_end && deleted.covers(owner.scope) {
+                    return None;
+                }
+                // The deletions of a whole tenant stay in its epochs.
+                if deleted.salt != 0 && deleted.covers(owner.scope) {
+                    epoch = epoch.wrapping_sub(hash_record(issuer, index));
+                }
+            }
+        }
+        Some(epoch)
     }
 
     /// Returns the owner of the blocks of a request of `scope` that is admitted now.
@@ -358,9 +424,10 @@ impl DeletionLog {
         let old_start = self.bounds.start.get_index(issuer);
         let count = (start.saturating_sub(old_start)).min(records.scopes.len() as u64);
         for (scope, index) in records.scopes.drain(..count as usize).zip(old_start..) {
-            if records.tenant_ends.get(&scope.tenant) == Some(&(index + 1)) {
-                records.tenant_ends.remove(&scope.tenant);
+            if records.truncated_scopes.len() == MAX_REMEMBERED_RECORDS {
+                records.truncated_scopes.pop_front();
             }
+            records.truncated_scopes.push_back(scope);
             let hash = hash_record(issuer, index);
             match scope.salt {
                 0 => add_to_digest(&mut records.truncated_digests, scope.tenant, hash),
@@ -375,10 +442,16 @@ impl DeletionLog {
         count
     }
 
-    /// Continues the records of `issuer` at `start`, which is beyond their end.
-    fn skip_records(&mut self, issuer: u64, start: u64, digests: &BTreeMap<TenantId, u64>) {
+    /// Continues the records of the segment's issuer at its start, which is beyond their end.
+    fn skip_records(&mut self, segment: &LogSegment, digests: &BTreeMap<TenantId, u64>) {
+        let LogSegment { issuer, start, .. } = *segment;
         self.truncate_issuer(issuer, start);
         let records = self.records_by_issuer.entry(issuer).or_default();
+        records.truncated_scopes.clear();
+        records.tenants = segment.truncated_tenants.clone().unwrap_or(TenantIndex {
+            unknown_end: start,
+            ends: BTreeMap::new(),
+        });
         for (&tenant, &digest) in digests {
             let old_digest = records.truncated_digests.insert(tenant, digest);
             let difference = digest.wrapping_sub(old_digest.unwrap_or(0));

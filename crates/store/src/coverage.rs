@@ -49,6 +49,18 @@ impl Coverage {
         entries.next().is_some()
     }
 
+    /// Returns the extents whose epochs contain a record of a salt that `segment` truncates.
+    pub fn list_truncated_ids(&self, segment: &LogSegment) -> Vec<ExtentId> {
+        let deleted = (self.log.iter_truncated_scopes(segment)).filter(|scope| scope.salt != 0);
+        let scopes = BTreeSet::from_iter(deleted.flat_map(|scope| {
+            [scope.salt, CacheScope::UNKNOWN_SALT].map(|salt| Some(CacheScope { salt, ..scope }))
+        }));
+        (scopes.into_iter())
+            .flat_map(|scope| self.ids_by_scope.range((scope, 0)..=(scope, ExtentId::MAX)))
+            .map(|&(_, id)| id)
+            .collect()
+    }
+
     /// Moves an extent from `previous` to `scope` in the index. It stays invalidated if it is.
     pub fn set_scope(&mut self, id: ExtentId, previous: IndexedScope, scope: IndexedScope) {
         self.ids_by_scope.remove(&(previous, id));

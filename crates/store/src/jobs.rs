@@ -128,7 +128,7 @@ pub struct SsdErasure {
     pub(crate) slots: Vec<SizedSlots>,
     /// The slots of covered blocks, which stay occupied because a read may still use them.
     pub(crate) pinned_slots: Vec<SizedSlots>,
-    /// Occupied slots whose records lack the owner that a request has revealed.
+    /// Occupied slots whose records lack their current owner.
     pub(crate) revealed_owners: Vec<(SizedSlots, BlockOwner)>,
     /// With this, the job confirms deletions, so every erased and replaced block must stay so after
     /// a power loss.

@@ -311,9 +311,7 @@ fn the_status_shows_a_tenant_only_its_own_deletions() {
     }
 }
 
-/// A known issue: see README.md.
 #[test]
-#[should_panic(expected = "the status shows the other tenant's deletion")]
 fn the_status_hides_another_tenants_pending_deletion_after_its_record_is_dropped() {
     let flags = "--prefill 1 --decode 1 --schedulers 1 --set pool.max_idle_age=2s";
     let cluster = TestCluster::start(&list_flags(flags));
@@ -326,6 +324,21 @@ fn the_status_hides_another_tenants_pending_deletion_after_its_record_is_dropped
     assert_eq!(
         answer["pending"], false,
         "the status shows the other tenant's deletion"
+    );
+    let answer = create_client(&cluster, "a").get("/v1/cache").read_json(200);
+    assert_eq!(answer["pending"], true);
+}
+
+/// A known issue: see README.md.
+#[test]
+#[should_panic(expected = "a tenant sees the name of a worker")]
+fn the_status_hides_the_names_of_workers() {
+    let cluster = TestCluster::start(&list_flags("--prefill 1 --decode 1 --schedulers 1"));
+    kill_node(&cluster, "decode-0");
+    let answer = delete_cache(&create_client(&cluster, "a"), QUERY, 202);
+    assert!(
+        !answer.to_string().contains("decode-0"),
+        "a tenant sees the name of a worker"
     );
 }
 

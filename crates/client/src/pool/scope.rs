@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 
 use super::{PoolClient, PoolError};
 
-/// A scope is refused once the log drops a record that followed it, which takes `pool.max_idle_age`.
+/// A scope can be refused once the log drops records that followed it, which takes `pool.max_idle_age`.
 const MAX_DEFAULT_SCOPE_AGE: Duration = Duration::from_secs(1);
 
 /// The hash of a `cache_salt`.

@@ -73,7 +73,9 @@ impl DeletionService {
         let (view, salt) = (self.get_log_view(), scope.salt);
         let mut owner = view.log.get_owner(CacheScope { tenant, salt });
         owner.epoch = scope.epoch;
-        view.is_obsolete(owner, &scope.position)
+        let mut position = scope.position.clone();
+        view.advance_scope(&mut owner, &mut position);
+        view.is_obsolete(owner, &position)
     }
 
     /// Returns whether `worker` may lack a deletion of `scope`. The keys of pool values have no

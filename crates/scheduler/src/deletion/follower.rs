@@ -314,7 +314,7 @@ impl Follower {
         })
     }
 
-    pub fn save_confirmed_count(&self, storage: &mut LogStorage, saves_version: bool) {
+    pub fn save_confirmed_count(&self, storage: &mut LogStorage) {
         let Some(version) = self.get_confirmed_version(storage.get_state().get_cluster_id()) else {
             return;
         };
@@ -322,18 +322,13 @@ impl Follower {
             let Some(entry) = storage.get_state().roster.get(&id) else {
                 continue;
             };
-            let mut entry = RosterEntry {
+            let entry = RosterEntry {
                 confirmed_count: version.count_records(),
+                confirmed_version: version.clone(),
                 // A count of 0 needs no limit, and so no change of the entry.
                 is_count_limited: version.count_records() > 0,
                 ..entry.clone()
             };
-            if saves_version {
-                entry.confirmed_version = version.clone();
-            } else if entry.confirmed_version != *version {
-                // An empty version is the least, so the next disconnection replaces it.
-                entry.confirmed_version = LogVersion::default();
-            }
             storage.merge_roster_entry(id, entry);
         }
     }

@@ -162,7 +162,7 @@ impl Followers {
         self.set_verification(id, None);
         if let Some(follower) = self.followers.remove(&id) {
             follower.save_start_revision(storage);
-            follower.save_confirmed_count(storage, true);
+            follower.save_confirmed_count(storage);
         }
     }
 
@@ -177,7 +177,7 @@ impl Followers {
             }) {
                 // For the lost directory, this is a disconnection.
                 follower.save_start_revision(&mut replica.storage);
-                follower.save_confirmed_count(&mut replica.storage, true);
+                follower.save_confirmed_count(&mut replica.storage);
             }
             adopt_released_roster(&follower.name, worker, &mut replica.storage);
             for start in std::mem::take(&mut worker.earlier_starts) {
@@ -246,7 +246,7 @@ impl Followers {
 
     pub fn save_confirmed_count(&self, id: NodeId, storage: &mut LogStorage) {
         if let Some(follower) = self.followers.get(&id) {
-            follower.save_confirmed_count(storage, false);
+            follower.save_confirmed_count(storage);
         }
     }
 

@@ -10,7 +10,7 @@ use std::sync::{Mutex, RwLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kvfleet_protocol::{Block, BlockOwner, Timestamp};
+use kvfleet_protocol::{Block, BlockOwner};
 use nix::libc;
 use nix::sys::uio::pwritev;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
@@ -130,7 +130,14 @@ impl SlotFiles {
             if flags.contains(ReadWriteFlags::NOWAIT) {
                 return Vec::new();
             }
-            self.renew_records(job.first_slot, &records, used_at);
+            // After a failure the blocks only expire sooner at the next start.
+            _ = self.modify_records(
+                job.first_slot,
+                &records,
+                |PayloadRecord { record, .. }| {
+                    record.last_use = record.last_use.max(used_at);
+                },
+            );
         }
         drop(records_guard);
         let payloads = self
@@ -149,22 +156,20 @@ impl SlotFiles {
             .collect()
     }
 
-    /// Raises the last use of the valid `records`, which start at `first_slot`, to `used_at`.
-    fn renew_records(
+    /// Rewrites the valid `records`, which start at `first_slot`, with `modify` applied.
+    fn modify_records(
         &self,
         mut first_slot: u32,
         records: &[Option<PayloadRecord>],
-        used_at: Timestamp,
-    ) {
+        modify: impl Fn(&mut PayloadRecord),
+    ) -> io::Result<()> {
         for run in records.split(Option::is_none) {
-            let mut renewed = Vec::from_iter(run.iter().flatten().copied());
-            for PayloadRecord { record, .. } in &mut renewed {
-                record.last_use = record.last_use.max(used_at);
-            }
-            // After a failure the blocks only expire sooner at the next start.
-            _ = self.update_records(first_slot, renewed.into_iter());
+            let mut modified = Vec::from_iter(run.iter().flatten().copied());
+            modified.iter_mut().for_each(&modify);
+            self.update_records(first_slot, modified.into_iter())?;
             first_slot += run.len() as u32 + 1;
         }
+        Ok(())
     }
 
     /// Returns the record of each of `slots` if it is valid, or nothing if they cannot be read.
@@ -194,14 +199,10 @@ impl SlotFiles {
     ) -> io::Result<()> {
         let _records_guard = self.record_lock.write().expect("no holder panics");
         let records = self.read_slot_records(slots, ReadWriteFlags::empty());
-        for (mut record, slot) in records.into_iter().zip(slots.clone()) {
-            if let Some(PayloadRecord { record, .. }) = &mut record {
-                record.owner = Some(owner);
-                record.sequence_number = record.sequence_number.max(min_sequence_number);
-            }
-            self.update_records(slot, record.into_iter())?;
-        }
-        Ok(())
+        self.modify_records(slots.start, &records, |PayloadRecord { record, .. }| {
+            record.owner = Some(owner);
+            record.sequence_number = record.sequence_number.max(min_sequence_number);
+        })
     }
 
     /// Fails if the job would take a part of the volume's reserve.

@@ -2,7 +2,7 @@
 
 use kvfleet_protocol::{
     BatchAction, BlockKey, BlockOwner, CacheScope, ClusterId, DataDirectory, DeletionLog,
-    DirectoryStart, LogBatch, LogVersion, LogView, Payload,
+    DirectoryStart, LogBatch, LogSegment, LogVersion, LogView, Payload,
 };
 
 use super::Store;
@@ -113,7 +113,10 @@ impl<P: Payload> Store<P> {
             roster_version.merge(&batch.roster_version);
             self.purge.request_round();
         }
-        (batch.segments.iter()).for_each(|segment| self.coverage.merge_segment(segment));
+        for segment in &batch.segments {
+            self.truncate_log(segment);
+            self.coverage.merge_segment(segment);
+        }
         // The next batch may already truncate these records.
         self.apply_deletions();
         let log = &self.coverage.log;
@@ -124,6 +127,30 @@ impl<P: Payload> Store<P> {
             self.invalidate_blocks(ids.collect());
         }
         self.coverage.log.get_version().includes(&batch.version)
+    }
+
+    /// Drops the records that `segment` truncates. That changes the epochs of their salts, so the pool
+    /// values that no deletion covers get the new ones. If a crash separates the writes of their
+    /// records from that of the log, the epochs differ, and the values count as covered.
+    fn truncate_log(&mut self, segment: &LogSegment) {
+        let mut ids = self.coverage.list_truncated_ids(segment);
+        ids.retain(|&id| {
+            let extent = self.table.get(id);
+            // The keys of a request's blocks contain their epoch, so no later request finds them.
+            let has_values = (extent.owner).is_some_and(|owner| {
+                owner.is_salted_value || owner.scope.salt == CacheScope::UNKNOWN_SALT
+            });
+            has_values && !extent.is_covered && !self.coverage.log.is_covered(extent.owner)
+        });
+        self.coverage.log.merge_truncation(segment);
+        for id in ids {
+            let owner = self.table.get(id).owner.map(|owner| BlockOwner {
+                epoch: self.coverage.log.get_epoch(owner.scope),
+                ..owner
+            });
+            self.set_owner(id, owner);
+            self.normalize_extent(id);
+        }
     }
 
     /// Covers what a store has cached before it joined a cluster, and so has not written to its
@@ -269,7 +296,8 @@ impl<P: Payload> Store<P> {
         }
     }
 
-    /// Replaces an unknown or ambiguous owner. A key determines it, so a use by a request reveals it.
+    /// Replaces the owner, also on the disk. A key determines an unknown or ambiguous one, so a use by
+    /// a request reveals it.
     pub(super) fn set_owner(&mut self, id: ExtentId, owner: Option<BlockOwner>) {
         let extent = self.table.get_mut(id);
         self.queues.remove_extent(id, &mut extent.queue_positions);

@@ -19,5 +19,6 @@ mod small_volume;
 mod snapshots;
 mod support;
 mod torn_writes;
+mod truncation;
 mod value_sizes;
 mod wear;

@@ -221,9 +221,7 @@ fn an_upgrade_erases_the_values_of_a_deletion_that_release_0_3_0_has_confirmed()
     );
 }
 
-/// Known issue: the epoch of values with an unknown salt changes when a salt's record is truncated.
 #[test]
-#[should_panic(expected = "the truncation has erased a later value")]
 fn truncating_a_salts_record_keeps_the_values_that_were_stored_after_it() {
     let (directory, mut log) = (tempdir().unwrap(), DeletionLog::default());
     log.append(1, CacheScope::new("a", Some("x")));

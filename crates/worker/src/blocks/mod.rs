@@ -364,7 +364,7 @@ impl<P: Payload> BlockManager<P> {
     pub fn handle_put(
         &mut self,
         now: Timestamp,
-        put: Put,
+        mut put: Put,
         chain: &Chain,
         first_index: u32,
         blocks: &[P],

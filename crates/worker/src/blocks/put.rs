@@ -61,7 +61,7 @@ impl Put {
 
     /// Checks a pool client's blocks, the last of which is before `end_index`.
     pub(super) fn check_blocks<P: Payload>(
-        &self,
+        &mut self,
         store: &Store<P>,
         chain: &Chain,
         end_index: usize,
@@ -70,6 +70,9 @@ impl Put {
             return Err(PutError::OutsideChain);
         }
         let view = store.get_log_view();
+        if let Some(position) = &mut self.position {
+            view.advance_scope(&mut self.owner, position);
+        }
         // A worker that has not joined the scope's cluster may lack a deletion that is complete.
         let may_be_deleted = |position: &LogPosition| {
             (position.cluster.is_some() && view.cluster.is_none())

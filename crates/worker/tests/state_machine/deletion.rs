@@ -336,3 +336,60 @@ fn a_worker_stores_a_scoped_put_only_after_it_has_joined_the_scopes_cluster() {
     let mut cluster = start_cluster(&DeletionLog::default());
     assert_eq!(put_value(&mut cluster, CLUSTER), Ok(()));
 }
+
+#[test]
+fn a_truncation_fails_only_the_puts_in_scopes_that_a_deletion_has_covered() {
+    let put_value = |cluster: &mut Cluster, log: &DeletionLog, salt, is_poisoned| {
+        let scope = CacheScope { salt, ..SCOPE };
+        let view = LogView {
+            cluster: CLUSTER,
+            log,
+        };
+        let pool_scope = PoolScope {
+            salt,
+            epoch: if is_poisoned {
+                !log.get_epoch(scope)
+            } else {
+                log.get_epoch(scope)
+            },
+            position: view.get_position(),
+        };
+        let (worker, chain) = (&mut cluster.nodes[0].worker, create_chain(1, 1));
+        let put = worker.begin_put(cluster.now, scope, 16).unwrap();
+        let blocks = vec![Block::seal(chain[0], vec![1; 16].into())];
+        worker
+            .handle_put(
+                cluster.now,
+                put.with_request_scope(Some(pool_scope)),
+                &chain,
+                0,
+                blocks,
+            )
+            .is_ok()
+    };
+    for deleted_salt in [0, SCOPE.salt] {
+        let [empty, retained, truncated] = create_logs(CacheScope {
+            salt: deleted_salt,
+            ..SCOPE
+        });
+        for salt in [SCOPE.salt, CacheScope::UNKNOWN_SALT, NO_POOL_SALT, 3] {
+            let is_covered =
+                deleted_salt == 0 || [SCOPE.salt, CacheScope::UNKNOWN_SALT].contains(&salt);
+            let mut cluster = start_cluster(&retained);
+            send_log(&mut cluster, SCHEDULER, &truncated);
+            assert_eq!(put_value(&mut cluster, &empty, salt, false), !is_covered);
+            assert!(!put_value(&mut cluster, &retained, salt, true));
+            assert!(
+                put_value(&mut cluster, &retained, salt, false),
+                "salt {salt}"
+            );
+            // This worker has never had the record.
+            assert!(!put_value(
+                &mut start_cluster(&truncated),
+                &empty,
+                salt,
+                false
+            ));
+        }
+    }
+}

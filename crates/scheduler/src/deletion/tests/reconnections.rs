@@ -142,3 +142,38 @@ fn an_unverified_worker_with_a_lost_roster_entry_receives_the_deletion_when_it_r
     schedulers.request_deletion();
     schedulers.assert_deletion_on_reconnection(state);
 }
+
+#[test]
+fn the_status_hides_another_tenants_deletion_from_a_worker_that_never_disconnected() {
+    let mut schedulers = Schedulers::start_confirmed(1);
+    let [own, other] = ["a", "b"].map(|tenant| CacheScope::new(tenant, None));
+    schedulers.start_directory(0, WORKER, &[(1, 0)]);
+    schedulers.send_request(DeletionRequest::Delete(own));
+    let state = FollowerState {
+        worker: Some(create_state(&[(1, 0)])),
+        ..Default::default()
+    };
+    schedulers.synchronize_worker(WORKER, state);
+    assert!(schedulers.take_confirmations().is_complete());
+    schedulers.restart_scheduler(0, schedulers.disks[0].clone());
+    schedulers.run_ticks();
+    schedulers.request_confirmations(DeletionRequest::Delete(other));
+    for (scope, expected_count) in [(own, 0), (other, 1)] {
+        let status = schedulers.request_confirmations(DeletionRequest::GetStatus(scope.tenant));
+        assert_eq!(status.unconfirmed_workers.len(), expected_count);
+    }
+}
+
+#[test]
+fn a_compacted_log_keeps_the_tenants_of_its_truncated_records() {
+    let mut saved = SavedLog::<SchedulerMetadata>::default();
+    let scopes = ["a", "b", "c"].map(|tenant| CacheScope::new(tenant, Some("x")));
+    for &scope in &scopes[..2] {
+        saved.log.append(1, scope);
+    }
+    saved.log.truncate(&saved.log.get_version().clone(), 2);
+    let mut compacted = SavedLog::default();
+    compacted.apply_write(&saved.into_write());
+    let versions = scopes.map(|scope| compacted.log.get_tenant_version(scope.tenant));
+    assert_eq!(versions.map(|version| version.get_index(1)), [1, 2, 0]);
+}

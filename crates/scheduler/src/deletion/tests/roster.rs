@@ -75,7 +75,7 @@ impl Schedulers {
         self.run_ticks();
     }
 
-    fn request_confirmations(&mut self, request: DeletionRequest) -> Confirmations {
+    pub(super) fn request_confirmations(&mut self, request: DeletionRequest) -> Confirmations {
         self.send_request(request);
         self.take_confirmations()
     }
