@@ -199,6 +199,22 @@ fn a_background_response_that_an_attachment_restarts_is_charged() {
 
 #[test]
 fn the_answer_of_a_killed_gateway_is_charged_once() {
+    check_remainder(&mut resume_answer_after_kill(61), 1200, 0);
+}
+
+/// Known issue: a replica counts the prediction of a killed gateway for 3 s.
+#[test]
+#[should_panic(expected = "the rest counts twice")]
+fn a_resumed_answer_never_counts_twice() {
+    let mut survivor = resume_answer_after_kill(1);
+    assert!(
+        admit_request(&mut survivor, 3, 1200, true),
+        "the rest counts twice"
+    );
+}
+
+/// Returns the gateway that has continued an answer of 800 tokens for `step_count` steps. The limit is 2,000.
+fn resume_answer_after_kill(step_count: u32) -> Harness {
     let [mut killed, mut survivor] = [1, 2].map(|seed| create_gateway(seed, [0, 0, 0, 2000]));
     assert!(admit_request(&mut killed, 1, 800, true));
     generate_tokens(&mut killed, (create_attempt(1, 1), 0), 40, |killed| {
@@ -208,8 +224,8 @@ fn the_answer_of_a_killed_gateway_is_charged_once() {
     let submission = create_request(&survivor, 2, 800, true);
     let answer = (AnswerState::Running { offset: 200 }, 200);
     attach_answer(&mut survivor, submission, (LeaseKind::Resumable, 0), answer);
-    generate_tokens(&mut survivor, (create_attempt(2, 0), 0), 61, |_| {});
-    check_remainder(&mut survivor, 1200, 0);
+    generate_tokens(&mut survivor, (create_attempt(2, 0), 0), step_count, |_| {});
+    survivor
 }
 
 #[test]
@@ -316,6 +332,22 @@ fn a_burst_is_admitted_on_short_predictions_only_as_far_as_such_bursts_were_shor
     assert!(harness.last_retry_after <= Duration::from_secs(1));
 }
 
+/// Known issue: nothing distinguishes a burst of long answers from the short ones before it.
+#[test]
+#[should_panic(expected = "can generate")]
+fn long_answers_stay_within_the_limit_after_bursts_of_short_ones() {
+    let mut harness = create_gateway(1, [0, 0, 0, 10_000]);
+    for first_id in (1..=10).map(|index| index * 1000) {
+        let ids = admit_burst(&mut harness, first_id, 50);
+        complete_short_answers(&mut harness, &ids);
+    }
+    let token_count = admit_burst(&mut harness, 20_000, 50).len() * 1000;
+    assert!(
+        token_count <= 20_000,
+        "the burst can generate {token_count} tokens"
+    );
+}
+
 #[test]
 fn a_retry_delay_is_short_only_if_the_open_answers_can_refund_enough() {
     for (ignore_eos, has_cut_answer, can_refund) in [
@@ -334,21 +366,22 @@ fn a_retry_delay_is_short_only_if_the_open_answers_can_refund_enough() {
     }
 }
 
+fn admit_estimate(harness: &mut Harness, id: u64) -> Observed {
+    harness.events.clear();
+    let submission = create_upload(harness, id, id as u32);
+    (harness.manager).submit_estimate(harness.now, submission, 5000, ());
+    let attempt = create_attempt(id, 1);
+    harness.accept_attempt(attempt, 0);
+    harness.receive(
+        get_scheduler(0),
+        Message::RateReceipt(attempt, Box::default()),
+    );
+    harness.events[0].clone()
+}
+
 #[test]
 fn an_estimate_excludes_only_other_estimates_and_only_until_its_plan() {
     let [mut writer, mut reader] = [1, 2].map(|seed| create_gateway(seed, [0, 1500, 0, 0]));
-    let admit_estimate = |harness: &mut Harness, id| {
-        harness.events.clear();
-        let submission = create_upload(harness, id, id as u32);
-        (harness.manager).submit_estimate(harness.now, submission, 5000, ());
-        let attempt = create_attempt(id, 1);
-        harness.accept_attempt(attempt, 0);
-        harness.receive(
-            get_scheduler(0),
-            Message::RateReceipt(attempt, Box::default()),
-        );
-        harness.events[0].clone()
-    };
     assert_eq!(admit_estimate(&mut writer, 1), Observed::Admitted);
     relay_updates(&mut writer, &mut reader);
     for harness in [&mut reader, &mut writer] {
@@ -359,4 +392,17 @@ fn an_estimate_excludes_only_other_estimates_and_only_until_its_plan() {
         assert!(harness.last_retry_after <= Duration::from_secs(1));
         assert!(admit_request(harness, 3, 1, true));
     }
+}
+
+/// Known issue: an estimate counts as uncached against other estimates.
+#[test]
+#[should_panic(expected = "an estimate was refused")]
+fn simultaneous_estimates_that_may_be_cached_are_admitted() {
+    let mut harness = create_gateway(1, [0, 1500, 0, 0]);
+    assert_eq!(admit_estimate(&mut harness, 1), Observed::Admitted);
+    assert_eq!(
+        admit_estimate(&mut harness, 2),
+        Observed::Admitted,
+        "an estimate was refused"
+    );
 }

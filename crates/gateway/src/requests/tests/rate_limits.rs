@@ -305,6 +305,18 @@ fn a_limit_holds_while_receipts_and_updates_are_late() {
     );
 }
 
+/// Known issue: only schedulers relay charges, and no node stores them.
+#[test]
+#[should_panic(expected = "both gateways admitted")]
+fn gateways_without_a_common_scheduler_share_a_limit() {
+    let events = [1, 2].map(|seed| admit_choice(&mut create_gateway(seed, [1, 0, 0, 0]), 1, 0));
+    assert_ne!(
+        events,
+        [Observed::Admitted, Observed::Admitted],
+        "both gateways admitted"
+    );
+}
+
 #[test]
 fn a_cached_prompt_that_fits_is_admitted_after_refused_uploads() {
     let mut harness = create_gateway(1, [0, 1600, 0, 0]);
