@@ -421,6 +421,41 @@ fn a_worker_whose_tokenizer_no_node_has_fails_its_health_check() {
     }
 }
 
+/// It has about 3 bytes a token, so its estimate is within a limit of 131,072 tokens and its prompt is not.
+fn generate_long_text(indices: &mut impl Iterator<Item = u64>) -> String {
+    String::from_iter(indices.take(80_000).flat_map(|index| {
+        let bytes = kvfleet_model::mix(index).to_le_bytes();
+        let letters = bytes.map(|byte| char::from(b"etaoinshr"[usize::from(byte) % 9]));
+        letters.into_iter().take(5).chain([' '])
+    }))
+}
+
+#[test]
+fn a_text_that_its_admitted_version_rejects_waits_for_the_workers_of_the_other() {
+    let (cluster, [client, _]) = start_pairs();
+    let _workers = ["prefill-1", "decode-1"]
+        .map(|name| switch_version(&cluster, name, &["model.context_limit=131072"]));
+    wait_until("the version is served", || {
+        let body = json!({"prompt": [1], "max_tokens": 1, "model": VERSION});
+        (client.post(COMPLETIONS, &body).status == 200).then_some(())
+    });
+    kill_node(&cluster, "prefill-0");
+    let mut indices = 0_u64..;
+    wait_until(
+        "a text outlasts the absence of its version's prefill worker",
+        || {
+            let body = json!({"prompt": generate_long_text(&mut indices), "max_tokens": 1});
+            std::thread::scope(|scope| {
+                let request = scope.spawn(|| client.send("POST", COMPLETIONS, body.to_string()));
+                // A request that does not wait has ended by then.
+                std::thread::sleep(Duration::from_secs(1));
+                let _worker = (!request.is_finished()).then(|| restart_node(&cluster, "prefill-0"));
+                (request.join().unwrap().unwrap().status == 200).then_some(())
+            })
+        },
+    );
+}
+
 #[test]
 fn a_long_text_that_one_version_rejects_after_its_estimate_is_served_by_the_other() {
     let (cluster, [client, _]) = start_pairs();
@@ -430,15 +465,10 @@ fn a_long_text_that_one_version_rejects_after_its_estimate_is_served_by_the_othe
         let body = json!({"prompt": [1], "max_tokens": 1, "model": VERSION});
         (client.post(COMPLETIONS, &body).status == 200).then_some(())
     });
-    // About 3 bytes a token, so the estimate is within the limit and the prompt is not.
     let mut indices = 0_u64..;
     for _ in 0..6 {
         let reply = wait_until("the text is admitted", || {
-            let text = String::from_iter(indices.by_ref().take(80_000).flat_map(|index| {
-                let bytes = kvfleet_model::mix(index).to_le_bytes();
-                let letters = bytes.map(|byte| char::from(b"etaoinshr"[usize::from(byte) % 9]));
-                letters.into_iter().take(5).chain([' '])
-            }));
+            let text = generate_long_text(&mut indices);
             let body = json!({"prompt": text, "max_tokens": 1}).to_string();
             let reply = client.send("POST", COMPLETIONS, body).unwrap();
             (![429, 502, 503].contains(&reply.status)).then_some(reply)

@@ -15,8 +15,6 @@ const NEW_WORKERS: [&str; 2] = ["prefill-1", "decode-1"];
 /// Its block size is no slot size of a worker with another geometry.
 const NEW_BLOCK_TOKENS: u32 = 274;
 const NEW_VERSION: &str = "v2";
-/// From this age, a request may be admitted on an estimate or on credit, without knowledge of its session.
-const MIN_STALL_MILLISECONDS: u64 = 20;
 
 fn start_two_pairs() -> (TestCluster, Client) {
     let cluster = start_cluster("2", "2", "gateway.drain_delay=0s");
@@ -178,19 +176,18 @@ fn a_gateway_learns_a_second_model_and_its_tokenizer_from_the_workers() {
 fn a_session_keeps_its_version_although_the_versions_have_different_tokenizers() {
     let (cluster, client) = start_two_pairs();
     let _workers = start_new_workers(&cluster, &["model.version=v2"]);
-    let (mut versions, mut session_count, mut checked_count) = (BTreeSet::new(), 0, 0);
+    let (mut versions, mut session_count) = (BTreeSet::new(), 0);
     wait_until("both versions have had sessions", || {
         session_count += 1;
         let document =
             Vec::from_iter((0..600).map(|index| format_word(session_count + index))).join(" ");
-        let (mut session_versions, mut has_stalled) = (BTreeSet::new(), false);
+        let mut session_versions = BTreeSet::new();
         for (turn, choice_count) in [1, 3, 1].into_iter().enumerate() {
             let messages = vec![json!({"role": "user", "content": document}); turn + 1];
             let reply = client.post(
                 CHAT,
                 &add_limits(json!({"messages": messages, "n": choice_count})),
             );
-            has_stalled |= reply.get_number("x-admitted-after-ms") >= Some(MIN_STALL_MILLISECONDS);
             let (version, answer) = (get_version(&reply), reply.read_json(200));
             assert_eq!(answer["system_fingerprint"], json!(version));
             let prompt = convert_to_ids(&answer["prompt_token_ids"]);
@@ -206,13 +203,9 @@ fn a_session_keeps_its_version_although_the_versions_have_different_tokenizers()
             }
             session_versions.insert(version);
         }
-        if has_stalled {
-            return None;
-        }
-        checked_count += 1;
         assert_eq!(session_versions.len(), 1, "session {session_count} moved");
         versions.extend(session_versions);
-        (versions.len() == 2 && checked_count >= 10).then_some(())
+        (versions.len() == 2 && session_count >= 10).then_some(())
     });
 }
 

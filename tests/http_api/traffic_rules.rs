@@ -104,8 +104,7 @@ fn a_backup_of_the_log_restores_the_rules() {
 }
 
 #[test]
-#[should_panic(expected = "the alias is unknown")]
-fn known_issue_a_new_gateway_knows_the_alias_of_a_model_without_workers() {
+fn a_new_gateway_knows_the_alias_of_a_model_without_workers() {
     let cluster = TestCluster::start(&list_flags("--prefill 2 --decode 1 --schedulers 1"));
     let client = Client::new(cluster.get_gateway_url(0));
     kill_node(&cluster, "prefill-1");
@@ -116,11 +115,17 @@ fn known_issue_a_new_gateway_knows_the_alias_of_a_model_without_workers() {
     wait_until("the alias is listed", || {
         (get_status() == 200).then_some(())
     });
+    wait_until("the scheduler has saved the alias", || {
+        let directory = get_data_directory(cluster.get_process("scheduler-0"));
+        let rules = std::fs::read_to_string(directory.join("traffic-rules.json")).ok()?;
+        rules.contains(r#""alias""#).then_some(())
+    });
     drop(worker);
     kill_node(&cluster, "gateway-0");
     let _gateway = restart_node(&cluster, "gateway-0");
     wait_for_health(&client);
-    assert_ne!(get_status(), 404, "the alias is unknown");
+    assert_eq!(get_status(), 503);
+    assert_eq!(client.get("/v1/models/unknown").status, 404);
 }
 
 #[test]

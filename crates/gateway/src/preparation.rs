@@ -149,6 +149,11 @@ impl Stage {
             }
     }
 
+    /// Returns whether a quick step will give the estimate its keys, or finish the prompt.
+    pub fn is_estimate_provisional(&self) -> bool {
+        self.is_urgent() && self.get_unloaded_response().is_none()
+    }
+
     pub fn get_remaining_bytes(&self) -> usize {
         match self {
             Self::Parse(body) => body.get_total_bytes(),

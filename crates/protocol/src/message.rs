@@ -133,7 +133,14 @@ pub enum Message {
         authority: RoleAuthority,
         /// A drain that has requests lasts at least this long, because a rollout leaves them no other worker.
         min_drain_timeout: Duration,
+        /// The prefill and decode workers that the deployment had before some left whose replacements are
+        /// expected, or 0 for a role without those. Workers keep this across a restart of the schedulers.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        expected_role_counts: Option<[u32; 2]>,
     },
+    /// Ahead of `FleetSize`, while admitted answers wait for workers of a version in a rollout. A worker
+    /// that is told to exit goes on serving until these messages stop.
+    DeferDrain,
     /// Ahead of `FleetSize`, while the worker's version needs a worker of the other role before a
     /// rollout may stop the next worker of this one.
     AwaitOtherRole,

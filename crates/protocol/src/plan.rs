@@ -101,6 +101,9 @@ pub struct PlanRequest {
     /// The request was admitted before it had workers. It is never refused, and is placed like a
     /// new one.
     pub is_credited: bool,
+    /// Set in a flex request while its gateway has a preempted answer of `deployment`, this one or another.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_preempted_answer: bool,
     /// The gateway's mean round trip to schedulers and workers.
     pub round_trip: Duration,
     /// Workers that this attempt must not use, as participants or as sources. They are sorted. Most
@@ -284,6 +287,24 @@ pub struct PlanReply {
     /// For a shed request, the forecast time until there is room for it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<NonZeroU16>,
+    #[serde(default, skip_serializing_if = "FlexHints::is_empty")]
+    pub flex_hints: FlexHints,
+}
+
+/// What a gateway needs to queue a refused flex request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct FlexHints {
+    /// The version that the request's session belongs on, if it has a session and several versions.
+    pub session_deployment: Option<DeploymentId>,
+    /// The longest prompt that would fit if all flex sequences ended. Present if decode memory is the cause.
+    pub max_prompt_tokens: Option<u32>,
+}
+
+impl FlexHints {
+    fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// A scheduler's heartbeat to a gateway.

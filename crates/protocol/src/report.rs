@@ -141,6 +141,9 @@ pub struct WorkerLoad {
     /// The only cause of `is_draining` is that its engine is unavailable.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_engine_failed: bool,
+    /// It is to exit, and still takes requests because of [`crate::Message::DeferDrain`].
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_leaving: bool,
     /// Reserved and started attempts, in service order.
     pub prefill_queue: Vec<QueuedPrefill>,
     pub running_sequences: u32,
@@ -259,6 +262,9 @@ pub struct WorkerReport {
     /// The age of the worker's process, in the first report of a stream.
     #[serde(default, skip_serializing_if = "Duration::is_zero")]
     pub uptime: Duration,
+    /// Those of the last [`crate::Message::FleetSize`] of a ready scheduler, in the first report of a stream.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expected_role_counts: Option<[u32; 2]>,
     /// In each report of an elastic worker, and in the first of any other.
     pub role: Option<Box<RoleStatus>>,
     /// Every extent has been sent on this stream.

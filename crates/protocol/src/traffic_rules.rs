@@ -73,17 +73,20 @@ pub struct TrafficRules {
     /// Lower bounds of [`Self::get_version_rank`], for the labels that have had no workers.
     #[serde(default)]
     min_ranks: BTreeMap<String, u64>,
+    /// The aliases and adapters of each label that has had any, after a revision.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    other_names: BTreeMap<String, (u64, Vec<String>)>,
 }
 
 /// Returns whether `target` has changed.
-fn merge_registers<K: Clone + Ord, T: Copy + Ord>(
+fn merge_registers<K: Clone + Ord, T: Clone + Ord>(
     target: &mut BTreeMap<K, T>,
     source: &BTreeMap<K, T>,
 ) -> bool {
     let mut has_changed = false;
     for (label, value) in source {
         if target.get(label) < Some(value) {
-            target.insert(label.clone(), *value);
+            target.insert(label.clone(), value.clone());
             has_changed = true;
         }
     }
@@ -146,6 +149,18 @@ impl TrafficRules {
 
     pub fn iter_bound_labels(&self) -> impl Iterator<Item = &String> {
         (self.bindings.iter()).filter_map(|(label, binding)| binding.owner.map(|_| label))
+    }
+
+    /// Returns the aliases and adapters with which a gateway last loaded `label`.
+    pub fn get_other_names(&self, label: &str) -> &[String] {
+        self.other_names.get(label).map_or(&[], |entry| &entry.1)
+    }
+
+    pub fn set_other_names(&mut self, label: &str, names: Vec<String>) {
+        if self.get_other_names(label) != names {
+            let entry = self.other_names.entry(label.to_owned()).or_default();
+            *entry = (entry.0.saturating_add(1), names);
+        }
     }
 
     /// The binding is provisional. Has no effect on a label that has an owner.
@@ -230,5 +245,6 @@ impl TrafficRules {
             | merge_registers(&mut self.bindings, &other.bindings)
             | merge_registers(&mut self.prompt_formats, &other.prompt_formats)
             | merge_registers(&mut self.min_ranks, &other.min_ranks)
+            | merge_registers(&mut self.other_names, &other.other_names)
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kvfleet_protocol::{
     BlockKey, Deployment, DeploymentId, FetchSample, GatewayReport, Message, PlanRequest,
-    RequestVersion, Role, Tier, TrafficRules,
+    Precedence, RefusalReason, RequestVersion, Role, Tier, TrafficRules,
 };
 
 use common::harness::{GATEWAY, Harness, get_node_id};
@@ -622,6 +622,118 @@ fn the_verdict_names_a_version_or_model_that_lacks_a_role() {
         assert!(
             verdict.problems[0].contains(expected_problem),
             "{verdict:?}"
+        );
+    }
+}
+
+/// Returns whether the worker at `port` has received `expected` since the outputs were cleared.
+fn has_received(fleet: &Fleet, port: u16, expected: &Message) -> bool {
+    (fleet.harness.get_messages_to(port)).any(|message| message == expected)
+}
+
+/// Books admitted requests on the old version. Its workers report no spare memory, so only an empty one takes flex work.
+fn fill_decode_workers(fleet: &mut Fleet) {
+    for other_port in [1, 3].map(|offset| get_first_port(OLD) + offset) {
+        let mut request = fleet.harness.create_request(&[]);
+        let fields = Arc::make_mut(&mut request);
+        (fields.deployment, fields.is_admitted) = (fleet.ids[OLD], true);
+        fields.busy_workers = vec![get_node_id(other_port)];
+        fleet.harness.plan_request(request).unwrap();
+    }
+}
+
+/// Returns the refusal of a flex request of the old version.
+fn plan_preempted_answer(fleet: &mut Fleet) -> Option<RefusalReason> {
+    let mut request = fleet.harness.create_request(&create_chain(OLD, &[(7, 4)]));
+    let fields = Arc::make_mut(&mut request);
+    (fields.deployment, fields.precedence) = (fleet.ids[OLD], Precedence::Flex);
+    fields.has_preempted_answer = true;
+    fleet.harness.plan_request(request).err()
+}
+
+#[test]
+fn the_last_workers_of_a_version_serve_only_a_preempted_answer_until_it_has_resumed() {
+    let mut fleet = Fleet::new([2, 1]);
+    fleet.store_blocks(OLD, &[(1, 20)]);
+    let ports = [0, 1, 2, 3].map(|offset| get_first_port(OLD) + offset);
+    let list_deferrals = |fleet: &mut Fleet, is_waiting: bool| {
+        for step in 0..25 {
+            if step == 12 {
+                fleet.harness.outputs.clear();
+            }
+            if is_waiting {
+                fill_decode_workers(fleet);
+                assert_eq!(
+                    plan_preempted_answer(fleet),
+                    Some(RefusalReason::NoSpareCapacity)
+                );
+            }
+            fleet.harness.advance_time(Duration::from_millis(100));
+        }
+        ports.map(|port| has_received(fleet, port, &Message::DeferDrain))
+    };
+    assert_eq!(list_deferrals(&mut fleet, false), [false; 4]);
+    assert_eq!(list_deferrals(&mut fleet, true), [true; 4]);
+    fleet.harness.get_worker_mut(ports[0]).is_leaving = true;
+    assert_eq!(list_deferrals(&mut fleet, true), [false, true, true, true]);
+    assert_eq!(fleet.select_version(&[(1, 21)], None), Some(OLD));
+    fleet.harness.get_worker_mut(ports[2]).is_leaving = true;
+    assert_eq!(list_deferrals(&mut fleet, true), [true; 4]);
+    assert_eq!(fleet.select_version(&[(1, 22)], None), Some(NEW));
+    assert_eq!(list_deferrals(&mut fleet, false), [false; 4]);
+}
+
+#[test]
+fn a_refused_flex_request_learns_the_version_of_its_session() {
+    let mut fleet = Fleet::new([1, 1]);
+    fleet.store_blocks(OLD, &[(1, 20)]);
+    for (seed, expected) in [(1, Some(fleet.ids[OLD])), (2, None)] {
+        let mut request = (fleet.harness).create_request(&create_chain(NEW, &[(seed, 21)]));
+        let fields = Arc::make_mut(&mut request);
+        (fields.deployment, fields.precedence) = (fleet.ids[NEW], Precedence::Flex);
+        fields.other_versions.push(RequestVersion {
+            deployment: fleet.ids[OLD],
+            chain: create_chain(OLD, &[(seed, 21)]).into(),
+            prompt_tokens: fields.prompt_tokens,
+        });
+        fields.busy_workers = [OLD, NEW]
+            .map(|version| get_node_id(get_first_port(version)))
+            .into();
+        fleet.harness.outputs.clear();
+        fleet.harness.plan_request(request).unwrap_err();
+        let hints = (fleet.harness.get_messages_to(GATEWAY)).find_map(|message| match message {
+            Message::PlanReply(reply) => Some(reply.flex_hints),
+            _ => None,
+        });
+        assert_eq!(hints.unwrap().session_deployment, expected);
+    }
+}
+
+#[test]
+fn a_restarted_scheduler_learns_from_the_workers_that_a_replacement_is_expected() {
+    let mut earlier_fleet = Fleet::new([2, 0]);
+    earlier_fleet.remove_last_pair(2);
+    let messages = earlier_fleet.harness.get_messages_to(get_first_port(OLD));
+    let role_counts = messages.filter_map(|message| match message {
+        Message::FleetSize {
+            expected_role_counts,
+            ..
+        } => Some(*expected_role_counts),
+        _ => None,
+    });
+    for (role_counts, is_held) in [(role_counts.last().unwrap(), true), (None, false)] {
+        let mut fleet = Fleet::new([1, 0]);
+        fleet
+            .harness
+            .get_worker_mut(get_first_port(OLD))
+            .expected_role_counts = role_counts;
+        fleet.harness.restart_stream(get_first_port(OLD));
+        fleet.harness.advance_time(Duration::from_millis(100));
+        let port = get_first_port(NEW);
+        fleet.harness.start_worker(port, Role::Prefill);
+        assert_eq!(
+            has_received(&fleet, port, &Message::AwaitOtherRole),
+            is_held
         );
     }
 }

@@ -16,6 +16,10 @@ const FINAL_FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The end of that time, which the other drives get once the stalled ones are lost.
 const FINAL_REVISION_TIME: Duration = Duration::from_millis(750);
+/// Longer than the time between a scheduler's pings.
+const DRAIN_DEFERRAL_TIME: Duration = Duration::from_secs(2);
+/// Bounds the sum of those deferrals.
+const MAX_DRAIN_DEFERRAL: Duration = Duration::from_secs(3600);
 /// Work may take this many times its expected time, plus `worker.engine_timeout`, before the
 /// engine counts as hung.
 const ENGINE_SLOWDOWN_LIMIT: u32 = 4;
@@ -46,6 +50,10 @@ pub(crate) struct Lifecycle {
     drain: DrainState,
     /// As of a scheduler's last ping. Zero for a worker without requests.
     min_drain_timeout: Duration,
+    /// No drain starts before this time.
+    drain_deferred_until: Timestamp,
+    /// Present while a drain is deferred.
+    exit_requested_at: Option<Timestamp>,
     /// Set once a drain waits only for the disks.
     final_write_deadline: Option<Timestamp>,
     is_engine_available: bool,
@@ -61,6 +69,8 @@ impl Lifecycle {
             engine_timeout: config.worker.engine_timeout,
             drain: DrainState::Serving,
             min_drain_timeout: Duration::ZERO,
+            drain_deferred_until: Timestamp::ZERO,
+            exit_requested_at: None,
             final_write_deadline: None,
             is_engine_available: true,
             engine_progress: EngineProgress::Load(EngineLoad::default()),
@@ -81,8 +91,24 @@ impl Lifecycle {
         self.drain == DrainState::Serving && !self.is_engine_available
     }
 
-    /// Returns false if a drain has started before.
+    /// See [`kvfleet_protocol::Message::DeferDrain`].
+    pub fn defer_drain(&mut self, now: Timestamp) {
+        self.drain_deferred_until = now + DRAIN_DEFERRAL_TIME;
+    }
+
+    pub fn is_drain_deferred(&self) -> bool {
+        self.exit_requested_at.is_some()
+    }
+
+    /// Returns false if a drain has started before, or is deferred. Repeat the call for a deferred one.
     pub fn start_drain(&mut self, now: Timestamp) -> bool {
+        let requested_at = self.exit_requested_at.take().unwrap_or(now);
+        if self.is_accepting()
+            && now < (self.drain_deferred_until).min(requested_at + MAX_DRAIN_DEFERRAL)
+        {
+            self.exit_requested_at = Some(requested_at);
+            return false;
+        }
         let is_first = matches!(
             self.drain,
             DrainState::Serving | DrainState::Decommissioning { .. }

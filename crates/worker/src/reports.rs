@@ -6,8 +6,8 @@ use std::time::Duration;
 use kvfleet_config::WorkerConfig;
 use kvfleet_protocol::{
     AttemptUpdate, ExtentEvent, FetchSample, INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand,
-    NodeId, PathDelivery, Payload, PingEcho, RoleStatus, Timestamp, WorkerCounters, WorkerLoad,
-    WorkerProfile, WorkerReport,
+    NodeId, PathDelivery, Payload, PingEcho, RoleAuthority, RoleStatus, Timestamp, WorkerCounters,
+    WorkerLoad, WorkerProfile, WorkerReport,
 };
 use kvfleet_store::{SnapshotCursor, Store};
 
@@ -60,6 +60,8 @@ pub(crate) struct Reporter {
     profile: WorkerProfile,
     report_interval: Duration,
     ticks_per_report: u64,
+    /// See [`WorkerReport::expected_role_counts`].
+    expected_role_counts: Option<[u32; 2]>,
     streams: Vec<ReportStream>,
     commands: VecDeque<NetworkCommand>,
 }
@@ -71,6 +73,7 @@ impl Reporter {
             profile,
             report_interval: config.report_interval,
             ticks_per_report: config.get_ticks_per_report().into(),
+            expected_role_counts: None,
             streams: Vec::new(),
             commands: VecDeque::new(),
         }
@@ -125,8 +128,17 @@ impl Reporter {
         };
         match message {
             Message::Ping(value) => stream.ping = Some((value, now)),
-            Message::FleetSize { worker_count, .. } => {
-                stream.fleet_size = Some((worker_count, now))
+            Message::FleetSize {
+                worker_count,
+                authority,
+                expected_role_counts,
+                ..
+            } => {
+                // The first ping of a stream can precede the scheduler's use of the reported counts.
+                let is_first = stream.fleet_size.replace((worker_count, now)).is_none();
+                if !is_first && authority != RoleAuthority::Unready {
+                    self.expected_role_counts = expected_role_counts;
+                }
             }
             Message::ReportInterval(interval) => {
                 let report_count = interval.div_duration_f64(self.report_interval) as u32;
@@ -177,6 +189,7 @@ impl Reporter {
             if stream.next_sequence_number == 0 {
                 report.profile = Some(self.profile.clone());
                 report.uptime = now - self.started_at;
+                report.expected_role_counts = self.expected_role_counts;
                 report.updates = replay_attempts();
                 report.events.clear();
             }

@@ -34,6 +34,13 @@ impl Startup {
         self.held_until = now + OTHER_ROLE_HOLD_TIME;
     }
 
+    /// A scheduler that has restarted needs the other workers' reports before it can renew a hold.
+    pub fn record_scheduler_connection(&mut self, now: Timestamp) {
+        if self.held_until > Timestamp::ZERO {
+            self.held_until = now + 2 * OTHER_ROLE_HOLD_TIME;
+        }
+    }
+
     /// Returns whether all gateways have connected, now or earlier, or have had the time to, and one of
     /// the `connected_count`, if any, has loaded the description.
     pub fn check_gateways(&mut self, now: Timestamp, connected_count: usize) -> bool {

@@ -168,16 +168,19 @@ impl<E: Engine> Worker<E> {
     /// Rejects new work, and writes dirty home copies to SSD. Attempts that have not ended after
     /// `worker.drain_timeout` are returned to their gateways. Ends with [`Output::Drained`].
     pub fn start_drain(&mut self, now: Timestamp) {
-        self.apply_input(now, |worker| {
-            if worker.lifecycle.start_drain(now) {
-                worker.blocks.start_drain(now);
-                worker.send_reports(now, ALL_STREAMS);
-            }
-        });
+        self.apply_input(now, |worker| worker.start_due_drain(now));
     }
 
+    fn start_due_drain(&mut self, now: Timestamp) {
+        if self.lifecycle.start_drain(now) {
+            self.blocks.start_drain(now);
+            self.send_reports(now, ALL_STREAMS);
+        }
+    }
+
+    /// A deferred drain counts.
     pub fn is_draining(&self) -> bool {
-        self.lifecycle.is_draining()
+        self.lifecycle.is_draining() || self.lifecycle.is_drain_deferred()
     }
 
     pub fn handle_fetch_reply(
@@ -406,6 +409,7 @@ impl<E: Engine> Worker<E> {
         let mut load = WorkerLoad {
             is_draining: !self.lifecycle.is_accepting(),
             has_engine_failed: self.lifecycle.has_engine_failed(),
+            is_leaving: self.lifecycle.is_drain_deferred(),
             running_sequences: engine_load.running_sequences,
             running_context_tokens: engine_load.running_context_tokens,
             ..WorkerLoad::default()
@@ -512,6 +516,7 @@ impl<E: Engine> Worker<E> {
     }
 
     fn add_scheduler(&mut self, now: Timestamp, scheduler: NodeId, rank: Option<u32>) {
+        self.startup.record_scheduler_connection(now);
         (self.role).set_scheduler_rank(now, scheduler, rank.unwrap_or(u32::MAX));
         (self.deletion_sync).add_scheduler(now, scheduler, self.blocks.get_store_mut());
     }
@@ -560,6 +565,7 @@ impl<E: Engine> Worker<E> {
             self.role.set_scheduler_authority(scheduler, authority);
         }
         match message {
+            Message::DeferDrain => self.lifecycle.defer_drain(now),
             Message::AwaitOtherRole => self.startup.await_other_role(now),
             _ if !self.reporter.has_stream(scheduler) => {}
             Message::FleetDemand(byte_count) => {
@@ -686,6 +692,9 @@ impl<E: Engine> Worker<E> {
         let pull = (self.deletion_relay).poll_pull(now, self.blocks.get_store_mut());
         self.outputs.extend(pull.map(Output::Network));
         self.advance_decommission(now);
+        if self.lifecycle.is_drain_deferred() {
+            self.start_due_drain(now);
+        }
         if self.lifecycle.is_request_return_due(now) {
             if self.lifecycle.is_draining() {
                 self.blocks.get_store_mut().end_demotions();

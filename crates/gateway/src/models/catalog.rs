@@ -36,6 +36,8 @@ pub(crate) struct ModelCatalog {
     pub(super) unreachable_deployments: Vec<(DeploymentId, String)>,
     /// Labels that had workers before this gateway started, and may get them back.
     pub(super) earlier_labels: Vec<String>,
+    /// The aliases and adapters of those that lack workers.
+    pub(super) earlier_names: Vec<String>,
     /// The cluster may have answered with [`DeploymentId::default`].
     pub(super) may_have_had_default_deployment: bool,
     /// The most tokens of one request that each deployment's workers can hold, where that is known.
@@ -163,6 +165,7 @@ impl ModelCatalog {
 
     fn has_earlier_label(&self, name: &str) -> bool {
         (self.earlier_labels.iter()).any(|label| is_label_of(label, name))
+            || self.earlier_names.iter().any(|other| other == name)
     }
 
     fn get_default_name(&self) -> Result<&str, ApiError> {
@@ -187,7 +190,8 @@ impl ModelCatalog {
     pub fn create_scanner(&self, expected_bytes: usize) -> BodyScanner<'_> {
         let first = &self.models[0];
         let mut scanner = BodyScanner::new(&first.config.model, expected_bytes)
-            .with_decoder(&first.tokenizer.decoder);
+            .with_decoder(&first.tokenizer.decoder)
+            .with_flex_ids();
         for other in &self.models[1..] {
             scanner.add_model(other.config.model.context_limit, !other.scans_like(first));
         }

@@ -193,7 +193,7 @@ impl ModelDiscovery {
         }
     }
 
-    /// Returns the schedulers' rules, with this gateway's changes to prompt formats and ranks.
+    /// Returns the schedulers' rules, with this gateway's changes to prompt formats, ranks and names.
     pub fn get_rules(&self) -> &TrafficRules {
         &self.rules
     }
@@ -397,6 +397,11 @@ impl ModelDiscovery {
         entry.state = match result {
             Ok(loaded) => {
                 tracing::info!(%deployment, "loaded a deployment");
+                let names = (loaded.models.iter())
+                    .flat_map(|model| model.config.model.iter_served_names())
+                    .filter(|&name| name != deployment.name);
+                let names = names.map(str::to_owned).collect();
+                self.rules.set_other_names(&deployment.to_string(), names);
                 (entry.models, entry.prompt_format) = (loaded.models, Some(loaded.prompt_format));
                 for &worker in &entry.workers {
                     endpoint.execute(NetworkCommand::Send(worker, Message::DescriptionLoaded));
@@ -465,7 +470,20 @@ impl ModelDiscovery {
             self.is_starting,
         );
         if self.is_recently_started {
-            catalog.earlier_labels = self.rules.iter_bound_labels().cloned().collect();
+            let labels = self.rules.iter_bound_labels();
+            catalog.earlier_labels = labels.cloned().collect();
+            // A label with workers has its present names in the catalog.
+            let is_loaded = |label: &String| {
+                (self.entries.iter()).any(|entry| {
+                    !entry.workers.is_empty()
+                        && !entry.models.is_empty()
+                        && entry.deployment.to_string() == *label
+                })
+            };
+            catalog.earlier_names = (catalog.earlier_labels.iter())
+                .filter(|label| !is_loaded(label))
+                .flat_map(|label| self.rules.get_other_names(label).to_vec())
+                .collect();
         }
         self.catalog.send_replace(catalog.into());
     }
@@ -510,6 +528,7 @@ fn build_catalog(
             .filter(|(id, _)| live_entries.iter().all(|entry| entry.id != *id))
             .collect(),
         earlier_labels: Vec::new(),
+        earlier_names: Vec::new(),
         may_have_had_default_deployment: is_starting
             || rules.may_have_owned_label(DEFAULT_MODEL_NAME, DeploymentId::default()),
         models: (live_entries.iter().chain(&departed_entries))
@@ -597,6 +616,20 @@ mod tests {
         assert_eq!(find_deployment(&mut discovery), DeploymentId::default());
         discovery.rules.release_label(DEFAULT_MODEL_NAME, 2);
         assert_eq!(find_deployment(&mut discovery), DeploymentId::default());
+    }
+
+    #[test]
+    fn a_flex_prompt_of_token_ids_can_be_hashed_for_a_version_that_joins_later() {
+        let discovery = ModelDiscovery::new(&Config::default()).unwrap();
+        let catalog = discovery.catalog.borrow();
+        for (tier, expected_ids) in [("flex", &[1, 2, 3][..]), ("default", &[])] {
+            let json = format!(r#"{{"prompt": [1, 2, 3], "service_tier": "{tier}"}}"#);
+            let mut scanner = catalog.create_scanner(json.len());
+            scanner.scan_frame(json.as_bytes()).unwrap();
+            let body = scanner.finish();
+            assert_eq!(body.has_all_token_ids(), tier == "flex");
+            assert_eq!(body.token_ids.unwrap().ids, expected_ids);
+        }
     }
 
     #[test]

@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::mem::{replace, take};
 
-use kvfleet_model::ModelConfig;
+use kvfleet_model::{EngineKind, ModelConfig};
 use serde::Deserialize;
 
 use super::bulk::BulkStrings;
@@ -25,6 +25,9 @@ pub(super) const MIN_LONG_STRING_BYTES: usize = 512;
 const TREE_BYTES_PER_VALUE: usize = 256;
 /// Token ids are hashed after this much of their text, while they are in the L1 cache.
 const ID_BATCH_BYTES: usize = 8 << 10;
+
+/// A lower bound for most prompts: four digits and a comma.
+const TYPICAL_BYTES_PER_ID: usize = 5;
 
 /// The keys whose value can be a document, in any API.
 const BULK_KEYS: [&[u8]; 8] = [
@@ -166,6 +169,7 @@ pub(crate) struct BodyScanner<'a> {
     /// The top-level key whose value can be token ids.
     ids_key: &'static str,
     keeps_ids: bool,
+    keeps_flex_ids: bool,
 }
 
 impl<'a> BodyScanner<'a> {
@@ -183,6 +187,7 @@ impl<'a> BodyScanner<'a> {
             decoder: None,
             ids_key: "prompt",
             keeps_ids: false,
+            keeps_flex_ids: false,
         }
     }
 
@@ -196,6 +201,13 @@ impl<'a> BodyScanner<'a> {
     pub fn add_model(&mut self, context_limit: u32, needs_ids: bool) {
         self.context_limit = self.context_limit.max(context_limit);
         self.keeps_ids |= needs_ids;
+    }
+
+    /// Keeps the ids of a flex request, which may move to a version that joins later. `service_tier` can
+    /// follow the prompt, so the ids of any other request are kept until the body ends.
+    pub fn with_flex_ids(mut self) -> Self {
+        self.keeps_flex_ids = true;
+        self
     }
 
     /// Takes the ids from `tokens` instead of `prompt`, and keeps them for any engine.
@@ -220,7 +232,11 @@ impl<'a> BodyScanner<'a> {
                     let batch = &input[..input.len().min(ID_BATCH_BYTES)];
                     let token_ids =
                         (self.body.token_ids).get_or_insert_with(|| TokenIds::new(self.model));
-                    token_ids.keeps_ids |= self.keeps_ids;
+                    token_ids.keeps_ids |= self.keeps_ids || self.keeps_flex_ids;
+                    if token_ids.keeps_ids && token_ids.ids.is_empty() {
+                        let id_count = self.expected_bytes / TYPICAL_BYTES_PER_ID;
+                        (token_ids.ids).reserve(id_count.min(self.context_limit as usize));
+                    }
                     let (ids, end) = parser.parse(batch)?;
                     token_ids.append_ids(ids, self.decoder);
                     let context_limit = self.context_limit;
@@ -268,7 +284,16 @@ impl<'a> BodyScanner<'a> {
     }
 
     /// If the body ended inside its bulk, the structure is incomplete and `serde_json` reports it.
-    pub fn finish(self) -> ScannedBody {
+    pub fn finish(mut self) -> ScannedBody {
+        if self.keeps_flex_ids
+            && self.body.token_ids.is_some()
+            && !self.keeps_ids
+            && self.model.engine == EngineKind::Simulated
+            && !self.body.may_be_flex()
+            && let Some(token_ids) = &mut self.body.token_ids
+        {
+            (token_ids.ids, token_ids.keeps_ids) = (Vec::new(), false);
+        }
         self.body
     }
 

@@ -13,7 +13,7 @@ const WORD_BYTES: usize = 8;
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct TokenIds {
     pub hasher: PrefixHasher,
-    /// Empty for the simulated engine, which needs only the hashes.
+    /// Empty unless `keeps_ids`. The simulated engine needs only the hashes.
     pub ids: Vec<u32>,
     pub(super) keeps_ids: bool,
     /// The ids that can hold an incomplete character at the end.

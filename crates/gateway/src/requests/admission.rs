@@ -168,7 +168,12 @@ impl<C> RequestManager<C> {
             self.counters.credited_count += 1;
             self.charge_credit(now, slot);
         }
-        self.admit_request(now, slot);
+        // Only a scheduler knows the session's version, and whether the credited one still has workers.
+        let has_versions = !self.requests[slot].submission.other_versions.is_empty();
+        match has_versions && !is_booked && phase != Phase::Reserving {
+            true => self.admit_for_any_version(now, slot),
+            false => self.admit_request(now, slot),
+        }
         if self.end_rate_receipt_wait(now, slot) {
             return;
         } else if self.requests[slot].has_obsolete_estimate() {
@@ -231,17 +236,29 @@ impl<C> RequestManager<C> {
         }
     }
 
-    /// Admits the request unless it is admitted.
+    /// Admits the request unless it is admitted, and fixes its version.
     pub(super) fn admit_request(&mut self, now: Timestamp, slot: usize) {
+        self.admit_for_any_version(now, slot);
+        self.announce_admission(now, slot);
+    }
+
+    fn admit_for_any_version(&mut self, now: Timestamp, slot: usize) {
         let request = &mut self.requests[slot];
         request.history.unplaced_attempt_count = 0;
         if !request.is_admitted() {
             request.admission = Admission::Admitted;
-            request.submission.other_versions = Vec::new();
+            request.unannounced_admission = Some(now - request.submission.arrived_at);
             if let Some(fingerprint) = request.fingerprint {
                 self.client_retries.record_admission(fingerprint);
             }
-            let after = now - request.submission.arrived_at;
+        }
+    }
+
+    /// Fixes the version of an admitted request, unless it is fixed.
+    pub(super) fn announce_admission(&mut self, now: Timestamp, slot: usize) {
+        let request = &mut self.requests[slot];
+        if let Some(after) = request.unannounced_admission.take() {
+            request.submission.other_versions = Vec::new();
             self.record_rate_statuses(now, slot);
             self.requests.push_event(slot, QueuedEvent::Admitted(after));
         }

@@ -1,6 +1,6 @@
 //! The deployments that schedulers list, and the choice of a request's version.
 //!
-//! Invariant: a request's version is fixed at its admission, which clears `other_versions`. `Start`,
+//! Invariant: a request's version is fixed by its `Admitted` event, which clears `other_versions`. `Start`,
 //! `Activate` and `Attach` name that version, and workers check it, so no answer has tokens of another.
 
 use std::mem::swap;
@@ -97,12 +97,16 @@ impl<C> RequestManager<C> {
         }
     }
 
-    /// Returns the version that the request gets on credit: that of its plan, or else that with the largest share.
-    /// A flex request draws one by the shares, and waits in its queue.
+    /// Returns the version whose credit the request takes: that of its plan, or else that with the largest share.
+    /// A flex request waits in the queue of its `flex_version`, or else of one that it draws by the shares.
     pub(super) fn select_default_version(&self, slot: usize) -> DeploymentId {
         let submission = &self.requests[slot].submission;
         if self.requests[slot].phase == Phase::Reserving {
             return submission.deployment;
+        } else if let Some(version) = self.requests[slot].flex_version
+            && !submission.other_versions.is_empty()
+        {
+            return version;
         }
         // `state.share` is of one `model.name`, but an alias can join several.
         let get_share = |id| {
@@ -140,6 +144,10 @@ impl<C> RequestManager<C> {
     /// Makes the live attempt one of `deployment`, for which a scheduler has planned. Returns false if the
     /// request has been admitted with another version since it asked.
     pub(super) fn accept_version(&mut self, slot: usize, deployment: DeploymentId) -> bool {
+        if !self.requests[slot].submission.other_versions.is_empty() {
+            // The charge is in the account of the present version.
+            self.settle_credit(slot);
+        }
         let request = &mut self.requests[slot];
         request.submission.select_version(deployment);
         if let Some(placement) = &mut request.attempt.placement

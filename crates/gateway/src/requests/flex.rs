@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{RefusalReason, StreamKey, Timestamp};
+use kvfleet_protocol::{FlexHints, RefusalReason, StreamKey, Timestamp};
 
 use super::flex_queue::{QueueEntry, QueueKey};
 use super::request::{Phase, Request};
@@ -53,6 +53,24 @@ impl<C> RequestManager<C> {
             && (self.requests[slot].is_admitted() || self.is_ready())
             && (self.flex_queues.get(&self.select_default_version(slot)))
                 .is_some_and(|queue| !queue.is_empty())
+    }
+
+    /// Returns whether only a scheduler can tell which version's queue the request belongs in.
+    pub(super) fn needs_flex_version(&self, slot: usize) -> bool {
+        let request = &self.requests[slot];
+        request.is_flex()
+            && !request.submission.other_versions.is_empty()
+            && request.flex_version.is_none()
+    }
+
+    /// Returns [`kvfleet_protocol::PlanRequest::has_preempted_answer`].
+    pub(super) fn has_preempted_answer(&self, slot: usize) -> bool {
+        let request = &self.requests[slot];
+        request.is_flex()
+            && request.is_admitted()
+            && (request.history.started_attempt_count > 0
+                || (self.flex_queues.get(&request.submission.deployment))
+                    .is_some_and(|queue| queue.has_preempted_request()))
     }
 
     /// Queues a flex request that got no workers for `refusal`, or refuses a new one if the queue is too long.
@@ -154,13 +172,21 @@ impl<C> RequestManager<C> {
         now: Timestamp,
         slot: usize,
         refusal_reason: Option<RefusalReason>,
+        hints: FlexHints,
     ) {
+        // Such a request has had no turn in a queue.
+        if refusal_reason.is_some() && !self.requests[slot].submission.other_versions.is_empty() {
+            self.requests[slot].flex_version = hints.session_deployment;
+            return;
+        }
         let (request, entry) = (&self.requests[slot], self.create_queue_entry(slot));
         if let Some(queue) = self.flex_queues.get_mut(&request.submission.deployment) {
             queue.decided_at = now;
             match refusal_reason {
                 None => queue.record_plan(now, entry, request.get_queue_key()),
-                Some(RefusalReason::NoSpareCapacity) => queue.record_refusal(now, entry.tokens),
+                Some(RefusalReason::NoSpareCapacity) => {
+                    queue.record_refusal(now, entry.tokens, hints.max_prompt_tokens)
+                }
                 Some(RefusalReason::OverFairShare) => {
                     queue.pause_tenant(now, entry.tenant, Duration::ZERO)
                 }

@@ -15,6 +15,9 @@ const RATE_WINDOW_SECONDS: f64 = 30.0;
 /// The prior rate counts like a measurement of this length.
 const PRIOR_SECONDS: f64 = 1.0;
 
+/// The first requests of a tenant, among which one may bypass those that are too long.
+const MAX_BYPASS_CANDIDATES: usize = 1000;
+
 /// Covers the requests that start in one round trip, while their followers are deferred.
 const MAX_STARTED_PREFIXES: usize = 16;
 
@@ -64,6 +67,18 @@ impl TenantQueue {
         Some(follower.unwrap_or(first))
     }
 
+    /// Returns the next request with at most `max_tokens`, if that is given.
+    fn select_fitting_request(&self, max_tokens: Option<u64>) -> Option<&QueueKey> {
+        let is_fitting = |entry: &QueueEntry| max_tokens.is_none_or(|limit| entry.tokens <= limit);
+        (self
+            .select_request()
+            .filter(|key| is_fitting(&self.requests[key])))
+        .or_else(|| {
+            let mut candidates = self.requests.iter().take(MAX_BYPASS_CANDIDATES);
+            Some(candidates.find(|(_, entry)| is_fitting(entry))?.0)
+        })
+    }
+
     fn find_follower(&self, (prefix, started_at): &(u64, Timestamp)) -> Option<&QueueKey> {
         (self.keys_by_prefix.get(prefix)?.first()).filter(|key| key.arrived_at <= *started_at)
     }
@@ -72,8 +87,9 @@ impl TenantQueue {
 /// Consecutive refusals of the head of the queue.
 #[derive(Clone, Copy)]
 struct BlockedHead {
-    /// Half of its prompt. Requests of similar lengths never bypass each other, so a full fleet keeps their order.
+    /// Below its prompt's length. See [`FlexQueue::record_refusal`].
     max_bypass_tokens: u64,
+    tokens: u64,
     first_refused_at: Timestamp,
     last_refused_at: Timestamp,
 }
@@ -84,8 +100,15 @@ impl BlockedHead {
         now - self.last_refused_at < BYPASS_DELAY
     }
 
+    /// Returns whether the head waits only for flex sequences to end, which later requests would replace.
+    fn forbids_bypass(&self, now: Timestamp) -> bool {
+        self.is_current(now) && self.max_bypass_tokens == 0
+    }
+
     fn allows_bypass(&self, now: Timestamp) -> bool {
-        self.is_current(now) && now - self.first_refused_at >= BYPASS_DELAY
+        self.is_current(now)
+            && self.max_bypass_tokens > 0
+            && now - self.first_refused_at >= BYPASS_DELAY
     }
 }
 
@@ -119,6 +142,11 @@ impl FlexQueue {
 
     pub fn iter_ids(&self) -> impl Iterator<Item = RequestId> {
         (self.tenants.values()).flat_map(|queue| queue.requests.keys().map(|key| key.id))
+    }
+
+    pub fn has_preempted_request(&self) -> bool {
+        let mut heads = (self.tenants.values()).filter_map(|queue| queue.requests.keys().next());
+        heads.any(|key| !key.is_new)
     }
 
     pub fn count_requests(&self) -> usize {
@@ -207,12 +235,17 @@ impl FlexQueue {
     /// trips. Only a request that `is_new` counts for the rate, since the predicted wait is for those.
     pub fn record_plan(&mut self, now: Timestamp, entry: QueueEntry, key: QueueKey) {
         let is_new = key.is_new;
-        if !self.is_empty() {
-            self.turn_count += 2;
-            self.started_tokens += f64::from(is_new) * entry.tokens as f64;
-        }
-        if (self.blocked_head).is_some_and(|head| entry.tokens > head.max_bypass_tokens) {
+        if (self.blocked_head).is_some_and(|head| match head.forbids_bypass(now) {
+            true => entry.tokens >= head.tokens,
+            false => entry.tokens > head.max_bypass_tokens,
+        }) {
             (self.blocked_head, self.max_turn_tokens) = (None, None);
+        }
+        if !self.is_empty() {
+            // A second turn would go to the request behind the blocked head.
+            let is_blocked = (self.blocked_head).is_some_and(|head| head.forbids_bypass(now));
+            self.turn_count += 2 - u32::from(is_blocked);
+            self.started_tokens += f64::from(is_new) * entry.tokens as f64;
         }
         if self.is_empty() {
             // Capacity that no tenant waits for is not charged.
@@ -239,20 +272,31 @@ impl FlexQueue {
     }
 
     /// A scheduler has no spare capacity for a prompt of `tokens`. Once the head has been refused for
-    /// `BYPASS_DELAY`, each refusal gives a turn to a prompt of at most half that length. Every poll still
-    /// starts with the head.
-    pub fn record_refusal(&mut self, now: Timestamp, tokens: u64) {
+    /// `BYPASS_DELAY`, each refusal gives a turn to a shorter prompt. Every poll still starts with the head.
+    ///
+    /// `max_prompt_tokens` would fit without flex sequences. Nothing bypasses a prompt within it, because
+    /// that would keep its memory full. Without it, only a prompt of half the length does.
+    pub fn record_refusal(&mut self, now: Timestamp, tokens: u64, max_prompt_tokens: Option<u32>) {
+        let max_bypass_tokens = match max_prompt_tokens.map(u64::from) {
+            None => tokens / 2,
+            Some(max_tokens) if tokens > max_tokens => max_tokens,
+            Some(_) => 0,
+        };
         let head = match self.blocked_head.filter(|head| head.is_current(now)) {
             Some(head) if tokens <= head.max_bypass_tokens => head,
             previous => BlockedHead {
-                max_bypass_tokens: tokens / 2,
+                max_bypass_tokens,
+                tokens,
                 first_refused_at: previous.map_or(now, |head| head.first_refused_at),
                 last_refused_at: now,
             },
         };
         self.blocked_head = Some(head);
-        if head.allows_bypass(now) {
-            self.max_turn_tokens = Some((tokens / 2).min(self.max_turn_tokens.unwrap_or(u64::MAX)));
+        if head.forbids_bypass(now) {
+            self.turn_count = 0;
+        } else if head.allows_bypass(now) {
+            self.max_turn_tokens =
+                Some(max_bypass_tokens.min(self.max_turn_tokens.unwrap_or(u64::MAX)));
             self.turn_count = self.turn_count.max(1);
         }
     }
@@ -276,16 +320,12 @@ impl FlexQueue {
             (self.idle_virtual_times).retain(|_, time| *time > self.virtual_time);
         }
         self.turn_count = self.turn_count.checked_sub(1)?;
-        let is_eligible = |(tenant, queue): &(&TenantId, &TenantQueue)| {
-            !self.pause_end_times.contains_key(tenant)
-                && self.max_turn_tokens.is_none_or(|max_tokens| {
-                    (queue.select_request())
-                        .is_some_and(|key| queue.requests[key].tokens <= max_tokens)
-                })
-        };
-        let Some(queue) = (self.tenants.iter().filter(is_eligible))
-            .map(|(_, queue)| queue)
-            .min_by(|first, second| first.virtual_time.total_cmp(&second.virtual_time))
+        let Some((queue, key)) = (self.tenants.iter())
+            .filter(|(tenant, _)| !self.pause_end_times.contains_key(tenant))
+            .filter_map(|(_, queue)| {
+                Some((queue, queue.select_fitting_request(self.max_turn_tokens)?))
+            })
+            .min_by(|first, second| first.0.virtual_time.total_cmp(&second.0.virtual_time))
         else {
             self.turn_count = 0;
             return None;
@@ -293,7 +333,7 @@ impl FlexQueue {
         if self.max_turn_tokens.is_none() {
             self.virtual_time = self.virtual_time.max(queue.virtual_time);
         }
-        Some(queue.select_request()?.id)
+        Some(key.id)
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {

@@ -617,6 +617,7 @@ impl<C> RequestManager<C> {
 
     /// The one terminal transition.
     fn finish_request(&mut self, now: Timestamp, slot: usize, event: QueuedEvent) {
+        self.announce_admission(now, slot);
         self.summarize_outcome(now, slot, &event);
         self.settle_credit(slot);
         self.settle_rate_charge(now, slot, &event);

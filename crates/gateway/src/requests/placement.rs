@@ -32,7 +32,7 @@ const FIRST_TOKEN_SLACK: Duration = Duration::from_millis(250);
 impl<C> RequestManager<C> {
     /// Starts the next attempt of a request that has no live one.
     pub(super) fn request_plan(&mut self, now: Timestamp, slot: usize) {
-        match self.is_behind_flex_queue(slot) {
+        match self.is_behind_flex_queue(slot) && !self.needs_flex_version(slot) {
             true => self.defer_flex_request(
                 now,
                 slot,
@@ -45,6 +45,7 @@ impl<C> RequestManager<C> {
     pub(super) fn send_plan_request(&mut self, now: Timestamp, slot: usize) {
         self.check_epoch(slot);
         let targets = self.get_targets(slot);
+        let has_preempted_answer = self.has_preempted_answer(slot);
         let request = &mut self.requests[slot];
         let submission = &request.submission;
         let prompt = if request.output.is_empty() {
@@ -98,6 +99,7 @@ impl<C> RequestManager<C> {
             deadline_after: request.get_failure_time() - now,
             is_admitted,
             is_credited: is_admitted && request.history.started_attempt_count == 0,
+            has_preempted_answer,
             round_trip: self.round_trip.get_mean(),
             excluded_workers: self.workers.get_excluded_workers().clone(),
             new_excluded_workers: None,
@@ -279,11 +281,18 @@ impl<C> RequestManager<C> {
                 if !self.accept_version(slot, reply.deployment) {
                     return self.retry_placement(now, slot);
                 }
+                if self.needs_flex_version(slot) {
+                    self.requests[slot].flex_version = Some(reply.deployment);
+                    if self.is_behind_flex_queue(slot) {
+                        let refusal = Refusal::Scheduler(RefusalReason::NoSpareCapacity);
+                        return self.defer_flex_request(now, slot, refusal);
+                    }
+                }
                 self.settle_credit(slot);
                 self.end_resumption_planning(slot);
                 if self.charge_rate_limits(now, slot, Some(plan.cached_blocks)) {
                     if is_flex {
-                        self.record_flex_decision(now, slot, None);
+                        self.record_flex_decision(now, slot, None, reply.flex_hints);
                     }
                     self.reserve_workers(now, slot, plan);
                 }
@@ -295,7 +304,7 @@ impl<C> RequestManager<C> {
                 }
             }
             Err(reason) if is_flex => {
-                self.record_flex_decision(now, slot, Some(reason));
+                self.record_flex_decision(now, slot, Some(reason), reply.flex_hints);
                 self.handle_refusal(now, slot, Refusal::Scheduler(reason));
             }
             // The scheduler did not know that the request has been admitted on credit since.

@@ -1,5 +1,7 @@
 //! The state of one open request.
 
+use std::time::Duration;
+
 use kvfleet_protocol::{
     AttemptId, CacheLifetime, Chain, DeploymentId, NodeId, Precedence, StreamKey, Timestamp,
 };
@@ -98,6 +100,10 @@ pub(super) struct Request<C> {
     /// The time of the request's valid entry among the timers.
     pub timer_at: Timestamp,
     pub admission: Admission,
+    /// The age at its admission, until the `Admitted` event, which names its version.
+    pub unannounced_admission: Option<Duration>,
+    /// The version that a scheduler has chosen for a new flex request.
+    pub flex_version: Option<DeploymentId>,
     /// The credit that it has taken, until it has a plan.
     pub credit_tokens: u32,
     pub prompt_state: PromptState,
@@ -134,6 +140,8 @@ impl<C> Request<C> {
             phase_ends_at: Timestamp::MAX,
             timer_at: Timestamp::MAX,
             admission,
+            unannounced_admission: None,
+            flex_version: None,
             credit_tokens: 0,
             prompt_state,
             is_held: false,

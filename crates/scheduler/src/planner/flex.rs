@@ -20,6 +20,33 @@ impl PlanContext<'_> {
         view.flex.spare_tokens - view.decode.unreported_tokens as f64
     }
 
+    /// Returns [`kvfleet_protocol::FlexHints::max_prompt_tokens`].
+    pub(super) fn predict_max_flex_tokens(&self) -> Option<u32> {
+        let mut max_tokens = 0.0_f64;
+        for worker in self.fleet.decode_ranking.iter() {
+            let view = &self.fleet[worker];
+            if !self.sources.is_usable(&view.state) || !view.can_hold_request(self.request) {
+                continue;
+            }
+            let spare_tokens =
+                self.get_spare_decode_tokens(worker) - view.decode.memory_tokens * FLEX_DRAM_SHARE;
+            let load = view.flex.load;
+            let has_only_flex = view.decode.get_sequence_count() == 0;
+            if spare_tokens >= self.request.prompt_tokens.into() || has_only_flex && load.is_empty()
+            {
+                return None;
+            }
+            // A worker counts half of a sequence that does not run yet.
+            max_tokens = max_tokens.max(match has_only_flex {
+                true => f64::INFINITY,
+                false => {
+                    spare_tokens + load.running_tokens as f64 + load.pinned_tokens as f64 / 2.0
+                }
+            });
+        }
+        Some(max_tokens as u32)
+    }
+
     /// Returns whether `worker` can take the flex request.
     pub(super) fn has_spare_capacity(&self, worker: WorkerIndex) -> bool {
         let (fleet, view) = (self.fleet, &self.fleet[worker]);

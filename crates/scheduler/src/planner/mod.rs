@@ -25,8 +25,8 @@ use std::time::Duration;
 
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
-    AttemptId, AttemptUpdate, Deployment, Plan, PlanRequest, Precedence, RefusalReason, RequestId,
-    Role, TenantId, Timestamp, WorkerProfile, WorkerReport,
+    AttemptId, AttemptUpdate, Deployment, FlexHints, Plan, PlanRequest, Precedence, RefusalReason,
+    RequestId, Role, TenantId, Timestamp, WorkerProfile, WorkerReport,
 };
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
@@ -116,6 +116,8 @@ pub struct Explanation {
     pub shed_cause: Option<ShedCause>,
     /// For a shed request, the forecast time until there is room for it.
     pub retry_after_seconds: f32,
+    #[serde(skip)]
+    pub flex_hints: FlexHints,
 }
 
 /// The demand that outranked a shed request.

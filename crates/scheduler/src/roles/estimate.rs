@@ -28,6 +28,8 @@ pub struct Observation {
     pub is_idle: bool,
     /// Another version gets the new sessions while it is less loaded, so the mix follows the roles.
     pub is_routed_by_load: bool,
+    /// Another version serves the model, and no admitted answer waits for this one.
+    pub has_fallback: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

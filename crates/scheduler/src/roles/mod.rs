@@ -163,6 +163,11 @@ impl RoleManager {
         self.summarize_fleet(self.estimate.filter(|_| !is_standby), members);
 
         self.assign_new_workers(view);
+        // A rollout may stop the refilled worker next, and no other could resume the interrupted answers.
+        if observation.has_fallback && self.outage.has_running_answers(view) {
+            (self.is_refilling_pool, self.imbalance) = (false, None);
+            return self.proposals.finish_round(None);
+        }
         let refill = self.outage.select_refill(view).filter(|_| !has_grown);
         self.is_refilling_pool = refill.is_some();
         if let (Some(Refill::Worker(index)), Some(pool)) = (refill, self.outage.pool)

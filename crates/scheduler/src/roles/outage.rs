@@ -8,6 +8,9 @@ use kvfleet_protocol::Role;
 use super::decode_memory::predict_memory_wait_seconds;
 use super::view::FleetView;
 
+/// Nearly all answers end within this time.
+const MAX_ANSWER_WAIT: Duration = Duration::from_secs(60);
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Refill {
     /// The switch of the worker with this index ends the outage.
@@ -57,6 +60,13 @@ impl Outage {
 
     pub fn get_remaining_deferral(&self) -> Duration {
         self.max_deferral.saturating_sub(self.duration)
+    }
+
+    /// Returns whether a refill of the prefill pool would interrupt answers that may still end soon.
+    pub fn has_running_answers(&self, view: &FleetView) -> bool {
+        self.pool == Some(0)
+            && self.duration < MAX_ANSWER_WAIT
+            && (view.members.iter()).any(|member| member.occupancy.sequence_count > 0)
     }
 
     /// Returns `None` without a confirmed outage, or if no worker can end it.

@@ -783,3 +783,23 @@ fn a_version_follows_a_lasting_change_of_its_mix_but_not_the_routing_of_new_sess
     let counts = fleet.count_serving();
     assert!(counts[1] >= 70, "{counts:?}");
 }
+
+#[test]
+fn a_version_with_a_fallback_refills_its_prefill_pool_only_after_its_answers() {
+    for (has_fallback, end_second, expected_second) in
+        [(false, 20, 2), (true, 20, 20), (true, 99, 61)]
+    {
+        let mut fleet = TestFleet::new(RoleControllerName::Forecast, &[(2, Role::Decode, true)]);
+        let refill_second = (1..100).find(|&second| {
+            let occupancy = create_occupancy(10 * usize::from(second < end_second));
+            let observation = Observation {
+                has_fallback,
+                ..Observation::default()
+            };
+            let now = Timestamp::ZERO + CONTROL_INTERVAL * second;
+            let members = create_members(&fleet.workers, occupancy);
+            !((fleet.manager).propose_roles(now, observation, true, &members)).is_empty()
+        });
+        assert_eq!(refill_second, Some(expected_second), "{has_fallback}");
+    }
+}

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    DeploymentState, GatewayReport, LatencyTargets, Message, NodeId, Role, RoleAuthority,
-    Timestamp, TrafficSummary,
+    DeploymentState, GatewayReport, LatencyTargets, Message, NodeId, PlanRequest, Role,
+    RoleAuthority, Timestamp, TrafficSummary,
 };
 
 use super::Scheduler;
 use super::roles::RoleObserver;
 use super::rollout_order::{ROLES, RoleDepartures};
-use crate::DeploymentIndex;
+use super::tracker::FleetTracker;
 use crate::planner::versions::{
     ShrinkDetector, VersionInput, VersionShare, compute_shares, is_routed_by_load,
     select_drain_timeout,
@@ -20,6 +20,10 @@ use crate::planner::versions::{
 use crate::status::DeploymentStatus;
 use crate::telemetry::TrafficHistory;
 use crate::workers::WorkerState;
+use crate::{DeploymentIndex, WorkerIndex};
+
+/// Exceeds the longest backoff of a gateway between two plan requests for one answer.
+const WAITING_ANSWER_LIFETIME: Duration = Duration::from_secs(1);
 
 pub(super) struct DeploymentControl {
     pub roles: RoleObserver,
@@ -27,6 +31,12 @@ pub(super) struct DeploymentControl {
     targets: Option<LatencyTargets>,
     pub authority: RoleAuthority,
     pub min_drain_timeout: Duration,
+    /// Until then, an admitted answer is taken to wait for workers.
+    answers_wait_until: Timestamp,
+    /// Answers wait, and the model has another version.
+    defers_drains: bool,
+    /// Every worker of a role has a deferred drain, so only the waiting answers get plans.
+    pub is_closed: bool,
     shrink_detector: ShrinkDetector,
     /// For each of [`ROLES`].
     pub role_departures: [RoleDepartures; 2],
@@ -35,7 +45,39 @@ pub(super) struct DeploymentControl {
     totals: TrafficSummary,
 }
 
+impl DeploymentControl {
+    pub fn record_refusal(&mut self, now: Timestamp, request: &PlanRequest) {
+        // A request with other versions does not depend on this one.
+        if (request.is_admitted || request.has_preempted_answer)
+            && request.other_versions.is_empty()
+        {
+            self.answers_wait_until = now + WAITING_ANSWER_LIFETIME;
+        }
+    }
+
+    /// A leaving worker may drain as soon as another one of its role stays.
+    pub fn is_drain_deferred(&self, fleet: &FleetTracker, worker: WorkerIndex) -> bool {
+        let state = &fleet.get_workers()[worker];
+        self.defers_drains
+            && (!fleet.get_session(worker).is_leaving
+                || state.is_switching
+                || (fleet.iter_leaving_states(state.deployment, state.role))
+                    .all(|is_leaving| is_leaving))
+    }
+
+    pub fn get_expected_role_counts(&self) -> Option<[u32; 2]> {
+        let counts = (self.role_departures).map(|departures| departures.get_expected_count());
+        Some(counts).filter(|counts| *counts != [0; 2])
+    }
+}
+
 impl Scheduler {
+    /// Returns whether new requests of the deployment can get plans.
+    pub(super) fn is_deployment_open(&self, index: DeploymentIndex) -> bool {
+        let control = self.controls.get(&self.fleet.get_deployments()[index].id);
+        self.is_deployment_ready(index) && control.is_none_or(|control| !control.is_closed)
+    }
+
     pub(super) fn is_deployment_ready(&self, index: DeploymentIndex) -> bool {
         self.readiness.heartbeat.is_ready && self.fleet.get_workers().has_both_roles(index)
     }
@@ -56,6 +98,9 @@ impl Scheduler {
                     targets: entry.deployment.targets,
                     authority: RoleAuthority::default(),
                     min_drain_timeout: Duration::ZERO,
+                    answers_wait_until: Timestamp::ZERO,
+                    defers_drains: false,
+                    is_closed: false,
                     shrink_detector: ShrinkDetector::default(),
                     role_departures: Default::default(),
                     last_planned_at: now,
@@ -70,6 +115,12 @@ impl Scheduler {
             control.roles.deployment = index;
             control.traffic.handle_tick(now);
             (control.shrink_detector).record_worker_count(now, entry.worker_count);
+            let reported_counts = self.reported_role_counts.remove(&entry.id);
+            for (departures, full_count) in
+                (control.role_departures.iter_mut()).zip(reported_counts.unwrap_or_default())
+            {
+                departures.restore_expected_count(now, full_count);
+            }
             for (departures, role) in control.role_departures.iter_mut().zip(ROLES) {
                 let counts = self.fleet.get_workers().get_role_counts(index, role);
                 departures.record_counts(now, counts.active - counts.draining, counts.draining);
@@ -171,7 +222,8 @@ impl Scheduler {
         let (mut shares, mut all_inputs) = (Vec::new(), Vec::new());
         for (index, entry) in deployments.iter() {
             shares.resize(index as usize + 1, VersionShare::default());
-            if let Some(usage) = planner.get_usage(now, index) {
+            let is_closed = (self.controls.get(&entry.id)).is_some_and(|control| control.is_closed);
+            if let Some(usage) = planner.get_usage(now, index).filter(|_| !is_closed) {
                 let input = VersionInput {
                     fixed_share: self.traffic_rules.get_fixed_share(&entry.label),
                     capacities: usage.capacities,
@@ -211,6 +263,17 @@ impl Scheduler {
             if let Some(control) = self.controls.get_mut(&entry.id) {
                 control.roles.is_routed_by_load = (models.get(&*entry.deployment.name))
                     .is_some_and(|(_, inputs)| is_routed_by_load(inputs));
+                let has_waiting_answers = now < control.answers_wait_until;
+                control.defers_drains = has_other_version && has_waiting_answers;
+                // It stays closed after the last answer has resumed, until its workers drain.
+                control.is_closed = (control.defers_drains || control.is_closed)
+                    && ROLES.into_iter().any(|role| {
+                        let states = self.fleet.iter_leaving_states(index, role);
+                        states.min() == Some(true)
+                    });
+                control.roles.has_fallback = !has_waiting_answers
+                    && (models.get(&*entry.deployment.name))
+                        .is_some_and(|(indices, _)| indices.iter().any(|&other| other != index));
                 control.min_drain_timeout = match has_other_version {
                     true => select_drain_timeout(
                         planner.get_usage(now, index),
@@ -228,7 +291,7 @@ impl Scheduler {
         let states = Arc::from_iter(entries.map(|(index, entry)| {
             DeploymentState {
                 deployment: entry.deployment.clone(),
-                is_ready: self.is_deployment_ready(index),
+                is_ready: self.is_deployment_open(index),
                 has_workers: ([Role::Prefill, Role::Decode].into_iter())
                     .any(|role| workers.get_role_counts(index, role).active > 0),
                 // Measured capacities vary with each report, and each change is a message to every gateway.

@@ -33,9 +33,10 @@ use std::time::Duration;
 
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
-    CacheScope, DeploymentId, DeploymentState, Message, NetworkCommand, NetworkEvent, NodeId, Plan,
-    PlanReply, PlanRequest, PoolAnswer, PoolQuery, PoolScope, Precedence, RefusalReason,
-    RoleAuthority, ScopeAnswer, TenantId, Timestamp, TrafficRules, WorkerReport, pack_rate_updates,
+    CacheScope, DeploymentId, DeploymentState, FlexHints, Message, NetworkCommand, NetworkEvent,
+    NodeId, Plan, PlanReply, PlanRequest, PoolAnswer, PoolQuery, PoolScope, Precedence,
+    RefusalReason, RoleAuthority, ScopeAnswer, TenantId, Timestamp, TrafficRules, WorkerReport,
+    pack_rate_updates,
 };
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -78,6 +79,8 @@ pub struct Scheduler {
     deletions: DeletionService,
     handovers: HandoverRelay,
     controls: BTreeMap<DeploymentId, DeploymentControl>,
+    /// The [`WorkerReport::expected_role_counts`] since the last tick.
+    reported_role_counts: BTreeMap<DeploymentId, [u32; 2]>,
     /// As last sent to the gateways.
     deployment_states: Arc<[DeploymentState]>,
     traffic_rules: TrafficRules,
@@ -115,6 +118,7 @@ impl Scheduler {
             deletions: DeletionService::new(config, seed, now, log),
             handovers: HandoverRelay::default(),
             controls: BTreeMap::new(),
+            reported_role_counts: BTreeMap::new(),
             deployment_states: Arc::default(),
             traffic_rules: TrafficRules::default(),
             rule_replica: RuleReplica::default(),
@@ -187,9 +191,18 @@ impl Scheduler {
             disposition = Disposition::Refuse(RefusalReason::Unavailable);
         }
         if disposition == Disposition::Decide {
+            let needs_version = request.has_preempted_answer
+                || request.is_admitted && request.other_versions.is_empty();
+            let is_closed = |id| {
+                !needs_version
+                    && self
+                        .controls
+                        .get(&id)
+                        .is_some_and(|control| control.is_closed)
+            };
             match self
                 .fleet
-                .create_decision(queued.received_at, gateway, &request)
+                .create_decision(queued.received_at, gateway, &request, is_closed)
             {
                 Some(decision) => {
                     (self.fleet).queue_task(PlannerTask::Decide(gateway, decision.into()))
@@ -201,7 +214,14 @@ impl Scheduler {
             Disposition::Decide => {}
             Disposition::Refuse(reason) => {
                 self.record_decision(now, &request, Err(reason), None);
-                self.send_reply(gateway, &request, None, Err(reason), 0.0);
+                self.send_reply(
+                    gateway,
+                    &request,
+                    None,
+                    Err(reason),
+                    0.0,
+                    FlexHints::default(),
+                );
             }
             // Nothing is recorded. The reply only shows the gateway that this scheduler runs.
             Disposition::Expire => self.send_reply(
@@ -210,6 +230,7 @@ impl Scheduler {
                 None,
                 Err(RefusalReason::Unavailable),
                 0.0,
+                FlexHints::default(),
             ),
         }
         Some(disposition)
@@ -287,6 +308,7 @@ impl Scheduler {
             decision.refused_version,
             decision.result.map(Arc::new),
             retry_after_seconds,
+            decision.explanation.flex_hints,
         );
     }
 
@@ -298,6 +320,11 @@ impl Scheduler {
         explanation: Option<Explanation>,
     ) {
         self.last_planned_at = now;
+        if plan.is_err()
+            && let Some(control) = self.controls.get_mut(&request.deployment)
+        {
+            control.record_refusal(now, request);
+        }
         if request.precedence == Precedence::Flex {
             // A gateway repeats the request until it has a plan. It is no demand for any role.
             if plan.is_ok() || request.attempt.number == 1 {
@@ -322,6 +349,7 @@ impl Scheduler {
         refused_version: Option<DeploymentId>,
         result: Result<Arc<Plan>, RefusalReason>,
         retry_after_seconds: f32,
+        flex_hints: FlexHints,
     ) {
         let (attempt, deployment) = (
             request.attempt,
@@ -334,6 +362,7 @@ impl Scheduler {
                 deployment,
                 result,
                 retry_after_ms: NonZeroU16::new((retry_after_seconds * 1e3).ceil() as u16),
+                flex_hints,
             }),
         );
         self.gateways.grant_credit(gateway, &mut self.outputs);
@@ -488,7 +517,15 @@ impl Scheduler {
             (self.readiness).record_peer_worker_count(report.peer_worker_count);
             let deployment = fleet.get_deployments()[fleet.get_workers()[worker].deployment].id;
             let control = self.controls.get(&deployment);
+            (self.reported_role_counts).extend(
+                report
+                    .expected_role_counts
+                    .map(|counts| (deployment, counts)),
+            );
             let settings = StreamSettings {
+                defers_drain: control
+                    .is_some_and(|control| control.is_drain_deferred(fleet, worker)),
+                expected_role_counts: control.and_then(DeploymentControl::get_expected_role_counts),
                 min_drain_timeout: control
                     .map_or(Duration::ZERO, |control| control.min_drain_timeout),
                 authority: control.map_or_else(RoleAuthority::default, |control| control.authority),
@@ -605,7 +642,7 @@ impl Scheduler {
         let planner = self.planner.lock();
         let headrooms = fleet.get_deployments().iter().map(|(index, entry)| {
             match can_grant_credit
-                && self.is_deployment_ready(index)
+                && self.is_deployment_open(index)
                 && !fleet.is_deployment_partitioned(index)
             {
                 true => (entry.id, planner.get_headroom(now, index)),

@@ -30,6 +30,8 @@ pub(super) struct StreamSettings {
     pub authority: RoleAuthority,
     pub min_drain_timeout: Duration,
     pub awaits_other_role: bool,
+    pub defers_drain: bool,
+    pub expected_role_counts: Option<[u32; 2]>,
     /// The total of [`Message::FleetDemand`] since the start.
     pub demand_bytes: u64,
 }
@@ -61,6 +63,7 @@ pub(super) struct ReportStream {
     /// The last `ReportInterval` that was sent on this stream.
     requested_interval: Duration,
     sent_authority: RoleAuthority,
+    has_deferred_drain: bool,
     sent_demand_bytes: Option<u64>,
     report_age: Duration,
     is_snapshot_received: bool,
@@ -122,7 +125,12 @@ impl ReportStream {
         // Workers must know of a lost pool before the proposal that refills it arrives.
         let has_authority_changed =
             std::mem::replace(&mut self.sent_authority, settings.authority) != settings.authority;
+        // A worker may be told to exit at any time.
+        let has_deferral_begun =
+            !std::mem::replace(&mut self.has_deferred_drain, settings.defers_drain)
+                && settings.defers_drain;
         if has_authority_changed
+            || has_deferral_begun
             || (self.ping_sent_at).is_none_or(|sent_at| now - sent_at >= interval)
         {
             self.ping_sent_at = Some(now);
@@ -133,6 +141,8 @@ impl ReportStream {
                 authority,
                 min_drain_timeout,
                 awaits_other_role,
+                defers_drain,
+                expected_role_counts,
                 demand_bytes,
             } = settings;
             let sent_bytes = self
@@ -148,11 +158,15 @@ impl ReportStream {
             if awaits_other_role {
                 send(Message::AwaitOtherRole);
             }
+            if defers_drain {
+                send(Message::DeferDrain);
+            }
             send(Message::FleetSize {
                 worker_count,
                 gateway_count,
                 authority,
                 min_drain_timeout,
+                expected_role_counts,
             });
             send(Message::Ping(now.0));
         }

@@ -25,6 +25,8 @@ pub(super) struct RoleObserver {
     pub manager: RoleManager,
     /// See [`Observation::is_routed_by_load`].
     pub is_routed_by_load: bool,
+    /// See [`Observation::has_fallback`].
+    pub has_fallback: bool,
     demand_meter: DemandMeter,
     /// What a prefill worker computes within the first-token target.
     target_tokens: f64,
@@ -38,6 +40,7 @@ impl RoleObserver {
             deployment,
             manager: RoleManager::new(config, now),
             is_routed_by_load: false,
+            has_fallback: false,
             demand_meter: DemandMeter::default(),
             target_tokens: config.hardware.prefill_tokens_per_second
                 * config.requests.first_token_target.as_secs_f64(),
@@ -126,6 +129,7 @@ impl RoleObserver {
         let mut observation = Observation {
             is_idle: !exclusions.has_requests(now - elapsed),
             is_routed_by_load: self.is_routed_by_load,
+            has_fallback: self.has_fallback,
             ..Observation::default()
         };
         let mut members = Vec::with_capacity(fleet.get_workers().get_count());

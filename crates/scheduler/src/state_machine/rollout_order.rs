@@ -25,6 +25,9 @@ pub(super) struct RoleDepartures {
 
 impl RoleDepartures {
     pub fn record_counts(&mut self, now: Timestamp, active_count: u32, draining_count: u32) {
+        if !self.is_replacement_expected(now) {
+            self.shortfall = None;
+        }
         let previous_count = std::mem::replace(&mut self.active_count, active_count);
         if active_count < previous_count {
             let full_count = self.shortfall.map_or(previous_count, |(count, _)| count);
@@ -35,6 +38,18 @@ impl RoleDepartures {
         // A scheduler that has started during a drain has seen no count fall.
         if draining_count > 0 {
             (self.shortfall).get_or_insert((active_count + draining_count, now));
+        }
+    }
+
+    /// Returns the count before the departures whose replacements are expected, or 0 without any.
+    pub fn get_expected_count(&self) -> u32 {
+        self.shortfall.map_or(0, |(full_count, _)| full_count)
+    }
+
+    /// Takes a [`Self::get_expected_count`] that a worker has kept from an earlier stream.
+    pub fn restore_expected_count(&mut self, now: Timestamp, full_count: u32) {
+        if full_count > self.active_count {
+            self.shortfall.get_or_insert((full_count, now));
         }
     }
 

@@ -34,6 +34,8 @@ pub(super) struct Session {
     pub metered_at: Timestamp,
     /// Until then, it counts as decommissioned although it may not report that yet.
     pub leaving_until: Timestamp,
+    /// It reports a deferred drain.
+    pub is_leaving: bool,
     /// The most tokens of one request that its DRAM can hold.
     dram_tokens: u64,
 }
@@ -53,6 +55,7 @@ impl Session {
             meter: None,
             metered_at: now,
             leaving_until: Timestamp::ZERO,
+            is_leaving: false,
             dram_tokens: 0,
         }
     }

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    Distance, INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeId, NodeInfo, PlanRequest,
-    RemoteSource, Role, Timestamp, WorkerReport,
+    DeploymentId, Distance, INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeId, NodeInfo,
+    PlanRequest, RemoteSource, Role, Timestamp, WorkerReport,
 };
 use rustc_hash::FxHashMap;
 
@@ -114,6 +114,18 @@ impl FleetTracker {
         can_leave
     }
 
+    /// Returns the workers of one pool that take attempts, each with whether its drain is deferred.
+    pub fn iter_leaving_states(
+        &self,
+        deployment: DeploymentIndex,
+        role: Role,
+    ) -> impl Iterator<Item = bool> {
+        (self.workers.iter())
+            .filter(move |(_, state)| (state.deployment, state.role) == (deployment, role))
+            .filter(|(_, state)| state.can_take_attempts())
+            .map(|(worker, _)| self.sessions[worker].is_leaving)
+    }
+
     pub fn get_index(&self) -> &SharedIndex {
         self.index_feed.get_index()
     }
@@ -188,12 +200,14 @@ impl FleetTracker {
         Some(located)
     }
 
-    /// Returns the decision among those versions of `request` that have workers, and can hand it off.
+    /// Returns the decision among those versions of `request` that have workers, can hand it off,
+    /// and are not `is_closed`.
     pub fn create_decision(
         &mut self,
         received_at: Timestamp,
         gateway: NodeId,
         request: &Arc<PlanRequest>,
+        is_closed: impl Fn(DeploymentId) -> bool,
     ) -> Option<Decision> {
         let mut locate_version = |version: Arc<PlanRequest>| {
             let deployment = self.deployments.find_index(version.deployment)?;
@@ -202,7 +216,7 @@ impl FleetTracker {
             let lacks_handoff = self.is_deployment_partitioned(deployment)
                 && !version.is_admitted
                 && !version.chain.is_empty();
-            match lacks_handoff {
+            match lacks_handoff || is_closed(version.deployment) {
                 true => None,
                 false => self.locate_request(received_at, gateway, version),
             }
@@ -343,7 +357,7 @@ impl FleetTracker {
         self.silence.record_message(worker);
         self.start_new_stream(now, worker, &report);
         let session = &mut self.sessions[worker];
-        session.last_seen_at = now;
+        (session.last_seen_at, session.is_leaving) = (now, report.load.is_leaving);
         let queued_event_count = self.index_feed.count_queued_events(worker);
         if !session.stream.is_next(&report) || queued_event_count > MAX_QUEUED_EVENTS {
             if session.stream.abandon(now) {

@@ -25,6 +25,9 @@ pub struct FakeWorker {
     pub sequence_number: u64,
     pub is_paused: bool,
     pub is_draining: bool,
+    pub is_leaving: bool,
+    /// Those of the last `FleetSize`.
+    pub expected_role_counts: Option<[u32; 2]>,
     pub has_engine_failed: bool,
     pub is_snapshot_complete: bool,
     pub report_delay: Duration,
@@ -140,6 +143,8 @@ impl Harness {
             sequence_number: worker.sequence_number,
             profile: (worker.sequence_number == 0).then(create_profile),
             uptime: self.uptimes.get(&port).copied().unwrap_or_default(),
+            expected_role_counts: (worker.expected_role_counts)
+                .filter(|_| worker.sequence_number == 0),
             is_snapshot_complete: worker.is_snapshot_complete,
             echo: ping.map(|&ping| PingEcho {
                 value: ping.0,
@@ -147,6 +152,7 @@ impl Harness {
             }),
             load: WorkerLoad {
                 is_draining: worker.is_draining,
+                is_leaving: worker.is_leaving,
                 has_engine_failed: worker.has_engine_failed,
                 rates: worker.rates,
                 ..WorkerLoad::default()

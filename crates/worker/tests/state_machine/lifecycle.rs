@@ -97,6 +97,7 @@ fn a_drain_finishes_long_answers_within_the_schedulers_minimum_timeout() {
     cluster.run_for(milliseconds(1000));
     let create_message = |timeout| Message::FleetSize {
         min_drain_timeout: milliseconds(timeout),
+        expected_role_counts: None,
         worker_count: 2,
         gateway_count: 1,
         authority: RoleAuthority::Standby,
@@ -228,6 +229,7 @@ fn a_new_worker_is_healthy_once_the_gateways_have_connected_or_had_the_time_to()
     for (worker, gateway_count) in [(0, 1), (1, 2)] {
         let message = Message::FleetSize {
             min_drain_timeout: Default::default(),
+            expected_role_counts: None,
             worker_count: 2,
             gateway_count,
             authority: RoleAuthority::Standby,
@@ -263,4 +265,49 @@ fn a_matched_stop_string_is_reported_as_an_end_of_sequence() {
         })
     ));
     cluster.expect_idle();
+}
+
+#[test]
+fn a_worker_serves_until_the_schedulers_stop_deferring_its_drain() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    for second in 0..20 {
+        for worker in [0, 1] {
+            cluster.send_message(SCHEDULER, worker, Message::DeferDrain);
+            if second == 1 {
+                cluster.nodes[worker].worker.start_drain(cluster.now);
+            }
+        }
+        cluster.run_for(milliseconds(1000));
+    }
+    let load = &cluster.nodes[0].reports.last().unwrap().load;
+    assert!(load.is_leaving && !load.is_draining);
+    let attempt = cluster.submit_request(create_reader(0, &[], 1).with_max_tokens(200));
+    cluster.expect_answer(attempt);
+    cluster.run_until(|cluster| cluster.nodes.iter().all(|node| node.is_drained));
+}
+
+#[test]
+fn a_new_stream_reports_the_expected_role_counts_of_the_last_ready_scheduler() {
+    use RoleAuthority::{Standby, Unready};
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    for (authority, expected_role_counts, expected) in [
+        (Standby, Some([0, 2]), Some([0, 2])),
+        (Unready, None, Some([0, 2])),
+        (Standby, None, None),
+    ] {
+        let message = Message::FleetSize {
+            min_drain_timeout: Default::default(),
+            expected_role_counts,
+            worker_count: 2,
+            gateway_count: 1,
+            authority,
+        };
+        for message in [message.clone(), message, Message::Resync] {
+            cluster.send_message(SCHEDULER, 0, message);
+        }
+        cluster.run_for(milliseconds(200));
+        let mut reports = cluster.nodes[0].reports.iter();
+        let report = reports.rfind(|report| report.sequence_number == 0).unwrap();
+        assert_eq!(report.expected_role_counts, expected);
+    }
 }

@@ -267,6 +267,7 @@ fn authority_overrides_rank_until_a_ping_is_missed() {
         for (scheduler, authority) in [SCHEDULER, STANDBY].into_iter().zip(authorities) {
             let message = Message::FleetSize {
                 min_drain_timeout: Default::default(),
+                expected_role_counts: None,
                 worker_count: 1,
                 gateway_count: 1,
                 authority,

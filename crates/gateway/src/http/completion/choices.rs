@@ -217,7 +217,7 @@ impl ChoiceSubmitter<'_> {
     }
 
     /// Replaces `choices`, which were admitted on an estimate for a version that has then rejected the
-    /// request. The new ones have a cutoff of their own, and their refusal is a failure.
+    /// request. The new ones are admitted too, and wait for the other version's workers.
     pub async fn resubmit_versions(
         &mut self,
         versions: PerVersion<PreparedRequest>,
@@ -227,7 +227,7 @@ impl ChoiceSubmitter<'_> {
         // A deletion since the first admission must cover the blocks of the new version too.
         let epoch_token = choices.requests[0].read_progress(|progress| progress.epoch_token);
         let head = RequestHead {
-            resumption: Some(Resumption::WithToken(epoch_token)),
+            resumption: Some(Resumption::Resubmitted(epoch_token)),
             ..self.head.clone()
         };
         *choices = Choices {

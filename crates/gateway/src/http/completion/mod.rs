@@ -26,6 +26,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use http_body_util::{Either, Full};
 use kvfleet_config::Config;
+use kvfleet_protocol::AdmissionCredit;
 use tokio::sync::watch;
 use tokio::time::sleep_until;
 
@@ -296,6 +297,9 @@ impl CompletionHandler {
         if self.submitter.status.get_manager_status().has_credit {
             // Credit can admit a request that a stall has made late, once it has an estimate.
             cutoff = cutoff.max(read_at + ESTIMATE_AFTER);
+            if job.has_several_versions && submitter.head.timeout.is_none() {
+                cutoff = cutoff.max(submitter.arrived_at + AdmissionCredit::MAX_STALL / 2);
+            }
         }
         let estimates = tokio::select! {
             biased;

@@ -41,6 +41,8 @@ pub(super) enum PreparationState {
 pub(super) struct JobHandle {
     pub result: oneshot::Receiver<Preparation>,
     pub estimates: watch::Receiver<Option<PerVersion<Estimate>>>,
+    /// Its first estimate then takes more steps.
+    pub has_several_versions: bool,
 }
 
 impl CompletionHandler {
@@ -77,6 +79,7 @@ impl CompletionHandler {
         self.check_backlog(tenant)?;
         let (result_sender, result) = oneshot::channel();
         let (estimate_sender, estimates) = watch::channel(stages.get_estimates());
+        let has_several_versions = stages.has_several_versions();
         let job = PreparationJob {
             handler: self.clone(),
             head: head.clone(),
@@ -88,7 +91,11 @@ impl CompletionHandler {
         if let Some(job) = Box::new(job).start_loading() {
             self.cpu_pool.submit(tenant, job);
         }
-        Ok(PreparationState::Queued(JobHandle { result, estimates }))
+        Ok(PreparationState::Queued(JobHandle {
+            result,
+            estimates,
+            has_several_versions,
+        }))
     }
 
     pub(super) fn check_backlog(&self, tenant: TenantId) -> Result<(), ApiError> {

@@ -48,6 +48,10 @@ impl VersionStages {
         }
     }
 
+    pub fn has_several_versions(&self) -> bool {
+        self.pending.len() + self.finished.len() > 1
+    }
+
     pub fn get_next_stage(&self) -> &Stage {
         &self.pending[0].1
     }
@@ -91,6 +95,11 @@ impl VersionStages {
 
     /// Returns `None` until every version is parsed. Omits the versions that reject the request.
     pub fn get_estimates(&self) -> Option<PerVersion<Estimate>> {
+        // An estimate without keys would count as a new session, and could move it to another version.
+        let is_provisional = |(_, stage): &(_, Stage)| stage.is_estimate_provisional();
+        if self.has_several_versions() && self.pending.iter().any(is_provisional) {
+            return None;
+        }
         let exact_estimates = self.finished.iter().filter_map(|(model, result)| {
             let block_tokens = model.config.model.block_tokens;
             Some(Some((
@@ -102,5 +111,42 @@ impl VersionStages {
             .map(|(model, stage)| Some((model.clone(), stage.get_estimate()?)))
             .chain(exact_estimates)
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kvfleet_config::Config;
+    use serde_json::json;
+
+    use super::*;
+    use crate::models::ModelDiscovery;
+    use crate::preparation::run_steps_while;
+
+    #[test]
+    fn a_text_for_several_versions_has_no_estimate_without_keys() {
+        let catalog = ModelDiscovery::new(&Config::default())
+            .unwrap()
+            .watch_catalog();
+        let model = catalog.borrow().resolve_name(None).unwrap().remove(0);
+        let get_estimates = |version_count, word_count, is_running: fn(&Stage) -> bool| {
+            let body = json!({"prompt": " word".repeat(word_count)});
+            let create_entry = |_| {
+                let step = run_steps_while(&model.config, &model.tokenizer, &body, is_running);
+                (model.clone(), step.unwrap().continue_value().unwrap())
+            };
+            let stages = VersionStages {
+                pending: (0..version_count).map(create_entry).collect(),
+                finished: PerVersion::new(),
+            };
+            stages.get_estimates()
+        };
+        for word_count in [1000, 100_000] {
+            let is_before_tokenizing = |stage: &Stage| !matches!(stage, Stage::Tokenize(..));
+            assert!(get_estimates(1, word_count, is_before_tokenizing).is_some());
+            assert!(get_estimates(2, word_count, is_before_tokenizing).is_none());
+        }
+        let estimates = get_estimates(2, 100_000, Stage::is_urgent).unwrap();
+        assert!(!estimates[0].1.chain.is_empty());
     }
 }

@@ -72,6 +72,7 @@ fn an_early_repeat_needs_no_plan_request_while_the_scheduler_sheds() {
         deployment: request.deployment,
         result: Err(RefusalReason::OverFairShare),
         retry_after_ms: NonZeroU16::new(7000),
+        flex_hints: Default::default(),
     };
     harness.receive(get_scheduler(0), Message::PlanReply(reply));
     let delay = harness.last_retry_after;
@@ -139,6 +140,7 @@ fn a_prompt_that_one_model_has_shed_is_a_first_attempt_for_another() {
         deployment: request.deployment,
         result: Err(RefusalReason::OverFairShare),
         retry_after_ms: NonZeroU16::new(7000),
+        flex_hints: Default::default(),
     };
     harness.receive(get_scheduler(0), Message::PlanReply(reply));
     assert_eq!(refuse_changed(harness, select_other_model), FirstAttempt);

@@ -292,26 +292,114 @@ fn a_resubmitted_request_is_not_refused_and_keeps_its_position() {
     assert_eq!(start_requests(&mut harness, 2), [7, 0]);
 }
 
-/// Known issue: draining workers do not wait for a preempted answer, and no other version can continue it.
 #[test]
-#[should_panic(expected = "the preempted answer has failed")]
-fn a_preempted_answer_outlives_the_workers_of_its_version() {
-    let mut harness = create_harness(0);
-    submit_flex(&mut harness, 0, "batch", 0, 0);
+fn plan_requests_report_a_preempted_answer_that_waits_behind_another_tenant() {
+    let mut harness = create_harness(1_000_000);
+    (0..8).for_each(|id| submit_flex(&mut harness, id, ["a", "b"][id as usize % 2], 0, id));
     harness.advance_milliseconds(10);
-    let attempt = harness.get_last_plan_request().1.attempt;
-    harness.prefill_attempt(attempt, 0);
-    harness.receive_tokens(0, attempt, 0, &[1], false);
-    harness.receive(
-        get_decode(0),
-        Message::Aborted(attempt, AbortReason::Preempted),
-    );
-    // No scheduler plans it again.
-    harness.advance_milliseconds(12_000);
-    assert!(
-        !harness
-            .events
-            .contains(&Observed::Failed(Failure::RetriesExhausted)),
-        "the preempted answer has failed"
-    );
+    let request = harness.get_last_plan_request().1;
+    assert!(!request.has_preempted_answer);
+    harness.commands.clear();
+    harness.prefill_attempt(request.attempt, 0);
+    harness.receive_tokens(0, request.attempt, 0, &[1], false);
+    let message = Message::Aborted(request.attempt, AbortReason::Preempted);
+    defer_requests(&mut harness);
+    harness.receive(get_decode(0), message);
+    for _ in 0..100 {
+        defer_requests(&mut harness);
+        harness.advance_milliseconds(10);
+        let head = harness.get_last_plan_request().1;
+        assert!(head.has_preempted_answer && head.tenant != request.tenant);
+    }
+}
+
+fn refuse_with_hints(harness: &mut Harness, attempt: AttemptId, flex_hints: FlexHints) {
+    let reply = PlanReply {
+        attempt,
+        deployment: Default::default(),
+        result: Err(RefusalReason::NoSpareCapacity),
+        retry_after_ms: None,
+        flex_hints,
+    };
+    harness.receive(get_scheduler(0), Message::PlanReply(reply));
+}
+
+/// Request 0 has 8,000 tokens and is refused for 3 s. Returns the later ones that start meanwhile.
+fn list_bypassing_requests(max_prompt_tokens: u32) -> Vec<u64> {
+    let mut harness = create_harness(1_000_000);
+    let hints = FlexHints {
+        max_prompt_tokens: Some(max_prompt_tokens),
+        ..FlexHints::default()
+    };
+    submit_flex_with_length(&mut harness, 0, "a", 8000);
+    defer_requests(&mut harness);
+    let mut ids = Vec::new();
+    for millisecond in 0..3000 {
+        if millisecond == 105 {
+            for (id, tenant, token_count) in [(1, "a", 1000), (2, "b", 6000), (3, "b", 1000)] {
+                submit_flex_with_length(&mut harness, id, tenant, token_count);
+            }
+        }
+        harness.advance_milliseconds(1);
+        while let attempts @ [_, ..] = &list_plan_requests(&harness)[..] {
+            harness.commands.clear();
+            for &attempt in attempts {
+                if attempt.request.0 == 0 {
+                    refuse_with_hints(&mut harness, attempt, hints);
+                } else if !ids.contains(&attempt.request.0) {
+                    harness.accept_attempt(attempt, 0);
+                    ids.push(attempt.request.0);
+                }
+            }
+        }
+    }
+    ids.sort();
+    ids
+}
+
+#[test]
+fn a_prompt_that_cannot_fit_blocks_no_prompt_that_can() {
+    assert_eq!(list_bypassing_requests(7000), [1, 2, 3]);
+}
+
+#[test]
+fn no_prompt_bypasses_one_that_waits_for_flex_sequences_to_end() {
+    // The other tenant may have the first turn, which is its share.
+    let ids = list_bypassing_requests(9000);
+    assert!(!ids.contains(&1) && !ids.contains(&3), "{ids:?}");
+}
+
+#[test]
+fn a_session_waits_in_the_queue_of_its_version() {
+    let mut harness = create_harness(1_000_000);
+    submit_flex(&mut harness, 0, "batch", 0, 0);
+    let other = Deployment {
+        version: Some("other".into()),
+        ..Default::default()
+    };
+    let ids = [DeploymentId::default(), other.get_id()];
+    for (id, is_planned) in [(1, false), (2, true)] {
+        let mut submission = harness.create_submission(RequestId(id));
+        submission.service_tier = ServiceTier::Flex;
+        submission.other_versions.push(PromptVersion {
+            deployment: ids[1],
+            block_tokens: submission.block_tokens,
+            prompt: submission.prompt.clone(),
+        });
+        harness.manager.submit(harness.now, submission, ());
+        harness.collect_outputs();
+        let attempt = harness.get_last_plan_request().1.attempt;
+        assert_eq!(attempt.request.0, id);
+        let hints = FlexHints {
+            session_deployment: Some(ids[1]),
+            ..FlexHints::default()
+        };
+        match is_planned {
+            true => harness.receive_plan(0, attempt, 0),
+            false => refuse_with_hints(&mut harness, attempt, hints),
+        }
+    }
+    // The planned request has not overtaken request 0.
+    let counts = ids.map(|id| harness.manager.flex_queues[&id].count_requests());
+    assert_eq!(counts, [2, 1]);
 }

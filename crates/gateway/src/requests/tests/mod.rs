@@ -205,6 +205,7 @@ impl Harness {
             attempt,
             result: Err(reason),
             retry_after_ms: None,
+            flex_hints: Default::default(),
         };
         self.receive(get_scheduler(rank), Message::PlanReply(reply));
     }
@@ -245,6 +246,7 @@ impl Harness {
             attempt,
             result: Ok(Arc::new(plan)),
             retry_after_ms: None,
+            flex_hints: Default::default(),
         };
         self.receive(get_scheduler(rank), Message::PlanReply(reply));
     }

@@ -48,17 +48,48 @@ fn get_admitted_version(harness: &Harness) -> DeploymentId {
 }
 
 #[test]
-fn a_late_plan_for_another_version_than_the_credited_one_reserves_nothing() {
+fn a_request_that_is_admitted_on_credit_gets_the_version_of_its_late_plan() {
     let mut harness = Harness::new();
-    let expected = submit_two_versions(&mut harness);
+    let credited_version = submit_two_versions(&mut harness);
     harness.advance_milliseconds(40);
-    harness.receive_plan(0, get_attempt(1), 0);
+    assert_eq!(harness.manager.get_counters().credited_count, 1);
+    assert_eq!(harness.events, []);
+    harness.accept_attempt(get_attempt(1), 0);
+    let expected = DeploymentId::default();
     assert_eq!(get_admitted_version(&harness), expected);
-    assert!(
-        harness
-            .find_recipients(|message| matches!(message, Message::Reserve(_)))
-            .is_empty()
-    );
+    let versions = harness.commands.iter().filter_map(|command| match command {
+        NetworkCommand::Send(_, Message::Reserve(reservation)) => Some(reservation.deployment),
+        NetworkCommand::Send(_, Message::Start(_, deployment)) => Some(*deployment),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(versions), [expected; 4]);
+    assert!(!harness.manager.credits[&credited_version].has_unsettled_charge());
+}
+
+#[test]
+fn a_request_that_is_admitted_on_credit_offers_every_version_until_it_fails() {
+    let mut harness = Harness::new();
+    submit_two_versions(&mut harness);
+    harness.advance_milliseconds(40);
+    harness.receive_refusal(0, get_attempt(1), RefusalReason::PrefillOverload);
+    let (_, request) = harness.get_last_plan_request();
+    assert!(request.is_admitted && request.other_versions.len() == 1);
+    harness.advance_milliseconds(11_000);
+    let failure = Observed::Failed(Failure::RetriesExhausted);
+    assert_eq!(harness.events, [Observed::Admitted, failure]);
+}
+
+#[test]
+fn a_plan_for_another_version_than_the_announced_one_is_not_accepted() {
+    let mut harness = Harness::new();
+    let other_version = submit_two_versions(&mut harness);
+    // The request is admitted with the version of this plan, whose workers do not reply.
+    harness.receive_plan(0, get_attempt(1), 0);
+    harness.advance_milliseconds(40);
+    let attempt = harness.get_last_plan_request().1.attempt;
+    assert_eq!(get_admitted_version(&harness), DeploymentId::default());
+    let slot = harness.manager.requests.find_slot(attempt.request).unwrap();
+    assert!(!harness.manager.accept_version(slot, other_version));
 }
 
 #[test]

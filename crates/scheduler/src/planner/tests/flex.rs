@@ -83,3 +83,51 @@ fn a_withdrawn_request_is_no_demand() {
     harness.execute_task(PlannerTask::WithdrawDemand(request.attempt.request));
     assert_eq!(sum_demand(&harness), 0.0);
 }
+
+#[test]
+fn a_refusal_for_memory_names_the_longest_prompt_that_fits_without_flex_sequences() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let request = harness.create_request(99, PROMPT_TOKENS);
+    harness.plan(&request).unwrap();
+    let [without_flex, with_flex, with_room] = [(300_000, 0), (200_000, 100_000), (1_000_000, 0)]
+        .map(|(spare_tokens, flex_tokens)| {
+            let mut report = WorkerReport::default();
+            report.load.spare_decode_tokens = spare_tokens;
+            report.load.flex.running_tokens = flex_tokens;
+            // No prefill worker has spare capacity.
+            report.load.flex.prefill_tokens = 1_000_000;
+            (0..2).for_each(|worker| harness.send_report(worker, Duration::ZERO, &report));
+            let mut request = create_flex_request(&mut harness, 0, 1);
+            request.prompt_tokens = 200_000;
+            let decision = harness.decide_request(&request);
+            assert_eq!(decision.result.err(), Some(RefusalReason::NoSpareCapacity));
+            decision.explanation.flex_hints.max_prompt_tokens
+        });
+    assert!(
+        matches!(without_flex, Some(80_000..100_000)),
+        "{without_flex:?}"
+    );
+    assert_eq!((with_flex, with_room), (without_flex, None));
+}
+
+/// Known issue: only a prompt's own gateway keeps shorter ones back.
+#[test]
+#[should_panic(expected = "a shorter prompt has taken the memory")]
+fn a_long_prompt_keeps_the_memory_that_frees_up_from_shorter_ones() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let mut report = WorkerReport::default();
+    report.load.spare_decode_tokens = 250_000;
+    report.load.flex.running_tokens = 3_000_000;
+    for _ in 0..1000 {
+        harness.advance_time(Duration::from_millis(10));
+        (0..2).for_each(|worker| harness.send_report(worker, Duration::ZERO, &report));
+        let mut request = create_flex_request(&mut harness, 0, 1);
+        request.prompt_tokens = 200_000;
+        harness.plan(&request).unwrap_err();
+    }
+    let request = create_flex_request(&mut harness, 0, 1);
+    assert!(
+        harness.plan(&request).is_err(),
+        "a shorter prompt has taken the memory"
+    );
+}

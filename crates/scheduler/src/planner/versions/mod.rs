@@ -11,7 +11,7 @@ mod shares;
 
 use std::collections::BTreeMap;
 
-use kvfleet_protocol::{BlockKey, RefusalReason, Timestamp};
+use kvfleet_protocol::{BlockKey, Precedence, RefusalReason, Timestamp};
 use smallvec::SmallVec;
 
 use crate::DeploymentIndex;
@@ -237,6 +237,7 @@ pub fn decide_among_versions(
         None => order_for_new_session(&candidates),
     };
     let (mut refusal, mut refused_version) = (RefusalReason::Unavailable, None);
+    let mut session_deployment = None;
     for Candidate { deployment, .. } in order {
         if let Some(other) = decision
             .other_versions
@@ -244,6 +245,10 @@ pub fn decide_among_versions(
             .find(|other| other.deployment == deployment)
         {
             std::mem::swap(other, &mut decision.located);
+        }
+        let request = &decision.located.request;
+        if holder.is_some() && request.precedence == Precedence::Flex {
+            session_deployment.get_or_insert(request.deployment);
         }
         decision.explanation = Default::default();
         planner.decide(now, decision, index);
@@ -265,4 +270,5 @@ pub fn decide_among_versions(
         }
     }
     (decision.result, decision.refused_version) = (Err(refusal), refused_version);
+    decision.explanation.flex_hints.session_deployment = session_deployment;
 }

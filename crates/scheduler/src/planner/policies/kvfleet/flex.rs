@@ -50,7 +50,11 @@ impl KvfleetPolicy {
         let placer = std::mem::take(&mut self.decode_placer);
         let result = self.place_flex_request(context, rng, explanation);
         self.decode_placer = placer;
-        result.map_err(|reason| explain_refusal(context, reason))
+        let result = result.map_err(|reason| explain_refusal(context, reason));
+        if let Err(RefusalReason::NoSpareCapacity) = result {
+            explanation.flex_hints.max_prompt_tokens = context.predict_max_flex_tokens();
+        }
+        result
     }
 
     fn place_flex_request(
