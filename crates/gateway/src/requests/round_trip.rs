@@ -19,12 +19,16 @@ pub(super) const MAX_REFUSAL_CUTOFF: Duration = Duration::from_millis(40);
 const MIN_ADMITTED_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 /// The inverse of a new sample's weight.
 const SMOOTHING_DIVISOR: u32 = 16;
+/// This many consecutive samples below half of the mean show that a long delay has ended.
+const SHORT_SAMPLE_COUNT: u32 = 3;
 
 /// A smoothed mean and mean deviation, as in TCP. With fixed timeouts, a slow network makes the
 /// gateway abandon attempts that are about to succeed, and the retries slow it further.
 pub(super) struct RoundTripEstimate {
     mean: Duration,
     deviation: Duration,
+    /// The count and the longest of the latest consecutive samples below half of a mean that exceeds the cutoff.
+    short_samples: (u32, Duration),
     /// The longest recent wait for an overdue plan, beyond the mean, and when it stops counting.
     stall: (Duration, Timestamp),
 }
@@ -35,6 +39,7 @@ impl Default for RoundTripEstimate {
         Self {
             mean: Duration::ZERO,
             deviation: Duration::from_millis(4),
+            short_samples: (0, Duration::ZERO),
             stall: (Duration::ZERO, Timestamp::ZERO),
         }
     }
@@ -48,6 +53,21 @@ impl RoundTripEstimate {
         let sample = sample.min(2 * self.get_reply_timeout());
         self.deviation = smooth(self.deviation, sample.abs_diff(self.mean));
         self.mean = smooth(self.mean, sample);
+    }
+
+    /// For a peer that is avoided while its mean is long, and so gets too few samples to lower that.
+    /// Returns whether `sample` shows that such a delay has ended.
+    pub fn add_sparse_sample(&mut self, sample: Duration) -> bool {
+        let (count, longest) = std::mem::take(&mut self.short_samples);
+        let is_short = self.exceeds_refusal_cutoff() && sample < self.mean / 2;
+        let has_delay_ended = is_short && count + 1 == SHORT_SAMPLE_COUNT;
+        if has_delay_ended {
+            self.mean = longest.max(sample);
+        } else if is_short {
+            self.short_samples = (count + 1, longest.max(sample));
+        }
+        self.add_sample(sample);
+        has_delay_ended
     }
 
     pub fn record_stall(&mut self, now: Timestamp, wait: Duration, lifetime: Duration) {

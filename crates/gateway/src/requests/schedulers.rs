@@ -175,8 +175,10 @@ impl SchedulerSet {
         if let Message::PlanReply(reply) = message
             && let Some((_, asked_at)) =
                 (link.sampled_request).take_if(|(attempt, _)| *attempt == reply.attempt)
+            && link.round_trip.add_sparse_sample(now - asked_at)
         {
-            link.round_trip.add_sample(now - asked_at);
+            // The late replies of that delay predict no further ones.
+            link.excess_overdue_count = 0.0;
         }
         match message {
             Message::SchedulerHeartbeat(heartbeat) => link.heartbeat = *heartbeat,
@@ -392,7 +394,15 @@ impl SchedulerSet {
         link.send_unsent_plans(commands);
         let message = Message::PlanRequest(link.prepare_request(placement.plan_request.clone()));
         commands.push_back(NetworkCommand::Send(link.id, message));
-        Some(link.round_trip.get_reply_timeout())
+        let link = self.links.iter().find(|link| Some(link.id) == id)?;
+        // Such a request only probes whether the scheduler is still late. A later hedge could miss the cutoff.
+        let is_probe = link.excess_overdue_count > MAX_EXCESS_OVERDUE_COUNT - 1.0
+            && self.links.iter().any(|other| {
+                !placement.asked_schedulers.contains(&other.id)
+                    && !other.is_silent(now, false)
+                    && link.round_trip.is_longer_than(&other.round_trip)
+            });
+        Some(link.round_trip.get_reply_timeout() * u32::from(!is_probe))
     }
 
     /// Confirms the booking and shares it with the standbys. A silent standby is skipped: it

@@ -205,9 +205,7 @@ fn the_only_scheduler_that_replies_before_the_cutoff_gets_most_requests() {
     }
 }
 
-/// Known issue: a tenth of the requests try the first scheduler, and their hedges arrive after the cutoff.
 #[test]
-#[should_panic(expected = "requests were refused with distant standbys")]
 fn distant_standbys_take_all_requests_from_a_scheduler_that_replies_after_the_cutoff() {
     let started_count = count_started_requests(50, [45, 20, 20], 0);
     assert_eq!(
@@ -231,9 +229,7 @@ fn near_standbys_take_over_from_a_scheduler_with_jitter() {
     assert_eq!(count_started_requests_with_jitter(0), 100);
 }
 
-/// Known issue: a standby's round trip is sampled only when it is asked, so a high mean persists.
 #[test]
-#[should_panic(expected = "requests were refused with near standbys")]
 fn standbys_that_were_distant_take_over_from_a_scheduler_with_jitter() {
     let started_count = count_started_requests_with_jitter(150);
     assert_eq!(
