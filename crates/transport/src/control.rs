@@ -62,8 +62,8 @@ pub(crate) enum ControlEvent {
         peer: NodeId,
         dialer_id: u32,
     },
-    /// Two dialers' ids and names. Each name resolves to the address of the other's connection.
-    SchedulersSwapped(Box<[(u32, String); 2]>),
+    /// Dialers' ids and names. Each name resolves to the address of the next one's connection, in a cycle.
+    SchedulersSwapped(Box<[(u32, String)]>),
 }
 
 /// What the tasks of one endpoint share.

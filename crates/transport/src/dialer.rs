@@ -106,7 +106,7 @@ impl SchedulerClaims {
 #[derive(Clone)]
 pub(crate) enum Target {
     Node(NodeId),
-    /// `address` is resolved again for each attempt. Two dialers may exchange theirs.
+    /// `address` is resolved again for each attempt. Dialers may exchange theirs.
     Scheduler {
         dialer_id: u32,
         address: watch::Receiver<String>,
@@ -170,8 +170,8 @@ pub(crate) async fn run_dialer(target: Target, shared: Arc<DialerContext>) {
 
 /// Closes the connection if the target's name now has only other addresses. Without a request, one of
 /// them must be another dialer's, because a resolver may return changing subsets. A failed lookup keeps
-/// the connection. Two dialers that have each other's scheduler exchange their names instead, because
-/// closing both connections could leave the node none. Never returns, because the claim must last until
+/// the connection. Dialers that have each other's schedulers exchange their names instead, because
+/// closing their connections could leave the node none. Never returns, because the claim must last until
 /// the connection ends.
 async fn close_stale_connection(target: &Target, claim: &PeerClaim, shared: &DialerContext) {
     let Target::Scheduler { dialer_id, address } = target else {
@@ -186,18 +186,22 @@ async fn close_stale_connection(target: &Target, claim: &PeerClaim, shared: &Dia
                 false
             }
         };
-        let address = address.borrow().clone();
-        let Some(addresses) = find_other_addresses(&address, claim.address).await else {
+        let name = address.borrow().clone();
+        let Some(addresses) = find_other_addresses(&name, claim.address).await else {
             continue;
         };
-        let other_claim = shared.scheduler_claims.find_claim(&addresses);
-        if !is_requested && other_claim.is_none() {
+        let claims = &shared.scheduler_claims;
+        if !is_requested && claims.find_claim(&addresses).is_none() {
             continue;
         }
-        tracing::info!(%address, previous = %claim.address, "a scheduler's name has a new address");
-        let event = match find_swapped_dialer(other_claim, claim.address).await {
-            Some(other) => {
-                ControlEvent::SchedulersSwapped(Box::new([(*dialer_id, address), other]))
+        tracing::info!(address = %name, previous = %claim.address, "a scheduler's name has a new address");
+        let first = (*dialer_id, name.clone());
+        let event = match find_dialer_cycle(claims, first, claim.address, addresses).await {
+            Some(dialers) => ControlEvent::SchedulersSwapped(dialers),
+            // Another dialer of the cycle has found it during these lookups.
+            None if *address.borrow() != name => {
+                claim.resolution_request.notify_one();
+                continue;
             }
             None => ControlEvent::SchedulerMoved {
                 peer: claim.peer.id,
@@ -217,21 +221,30 @@ async fn find_other_addresses(
     (!addresses.contains(&connected_address)).then_some(addresses)
 }
 
-/// Returns the id and name of the dialer of `claim`, if that name has moved to `new_address`.
-async fn find_swapped_dialer(
-    claim: Option<Arc<PeerClaim>>,
-    new_address: SocketAddr,
-) -> Option<(u32, String)> {
-    // The claim is dropped before the lookup, because it must end with its connection.
-    let (target, connected_address) = claim.map(|claim| (claim.target.clone(), claim.address))?;
-    let Target::Scheduler { dialer_id, address } = target else {
-        return None;
-    };
-    let name = address.borrow().clone();
-    let addresses = find_other_addresses(&name, connected_address).await?;
-    addresses
-        .contains(&new_address)
-        .then_some((dialer_id, name))
+/// Returns `first` and the dialer whose connection its name has moved to, and so on, if the last one's name
+/// has moved to `first_address`. `addresses` are those of the name of `first`.
+async fn find_dialer_cycle(
+    claims: &SchedulerClaims,
+    first: (u32, String),
+    first_address: SocketAddr,
+    mut addresses: Vec<SocketAddr>,
+) -> Option<Box<[(u32, String)]>> {
+    let mut dialers = vec![first];
+    while !addresses.contains(&first_address) {
+        // The claim is dropped before the lookup, because it must end with its connection.
+        let (target, connected_address) =
+            (claims.find_claim(&addresses)).map(|claim| (claim.target.clone(), claim.address))?;
+        let Target::Scheduler { dialer_id, address } = target else {
+            return None;
+        };
+        if dialers.iter().any(|(id, _)| *id == dialer_id) {
+            return None;
+        }
+        let name = address.borrow().clone();
+        addresses = find_other_addresses(&name, connected_address).await?;
+        dialers.push((dialer_id, name));
+    }
+    Some(dialers.into())
 }
 
 /// Returns the connection's end, and the claim on its peer.

@@ -50,18 +50,20 @@ impl SchedulerList {
         }
     }
 
-    /// Makes two dialers exchange their addresses and ranks. Returns false if either has another address
-    /// by now, or has left the list.
-    pub fn swap_dialers(&mut self, dialers: &[(u32, String); 2]) -> bool {
-        let indices = dialers.each_ref().map(|(id, address)| {
+    /// Gives the address and rank of each of `dialers` to the next one, and those of the last to the first.
+    /// Returns false if any has another address by now, or has left the list.
+    pub fn swap_dialers(&mut self, dialers: &[(u32, String)]) -> bool {
+        let indices = dialers.iter().map(|(id, address)| {
             (self.dialers.iter())
                 .position(|dialer| dialer.id == *id && *dialer.address.borrow() == *address)
         });
-        let [Some(first), Some(second)] = indices else {
+        let Some(indices) = Option::<Vec<_>>::from_iter(indices) else {
             return false;
         };
-        self.dialers.swap(first, second);
-        for (index, (_, address)) in [first, second].into_iter().zip(dialers) {
+        for pair in indices.windows(2) {
+            self.dialers.swap(pair[0], pair[1]);
+        }
+        for (index, (_, address)) in indices.into_iter().zip(dialers) {
             self.dialers[index].address.send_replace(address.clone());
         }
         true

@@ -126,9 +126,7 @@ async fn a_swap_of_two_addresses_changes_the_ranks_and_closes_no_connection() {
     assert_eq!(worker.list_schedulers(), expected);
 }
 
-/// Known issue: dialers exchange their names only in pairs.
 #[tokio::test]
-#[should_panic(expected = "a working connection was closed")]
 async fn a_rotation_of_three_addresses_closes_no_connection() {
     let names = ["rotated-first:1", "rotated-second:1", "rotated-third:1"];
     let (first, _) = bind_node(Role::Scheduler, &[]).await;
