@@ -21,6 +21,11 @@ fn check_seed(seed: u64) {
     check_fault_run(&scenario, &report).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
 }
 
+#[test]
+fn requests_that_are_refused_beside_a_backlog_enlarge_the_prefill_pool() {
+    check_seed(32_000_825);
+}
+
 /// A known issue: see README.md.
 #[test]
 #[should_panic(expected = "after healing")]

@@ -80,11 +80,16 @@ impl DemandEstimator {
                 // The planner predicts only the requests that it decides on.
                 return observation.offered_workers[pool] * (1.0 + counts.shared / request_count);
             }
+            let used_workers =
+                observation.busy_workers[pool] * (1.0 + shed_count / request_count) + queues[pool];
             // A pool that refuses requests lacks workers, even if deadlines keep its utilization low.
-            let workers = observation.busy_workers[pool] * (1.0 + shed_count / request_count)
-                + pool_sizes[pool] as f64 * counts.refused_by_pool[pool] / request_count
-                + queues[pool];
-            workers * recurring_shares[pool]
+            let missing_workers =
+                pool_sizes[pool] as f64 * counts.refused_by_pool[pool] / request_count;
+            // A backlog causes refusals too. But if it kept the smaller pool small, it would prolong itself.
+            match pool_sizes[pool] < pool_sizes[1 - pool] {
+                true => used_workers * recurring_shares[pool] + missing_workers,
+                false => (used_workers + missing_workers) * recurring_shares[pool],
+            }
         });
         self.forecast.add_sample(
             sample,
