@@ -390,6 +390,28 @@ fn tenants_get_max_min_fair_shares_whatever_their_priority() {
 }
 
 #[test]
+fn a_tenant_with_very_long_prompts_leaves_room_for_a_small_one() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 2, 3);
+    let (mut long_count, mut refused_count) = (0, 0);
+    for tick in 0..3000 {
+        harness.advance_time(Duration::from_millis(10));
+        harness.send_report(2 + tick % 3, Duration::ZERO, &WorkerReport::default());
+        let streams = [(0, 1_000_000, 100), (0, 10_000, 3), (1, 2_000, 10)];
+        for (index, (tenant, prompt_tokens, interval)) in (0..).zip(streams) {
+            if tick % interval == 0 {
+                let mut request = harness.create_request(3 * tick as u64 + index, prompt_tokens);
+                (request.tenant, request.limits.max_tokens) = (TenantId(tenant), 1);
+                let is_admitted = harness.plan(&request).is_ok();
+                long_count += u32::from(index == 0 && is_admitted);
+                refused_count += u32::from(tenant == 1 && !is_admitted);
+            }
+        }
+    }
+    assert!(long_count > 0);
+    assert!(refused_count <= 3, "{refused_count} of 300 were refused");
+}
+
+#[test]
 fn lower_priority_value_is_admitted_first_within_a_tenant() {
     let [first, second] = measure_admitted_shares([
         Stream {

@@ -72,6 +72,8 @@ const EXTENDED_QUEUE_SHARE: f64 = 0.25;
 const MIN_REFUSAL_BALANCE: f64 = 0.002;
 /// At this multiple of the capacity, the demand of worse priorities or larger tenants yields instead.
 const CLEAR_OVERLOAD_FACTOR: f64 = 1.25;
+/// The largest demand that the spare time of a queue can serve, relative to that of the tenant which fills it.
+const SMALL_TENANT_RATIO: f64 = OVERLOAD_QUEUE_SHARE;
 /// A standby that gets only hedges counts on this share of the fleet, so its averages stay valid for a failover.
 const MIN_PLANNED_SHARE: f64 = 0.2;
 
@@ -366,6 +368,16 @@ impl Admission {
         self.refusal_balance.get_mean() > Some(MIN_REFUSAL_BALANCE)
             && idle_share < 1.0 - EXTENDED_QUEUE_SHARE
             && !outranks_overload
+    }
+
+    /// Returns whether the request must leave spare time to a much smaller tenant. With `is_queue_long`, only
+    /// overtaking admits that tenant. Shedding does not protect it, since a few long prompts count as a burst.
+    pub fn must_leave_slack(&mut self, context: &PlanContext, is_queue_long: bool) -> bool {
+        let (now, tenant) = (context.now, context.request.tenant);
+        is_queue_long
+            && !context.is_flex
+            && !context.is_stalled()
+            && (self.demand).has_smaller_tenant(now, tenant, SMALL_TENANT_RATIO)
     }
 
     /// Records whether a request that `check_new_request` counted was admitted in the end.

@@ -213,6 +213,25 @@ impl DemandTable {
         self.sum_capped_rates(resource, tenant, sum_rates(&classes[..end], resource))
     }
 
+    /// Returns whether another tenant has under `ratio` times the prefill demand of `tenant`, for their weights.
+    pub fn has_smaller_tenant(&mut self, now: f64, tenant: TenantId, ratio: f64) -> bool {
+        let (resource, tenant_count) = (Resource::PrefillTime, self.tenants.len());
+        // One very long prompt makes the window, and so the time between refreshes, many times longer.
+        if tenant_count > 1
+            && now - self.refresh_time >= tenant_count as f64 * REFRESH_SECONDS_PER_TENANT
+        {
+            self.refresh_rates(now);
+        }
+        let (Some(classes), Some(smallest)) = (
+            self.tenants.get(&tenant),
+            self.sorted_rates[resource as usize].first(),
+        ) else {
+            return false;
+        };
+        smallest.rate_per_weight
+            < ratio * sum_rates(classes, resource) / self.weights.get_weight(tenant)
+    }
+
     /// Returns the demand of all tenants, as a number of busy workers.
     pub fn get_total_rate(&self, now: f64, resource: Resource) -> f64 {
         // Only requests cause refreshes, so the rates of an idle fleet decay here.

@@ -129,7 +129,10 @@ impl KvfleetPolicy {
         )?;
         let (has_urgent_priority, is_outranked) =
             self.admission.compare_with_urgent_priority(context);
-        // It leaves as much of its budget to the urgent priority as shedding lets the queues grow.
+        let is_queue_long =
+            budget.is_extended || prefill.get_wait_seconds(context) > context.first_token_target;
+        let is_outranked = is_outranked || self.admission.must_leave_slack(context, is_queue_long);
+        // It leaves as much of its budget to those before it as shedding lets the queues grow.
         let reserved_seconds =
             f64::from(is_outranked) * context.first_token_target * admission::OVERLOAD_QUEUE_SHARE;
         budget.safe_seconds -= reserved_seconds;

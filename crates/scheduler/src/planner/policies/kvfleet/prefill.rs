@@ -152,7 +152,7 @@ pub struct PrefillPlacer<'a> {
     pub destinations: SmallVec<[(Destination, f64); 8]>,
     /// The search is `Search::Urgent`.
     pub is_urgent: bool,
-    /// The part of a queued job's spare time that is kept for a better priority.
+    /// The part of a queued job's spare time that is kept for a better priority or a smaller tenant.
     pub reserved_seconds: f64,
 }
 
