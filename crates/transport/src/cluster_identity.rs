@@ -64,6 +64,20 @@ impl State {
             .any(|known| known.is_same_cluster(self.own.log, peer))
     }
 
+    /// Returns whether this node's list extends that of `peer` by schedulers that have answered without a log.
+    /// No cluster with a log then competes with that of `peer`, however short its list is.
+    fn is_list_extension(&self, peer: &ClusterIdentity) -> bool {
+        let (hashes, peer_hashes) = (&self.own.address_hashes, &peer.address_hashes);
+        let has_no_log = |hash: &u64| {
+            self.own_address_hash == Some(*hash)
+                || (self.accepted.get(hash)).is_some_and(|known| known.log.is_none())
+        };
+        self.own.log.is_none()
+            && peer.log.is_some()
+            && peer_hashes.is_subset(hashes)
+            && hashes.difference(peer_hashes).all(has_no_log)
+    }
+
     /// Schedulers that share neither a log nor a list are no evidence against another such scheduler.
     /// Refusing it would let the order of the answers decide which schedulers each node connects to.
     fn has_evidence(&self) -> bool {
@@ -156,7 +170,10 @@ impl ClusterGuard {
         if is_without_list {
             return Ok(());
         }
-        if !state.is_known_cluster(peer) && !state.accept_by_majority(address_hash, peer) {
+        if !state.is_known_cluster(peer)
+            && !state.is_list_extension(peer)
+            && !state.accept_by_majority(address_hash, peer)
+        {
             return Err(create_refusal());
         }
         state.accepted.insert(address_hash, peer.clone());
@@ -229,6 +246,21 @@ mod tests {
             assert!(!is_accepted(&guard, address, None, address));
             assert!(!is_accepted(&guard, address, None, "b0"));
             assert!(is_accepted(&guard, address, None, DEFAULT_ADDRESS));
+        }
+    }
+
+    #[test]
+    fn new_nodes_join_the_only_scheduler_once_the_added_ones_have_answered_without_a_log() {
+        for is_scheduler in [false, true] {
+            let guard = create_guard(is_scheduler, None, "a0 a1 a2");
+            match is_scheduler {
+                true => guard.record_own_address("a1"),
+                false => assert!(is_accepted(&guard, "a1", None, "a0 a1 a2")),
+            }
+            assert!(!is_accepted(&guard, "a0", Some(1), "a0"));
+            assert!(is_accepted(&guard, "a2", None, "a0 a1 a2"));
+            assert!(!is_accepted(&guard, "a0", Some(2), "b0"));
+            assert!(is_accepted(&guard, "a0", Some(1), "a0"));
         }
     }
 
