@@ -12,6 +12,8 @@ use object_store::{PutMode, PutPayload};
 
 const DIRECTORY_MODE: u32 = 0o700;
 const FILE_MODE: u32 = 0o600;
+/// A write is repeated after this many removals of its directory, which each gateway attempts once a second.
+const MAX_DIRECTORY_REMOVALS: usize = 16;
 /// Precedes the number in the name of a temporary file. The listings of `object_store` omit such files.
 const TEMPORARY_SEPARATOR: char = '#';
 
@@ -82,12 +84,11 @@ pub(super) fn list_files(directory: &Path) -> Result<Vec<(String, Metadata)>> {
 
 /// Writes `path` atomically. Returns false if `mode` is `Create` and `path` exists. It is durable either way.
 pub(super) fn write_file(path: &Path, payload: &PutPayload, mode: &PutMode) -> Result<bool> {
-    create_directory(get_parent(path))?;
     let is_exclusive = *mode == PutMode::Create;
-    let result = match payload.content_length() {
+    let result = write_in_directory(get_parent(path), || match payload.content_length() {
         0 => write_empty_file(path, is_exclusive),
         _ => write_and_rename(path, payload, is_exclusive),
-    };
+    });
     let is_written = match result {
         Err(error)
             if is_exclusive
@@ -101,6 +102,20 @@ pub(super) fn write_file(path: &Path, payload: &PutPayload, mode: &PutMode) -> R
     // The call that created an existing file may have failed before this step.
     sync_parent(path)?;
     Ok(is_written)
+}
+
+/// Creates `directory` and calls `write`. Other gateways remove an empty directory, even in between.
+pub(super) fn write_in_directory(
+    directory: &Path,
+    mut write: impl FnMut() -> Result<()>,
+) -> Result<()> {
+    for _ in 0..MAX_DIRECTORY_REMOVALS {
+        match create_directory(directory).and_then(|()| write()) {
+            Err(error) if error.kind() == ErrorKind::NotFound && !directory.exists() => {}
+            result => return result,
+        }
+    }
+    create_directory(directory).and_then(|()| write())
 }
 
 /// Truncating needs no free space, so a deletion succeeds on a full volume.

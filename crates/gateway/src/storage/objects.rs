@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -97,14 +97,19 @@ impl Objects {
         let Some(directory) = &self.directory else {
             return Ok(None);
         };
-        let (file_path, permit) = (
+        let (root, file_path, permit) = (
+            directory.clone(),
             directory.join(path.path.as_ref()),
             self.acquire_permit(path).await?,
         );
         // The thread outlives a call that times out, and keeps its permit.
         let task = spawn_blocking(move || {
             let _permit = permit;
-            operation(&file_path).with_context(|| file_path.display().to_string())
+            // While the volume is absent, a miss is false, and a write would be hidden by its return.
+            let check_root = || root.metadata().with_context(|| root.display().to_string());
+            check_root()?;
+            let result = operation(&file_path).with_context(|| file_path.display().to_string());
+            check_root().and(result)
         });
         task.await?.map(Some)
     }
@@ -116,7 +121,7 @@ impl Objects {
                 return Ok(content.map(Bytes::from));
             }
             let _permit = self.acquire_permit(path).await?;
-            match ignore_not_found(self.store.get(&path.path).await)? {
+            match ignore_missing_key(self.store.get(&path.path).await)? {
                 Some(object) => Ok(Some(object.bytes().await?)),
                 None => Ok(None),
             }
@@ -151,9 +156,14 @@ impl Objects {
     }
 
     pub async fn read_size(&self, path: &ObjectPath) -> Result<Option<u64>> {
-        let _permit = self.acquire_permit(path).await?;
+        let permit = self.acquire_permit(path).await?;
         let read = async { ignore_not_found(self.store.head(&path.path).await) };
-        Ok(self.observe_read(read).await?.map(|object| object.size))
+        if let Some(object) = self.observe_read(read).await? {
+            return Ok(Some(object.size));
+        }
+        drop(permit);
+        // The answer to `HEAD` does not say whether the object or the whole store is absent.
+        Ok((self.read_content(path).await?).map(|content| content.len() as u64))
     }
 
     /// `prefix` must have no subdirectories.
@@ -262,4 +272,15 @@ fn ignore_not_found<T>(result: object_store::Result<T>) -> Result<Option<T>> {
         Err(object_store::Error::NotFound { .. }) => Ok(None),
         result => Ok(Some(result?)),
     }
+}
+
+/// A missing bucket, and a proxy without a back end, answer 404 too, but only a missing object has this code.
+fn ignore_missing_key<T>(result: object_store::Result<T>) -> Result<Option<T>> {
+    if let Err(error @ object_store::Error::NotFound { .. }) = &result {
+        // `object_store` exposes the status and the body only in its message.
+        let message = error.to_string();
+        let is_store_absent = message.contains("404 Not Found") && !message.contains("NoSuchKey");
+        ensure!(!is_store_absent, "the bucket is absent: {message}");
+    }
+    ignore_not_found(result)
 }

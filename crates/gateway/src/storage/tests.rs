@@ -114,6 +114,63 @@ async fn a_timely_read_ends_a_stall_although_its_probe_has_no_answer() {
 }
 
 #[tokio::test]
+async fn an_absent_directory_gives_errors_instead_of_misses_and_takes_no_write() {
+    let (records, directory) = create_records();
+    let id = append_turn(&records, History::default(), 0).await.unwrap();
+    let volume = tempfile::tempdir().unwrap();
+    std::fs::rename(directory.path(), volume.path()).unwrap();
+    assert!(records.read_outcome("tenant", id, 0).await.is_err());
+    assert!(records.delete_response("tenant", id, 0).await.is_err());
+    assert!(append_turn(&records, History::default(), 0).await.is_err());
+    std::fs::rename(volume.path(), directory.path()).unwrap();
+    assert!(read_history(&records, id, 0).await.is_some());
+}
+
+#[test]
+fn a_write_is_repeated_if_its_empty_directory_is_removed() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, mut removal_count) = (root.path().join("owner"), 0);
+    let write = || {
+        if removal_count < 2 {
+            removal_count += 1;
+            std::fs::remove_dir(&directory)?;
+        }
+        std::fs::write(directory.join("entry"), "a")
+    };
+    files::write_in_directory(&directory, write).unwrap();
+    assert!(directory.join("entry").exists());
+}
+
+#[tokio::test]
+async fn only_the_404_of_a_missing_key_is_a_miss_in_a_bucket() {
+    for (body, is_miss) in [
+        ("<Error><Code>NoSuchKey</Code></Error>", true),
+        ("<Error><Code>NoSuchBucket</Code></Error>", false),
+        ("default backend", false),
+    ] {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let bucket = object_store::aws::AmazonS3Builder::new()
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_allow_http(true)
+            .with_skip_signature(true)
+            .with_bucket_name("bucket");
+        let _server = AbortOnDropHandle::new(tokio::spawn(async move {
+            let respond = hyper::service::service_fn(async |_| {
+                hyper::Response::builder().status(404).body(body.to_owned())
+            });
+            while let Ok((stream, _)) = listener.accept().await {
+                let connection = (hyper::server::conn::http1::Builder::new().keep_alive(false))
+                    .serve_connection(hyper_util::rt::TokioIo::new(stream), respond);
+                _ = connection.await;
+            }
+        }));
+        let objects = Objects::new(Box::new(bucket.build().unwrap()));
+        let size = (objects.read_size(&get_path("tenant", create_id(1, DAY), TURN))).await;
+        assert_eq!(size.ok(), is_miss.then_some(None), "{body}");
+    }
+}
+
+#[tokio::test]
 async fn a_history_has_every_turn_or_none() {
     let records = create_bucket_records(Duration::ZERO);
     let (mut history, mut ids) = (History::default(), Vec::new());
