@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::{ServedModel, Tokenizers, list_served_models};
+use crate::json::{parse_with_literals, serialize_with_literals};
 use crate::tokenizer::TokenizerFiles;
 
 #[derive(Serialize, Deserialize)]
@@ -84,9 +85,15 @@ pub(super) fn compute_prompt_format(
         parsers: _,
         engine_settings: _,
     } = api;
+    // An editor can change line endings and JSON whitespace, which change no prompt.
+    let templates = [&files.default_template, &files.tool_template]
+        .map(|template| template.as_ref().map(|source| source.replace("\r\n", "\n")));
+    let template_variables = parse_with_literals(template_variables.as_bytes())
+        .map(|variables| serialize_with_literals(&variables))
+        .context("api.template_variables is not a JSON object")?;
     let inputs = serde_json::to_vec(&(
         (&files.tokenizer, &files.named_tokens),
-        (&files.default_template, &files.tool_template),
+        templates,
         (content_format, template_variables, exclude_unused_tools),
         (reasoning_effort_map, disabled_thinking_effort),
     ))?;
@@ -167,5 +174,23 @@ mod tests {
         let formats =
             configs.map(|api| compute_prompt_format(&TokenizerFiles::default(), &api).unwrap());
         assert_eq!(std::collections::BTreeSet::from(formats).len(), 5);
+    }
+
+    #[test]
+    fn line_endings_and_json_whitespace_do_not_change_the_prompt_format() {
+        let [first, second] = [("a\nb", r#"{"a":1}"#), ("a\r\nb", "{\r\n \"a\": 1 }")].map(
+            |(template, variables)| {
+                let files = TokenizerFiles {
+                    default_template: Some(template.to_owned()),
+                    ..TokenizerFiles::default()
+                };
+                let api = ApiConfig {
+                    template_variables: variables.to_owned(),
+                    ..ApiConfig::default()
+                };
+                compute_prompt_format(&files, &api).unwrap()
+            },
+        );
+        assert_eq!(first, second);
     }
 }
