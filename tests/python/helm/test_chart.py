@@ -162,6 +162,15 @@ def test_only_a_scaled_away_worker_leaves_the_roster(fleet):
         wait_until(lambda: pod.name in fleet.read_scheduler("/deletions")["roster"])
 
 
+def test_the_hook_of_a_pod_of_0_5_0_runs_the_upgraded_script(fleet):
+    pod = fleet.pods["kvfleet-decode-2"]
+    path = "/apis/apps/v1/namespaces/serving/statefulsets/kvfleet-decode"
+    fleet.api.resources[path] = {"spec": {"replicas": 3}}
+    (container,) = pod.spec["containers"]
+    command = container["lifecycle"]["preStop"]["exec"]["command"][:4]
+    assert fleet.start_command(pod, container, command).wait(timeout=120) == 0
+
+
 def test_a_scaled_away_worker_waits_for_the_schedulers_to_load_a_new_token(
     tmp_path, capfd
 ):
