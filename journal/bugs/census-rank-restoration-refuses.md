@@ -7,10 +7,10 @@
 **Cause.** [An earlier fix](backup-swapped-addresses-split-gateways.md) closed each connection to change its rank, so every node lost both schedulers at the same moment.
 
 **Fix.** If each of two names resolves to the other's connection, their dialers exchange names and ranks, and close nothing. The script then saw no refusal in three runs of about 960 requests.
-A rotation of three schedulers, or a swap of which only one record is corrected at the lookup, still closes connections, and so can still cause a few retryable refusals.
+A longer cycle of names is exchanged in the same way. A swap of which only one record is corrected at the lookup still closes connections, and so can still cause a few retryable refusals.
 
 A later tester added 0 to 20 ms of DNS latency, and saw connections close in 19 of 20 swaps, with one 503 in about 14,500 requests.
 
-**Test.** `a_swap_of_two_addresses_changes_the_ranks_and_closes_no_connection`, which fails without the fix. `a_rotation_of_three_addresses_closes_no_connection` is an expected failure.
+**Test.** `a_swap_of_two_addresses_changes_the_ranks_and_closes_no_connection` and `a_rotation_of_three_addresses_closes_no_connection`, which fail without the fix.
 
 **Cost.** One more lookup when a name has moved to another dialer's address.

@@ -27,6 +27,6 @@ With `deadline-scheduler-round-trips.py` on a loaded machine, one run each, the 
 and `the_only_scheduler_that_replies_before_the_cutoff_gets_most_requests` fail without the fix. `a_faster_standby_takes_over_although_a_slower_one_has_a_better_rank` guards the earlier fix.
 
 **Cost.** A gateway learns a standby's round trip only by asking it, so it still refuses some requests once for each connection: 13 and 50 in the first halves of those runs.
-If the first scheduler is beyond the cutoff and the best standby is 20 ms away, the tenth of the requests that try the first are still refused, because their hedges are too late.
-`distant_standbys_take_all_requests_from_a_scheduler_that_replies_after_the_cutoff` is an expected failure for that.
+If the first scheduler is beyond the cutoff and the best standby is 20 ms away, the tenth of the requests that try the first were refused too, because their hedges were too late.
+Such a probe is now hedged at once, which `distant_standbys_take_all_requests_from_a_scheduler_that_replies_after_the_cutoff` shows.
 A scheduler that is over 5 ms away is marked overdue up to 29 ms later. The fault seeds are in [the previous entry](deadline-distant-scheduler-fails-every-request.md).

@@ -29,6 +29,15 @@ fn requests_that_are_refused_beside_a_backlog_enlarge_the_prefill_pool() {
 /// A known issue: see README.md.
 #[test]
 #[should_panic(expected = "after healing")]
+fn small_fleets_recover_from_overlapping_faults() {
+    for seed in [32_000_719, 32_002_865, 32_007_819] {
+        check_seed(seed);
+    }
+}
+
+/// A known issue: see README.md.
+#[test]
+#[should_panic(expected = "after healing")]
 fn seed_26009573_recovers_from_its_faults() {
     check_seed(26_009_573);
 }

@@ -1,0 +1,19 @@
+# An absent store was read as an empty one
+
+**Found by** an independent tester (a model), area: the history of requests. Script: `history-missing-store-cancels-response.py`.
+
+**Symptom.** For 5 s the S3 endpoint answered 404 to everything, or the store's directory was absent. A stored response gave 404,
+and a background stream ended with `response_cancelled`. The tester of the operator's tools showed with
+`operator-unmounted-store-confirms-writes.py` that writes and deletions were confirmed meanwhile, and lost when the volume
+returned.
+
+**Cause.** Any 404 or `ENOENT` counted as a missing object, and a write created the store's root again.
+
+**Fix.** In a bucket only the code `NoSuchKey` is a miss. `HEAD` has no code, so a `GET` confirms its misses. In a directory the
+root must exist before and after each operation.
+
+**Test.** `an_absent_directory_gives_errors_instead_of_misses_and_takes_no_write` and
+`only_the_404_of_a_missing_key_is_a_miss_in_a_bucket`.
+
+**Cost.** One more request for each `HEAD` that misses, and two `stat` calls for each file operation. A root that is the mount
+point itself still exists without its volume, and a gateway that starts before the mount creates the root.

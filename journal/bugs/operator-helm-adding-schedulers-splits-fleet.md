@@ -1,0 +1,18 @@
+# Going from one scheduler to three split the fleet
+
+**Found by** an independent tester (a model), area: the operator's tools. Script:
+`operator-helm-adding-schedulers-splits-fleet.py`.
+
+**Symptom.** New gateways reached 2 of 12 workers, every document missed, and deletions got 503, until the first scheduler was
+replaced.
+
+**Cause.** A node without a log [refused a scheduler](../cluster-identity.md) whose list was under half as long as its own, since
+a cluster with one scheduler may have taken over that address.
+
+**Fix.** It accepts such a scheduler once all the added ones have answered without a log. No other cluster with a log can then be
+meant.
+
+**Test.** `new_nodes_join_the_only_scheduler_once_the_added_ones_have_answered_without_a_log`.
+
+**Cost.** A cluster that starts for the first time would join a cluster of one scheduler that has one of its addresses, written
+identically.
