@@ -182,11 +182,24 @@ impl Records {
                 .inspect_err(|error| tracing::warn!("the response store failed: {error:#}"));
             anyhow::Ok(result?.is_none())
         };
+        let is_fence_sent = AtomicBool::new(false);
         let fence = async {
             _ = timeout(fence_delay, write_end.cancelled()).await;
-            Ok(self.fence_commit(tenant, id).await?.is_some())
+            is_fence_sent.store(true, Ordering::Relaxed);
+            anyhow::Ok(self.fence_commit(tenant, id).await?.is_some())
         };
-        Ok(select_ok([commit.boxed(), fence.boxed()]).await?.0)
+        match select(pin!(commit), pin!(fence)).await {
+            // A server whose lock has expired can accept both writes, and then keeps the later one.
+            Either::Left((Ok(true), fence)) if is_fence_sent.load(Ordering::Relaxed) => {
+                match fence.await {
+                    Ok(false) => Ok(self.read_object(&path).await?.is_some()),
+                    _ => Ok(true),
+                }
+            }
+            Either::Left((Err(_), fence)) => fence.await,
+            Either::Right((Err(_), commit)) => commit.await,
+            Either::Left((result, _)) | Either::Right((result, _)) => result,
+        }
     }
 
     /// Returns the object of the response if its commit has preceded the fence.
