@@ -7,13 +7,15 @@
 //! A turn without a response is also what a restore has copied so far, so a reader never erases it. The save of
 //! a stream has an entry in `owners` instead, from which any gateway erases the turn of an interrupted one.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, select_ok};
+use futures::future::{BoxFuture, Either, select};
 use object_store::PutPayload;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
