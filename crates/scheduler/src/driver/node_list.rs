@@ -29,7 +29,9 @@ pub(super) fn read_records(directory: &Path) -> Vec<NodeRecord> {
 
 fn write_records(directory: &Path, records: &[NodeRecord]) -> io::Result<()> {
     let path = directory.join(TEMPORARY_FILE_NAME);
-    std::fs::write(&path, serde_json::to_vec(records)?)?;
+    // On a full volume, a partial file would take space from the deletion log.
+    std::fs::write(&path, serde_json::to_vec(records)?)
+        .inspect_err(|_| _ = std::fs::remove_file(&path))?;
     std::fs::rename(path, directory.join(FILE_NAME))
 }
 
