@@ -13,7 +13,8 @@ the count that completes after healing, over 8 to 24 histories that differ by 1 
 
 25000853 now passes in 8 of 8 histories, and 25001530 in 7 of 8.
 
-**Fix.** The refusals of the smaller pool count in full.
+**Fix.** The refusals of the smaller pool count in full. That changed 3 of the 800 new seeds from 33000000. Over 8 histories their means
+went from 84 to 84, from 83 to 82, and from 222 to 194; the last varies between 115 and 262 with either build.
 
 **Tried.**
 

@@ -825,6 +825,29 @@ async fn a_writer_reports_the_winner_of_its_commit_and_its_fence() {
 }
 
 #[tokio::test]
+async fn a_commit_is_not_reported_if_the_server_accepts_its_fence_too() {
+    let bucket = Arc::new(ThrottledStore::new(InMemory::new(), Default::default()));
+    let set_latency = |latency| bucket.config_mut(|config| config.wait_put_per_call = latency);
+    let records = Records {
+        objects: Objects::new(Box::new(bucket.clone())),
+        retention_seconds: DAY,
+    };
+    let id = create_id(1, DAY);
+    let path = get_path("tenant", id, RESPONSE).path;
+    set_latency(Duration::from_secs(2));
+    let committing = records.commit_or_fence("tenant", id, COMPLETED.into(), Duration::ZERO);
+    // Without the object, the fence succeeds as if the server had ignored its condition.
+    let remove_commit = async {
+        set_latency(Duration::from_secs(4));
+        while bucket.head(&path).await.is_err() {
+            sleep(Duration::from_millis(10)).await;
+        }
+        bucket.delete(&path).await.unwrap();
+    };
+    assert!(!futures::join!(committing, remove_commit).0.unwrap());
+}
+
+#[tokio::test]
 async fn a_changed_or_shortened_object_never_changes_a_response_or_its_events() {
     let (records, (id, input, output)) = (
         create_bucket_records(Duration::ZERO),
