@@ -36,6 +36,16 @@ impl<T> LabelBinding<T> {
     }
 }
 
+/// Whether a version that lacks workers is in an outage, or has left.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Presence {
+    revision: u64,
+    /// It has run beside another version, and its workers have neither drained nor been replaced since.
+    is_present: bool,
+    /// Gateways add it to each revision.
+    vocabulary_digest: Option<u64>,
+}
+
 /// What an operator asks of a label.
 #[derive(Clone, Copy, Debug)]
 pub enum RuleChange {
@@ -76,6 +86,8 @@ pub struct TrafficRules {
     /// The aliases and adapters of each label that has had any, after a revision.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     other_names: BTreeMap<String, (u64, Vec<String>)>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    presences: BTreeMap<DeploymentId, Presence>,
 }
 
 /// Returns whether `target` has changed.
@@ -163,6 +175,32 @@ impl TrafficRules {
         }
     }
 
+    pub fn is_present(&self, id: DeploymentId) -> bool {
+        (self.presences.get(&id)).is_some_and(|presence| presence.is_present)
+    }
+
+    pub fn set_presence(&mut self, id: DeploymentId, is_present: bool) {
+        let presence = self.presences.entry(id).or_default();
+        *presence = Presence {
+            revision: presence.revision.saturating_add(1),
+            is_present,
+            vocabulary_digest: None,
+        };
+    }
+
+    /// Returns `None` unless the deployment is present.
+    pub fn get_vocabulary_digest(&self, id: DeploymentId) -> Option<u64> {
+        self.presences.get(&id)?.vocabulary_digest
+    }
+
+    /// Has no effect on a deployment that has a digest, or is not present.
+    pub fn record_vocabulary_digest(&mut self, id: DeploymentId, digest: u64) {
+        if let Some(presence) = (self.presences.get_mut(&id)).filter(|presence| presence.is_present)
+        {
+            presence.vocabulary_digest.get_or_insert(digest);
+        }
+    }
+
     /// The binding is provisional. Has no effect on a label that has an owner.
     pub fn bind_label(&mut self, label: &str, id: DeploymentId, unix_milliseconds: u64) {
         let binding = self.bindings.entry(label.to_owned()).or_default();
@@ -246,5 +284,6 @@ impl TrafficRules {
             | merge_registers(&mut self.prompt_formats, &other.prompt_formats)
             | merge_registers(&mut self.min_ranks, &other.min_ranks)
             | merge_registers(&mut self.other_names, &other.other_names)
+            | merge_registers(&mut self.presences, &other.presences)
     }
 }

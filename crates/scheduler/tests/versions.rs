@@ -737,3 +737,39 @@ fn a_restarted_scheduler_learns_from_the_workers_that_a_replacement_is_expected(
         );
     }
 }
+
+#[test]
+fn a_version_leaves_by_a_drain_or_a_replacement_but_not_by_an_outage() {
+    type Change = fn(&mut Harness, u16);
+    let cases: [(Change, bool); 5] = [
+        (
+            |harness, port| harness.get_worker_mut(port).is_paused = true,
+            true,
+        ),
+        (|harness, port| harness.disconnect(port), true),
+        (
+            |harness, port| {
+                let worker = harness.get_worker_mut(port);
+                (worker.is_draining, worker.has_engine_failed) = (true, true);
+            },
+            true,
+        ),
+        (
+            |harness, port| harness.get_worker_mut(port).is_draining = true,
+            false,
+        ),
+        (
+            |harness, port| harness.start_worker(port, Role::Decode),
+            false,
+        ),
+    ];
+    for (index, (change, expected)) in cases.into_iter().enumerate() {
+        let Fleet {
+            mut harness, ids, ..
+        } = Fleet::new([1, 1]);
+        (0..2).for_each(|offset| change(&mut harness, get_first_port(OLD) + offset));
+        harness.advance_time(2 * harness.config.scheduler.worker_removal_timeout);
+        let is_present = ids.map(|id| harness.scheduler.get_traffic_rules().is_present(id));
+        assert_eq!(is_present, [expected, true], "case {index}");
+    }
+}

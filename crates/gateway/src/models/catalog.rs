@@ -19,6 +19,13 @@ pub(super) fn is_label_of(label: &str, model_name: &str) -> bool {
         .is_some_and(|suffix| suffix.is_empty() || suffix.starts_with('@'))
 }
 
+pub(super) struct UnreachableDeployment {
+    pub id: DeploymentId,
+    pub label: String,
+    /// As in the traffic rules.
+    pub vocabulary_digest: Option<u64>,
+}
+
 /// A snapshot of the models. A request uses one snapshot from its first byte on.
 pub(crate) struct ModelCatalog {
     /// Never empty. The first `live_count` have connected workers.
@@ -30,10 +37,10 @@ pub(crate) struct ModelCatalog {
     pub is_loading: bool,
     /// The gateway has never been ready, so it may not know the workers of any name.
     pub(super) is_starting: bool,
-    /// The deployments with workers, the oldest first. The order is the same at every gateway.
+    /// The deployments with workers or in an outage, the oldest first. The order is the same at every gateway.
     pub(super) binding_order: Vec<DeploymentId>,
-    /// Those of `binding_order` to which this gateway has no connection, each with its `model.name`.
-    pub(super) unreachable_deployments: Vec<(DeploymentId, String)>,
+    /// Those of `binding_order` to which this gateway has no connection.
+    pub(super) unreachable_deployments: Vec<UnreachableDeployment>,
     /// Labels that had workers before this gateway started, and may get them back.
     pub(super) earlier_labels: Vec<String>,
     /// The aliases and adapters of those that lack workers.
@@ -122,20 +129,22 @@ impl ModelCatalog {
         self.binding_order.iter().position(|&id| id == deployment)
     }
 
-    /// Returns the vocabulary digest of the oldest version of `name`, or `None` if this gateway has never
-    /// reached that version. `first` is the first result of [`Self::resolve_name`].
+    /// Returns the vocabulary digest of the oldest version of `name`, or `None` if this gateway does not
+    /// know it. `first` is the first result of [`Self::resolve_name`].
     pub fn find_vocabulary(&self, name: Option<&str>, first: &ServedModel) -> Option<u64> {
         let first_name = &first.config.model.name;
         let name = name.unwrap_or(first_name);
-        for (id, model_name) in &self.unreachable_deployments {
+        for other in &self.unreachable_deployments {
+            let id = &other.id;
             if self.find_order_index(*id) >= self.find_order_index(first.deployment) {
                 break;
             }
             let mut models =
                 (self.models.iter().filter(|model| model.deployment == *id)).peekable();
-            if models.peek().is_none() && model_name == first.parent.as_ref().unwrap_or(first_name)
+            if models.peek().is_none()
+                && is_label_of(&other.label, first.parent.as_ref().unwrap_or(first_name))
             {
-                return None;
+                return other.vocabulary_digest;
             }
             if let Some(model) = models.find(|model| model.config.model.has_served_name(name)) {
                 return Some(model.vocabulary_digest);
@@ -148,7 +157,7 @@ impl ModelCatalog {
     /// release 0.4.0 named none at all. `versions` is a result of [`Self::resolve_name`].
     pub fn find_unnamed_deployment(&self, versions: &Versions) -> DeploymentId {
         let is_unreachable = |name: &String| {
-            (self.unreachable_deployments.iter()).any(|(_, other_name)| other_name == name)
+            (self.unreachable_deployments.iter()).any(|other| is_label_of(&other.label, name))
         };
         match &versions[..] {
             [model]

@@ -17,7 +17,7 @@ use kvfleet_transport::Endpoint;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::catalog::is_label_of;
+use super::catalog::{UnreachableDeployment, is_label_of};
 use super::description::{FormatMismatch, LoadedModels, compute_prompt_format, load_models};
 use super::{ModelCatalog, ServedModel, Tokenizers, list_served_models};
 use crate::tokenizer::TokenizerFiles;
@@ -208,7 +208,7 @@ impl ModelDiscovery {
         }
     }
 
-    /// Ranks each label without workers after its model's versions with workers, so that its return does
+    /// Ranks each label that has left after its model's versions with workers, so that its return does
     /// not change the model's vocabulary.
     fn rank_departed_labels(&mut self) {
         // Without the schedulers' list, a label may only be unreachable.
@@ -221,6 +221,7 @@ impl ModelDiscovery {
         let departed_labels = Vec::from_iter(
             bound_labels
                 .filter(|label| !labels.contains(label))
+                .filter(|label| find_present_owner(&self.rules, label).is_none())
                 .cloned(),
         );
         for (deployment, label) in deployments.iter().zip(&labels) {
@@ -461,6 +462,11 @@ impl ModelDiscovery {
     }
 
     fn publish_catalog(&mut self) {
+        for entry in &self.entries {
+            if let Some(model) = entry.models.first() {
+                (self.rules).record_vocabulary_digest(entry.id, model.vocabulary_digest);
+            }
+        }
         self.rank_departed_labels();
         let mut catalog = build_catalog(
             &self.entries,
@@ -504,6 +510,11 @@ fn list_running_deployments<'a>(
     deployments
 }
 
+/// Returns the deployment of `label` if it keeps its rank without workers.
+fn find_present_owner(rules: &TrafficRules, label: &str) -> Option<DeploymentId> {
+    (rules.get_label_owner(label)).filter(|&id| rules.get_vocabulary_digest(id).is_some())
+}
+
 fn build_catalog(
     entries: &[Entry],
     states: &[DeploymentState],
@@ -513,19 +524,23 @@ fn build_catalog(
 ) -> ModelCatalog {
     let (live_entries, departed_entries): (Vec<_>, Vec<_>) =
         entries.iter().partition(|entry| !entry.workers.is_empty());
-    let mut deployments = list_running_deployments(entries, states);
-    deployments.sort_by_cached_key(|deployment| {
-        let rank = rules.get_version_rank(&deployment.to_string());
-        (rank.unwrap_or(u64::MAX), deployment.get_id())
-    });
+    let running = list_running_deployments(entries, states).into_iter();
+    let present = (rules.iter_bound_labels())
+        .filter_map(|label| Some((find_present_owner(rules, label)?, label.clone())));
+    let mut deployments = Vec::from_iter(
+        (running.map(|deployment| (deployment.get_id(), deployment.to_string()))).chain(present),
+    );
+    deployments.sort_by_key(|(id, label)| (rules.get_version_rank(label).unwrap_or(u64::MAX), *id));
+    deployments.dedup();
     ModelCatalog {
-        binding_order: deployments
-            .iter()
-            .map(|deployment| deployment.get_id())
-            .collect(),
-        unreachable_deployments: (deployments.iter())
-            .map(|deployment| (deployment.get_id(), deployment.name.clone()))
+        binding_order: deployments.iter().map(|(id, _)| *id).collect(),
+        unreachable_deployments: (deployments.into_iter())
             .filter(|(id, _)| live_entries.iter().all(|entry| entry.id != *id))
+            .map(|(id, label)| UnreachableDeployment {
+                vocabulary_digest: rules.get_vocabulary_digest(id),
+                id,
+                label,
+            })
             .collect(),
         earlier_labels: Vec::new(),
         earlier_names: Vec::new(),
@@ -629,6 +644,47 @@ mod tests {
             let body = scanner.finish();
             assert_eq!(body.has_all_token_ids(), tier == "flex");
             assert_eq!(body.token_ids.unwrap().ids, expected_ids);
+        }
+    }
+
+    #[test]
+    fn a_version_keeps_the_vocabulary_of_its_name_until_it_has_left() {
+        let config = Config::default();
+        let mut discovery = ModelDiscovery::new(&config).unwrap();
+        discovery.update_startup(true);
+        let worker = SocketAddr::from(([127, 0, 0, 1], 1)).into();
+        discovery.entries[0].workers.push(worker);
+        let new = config.get_deployment();
+        let old = Deployment {
+            version: Some("old".to_owned()),
+            ..new.clone()
+        };
+        for (deployment, time) in [(&old, 1), (&new, 2)] {
+            (discovery.rules).bind_label(&deployment.to_string(), deployment.get_id(), time);
+        }
+        discovery.rules.set_presence(old.get_id(), true);
+        (discovery.rules).record_vocabulary_digest(old.get_id(), 7);
+        let state = DeploymentState {
+            deployment: new,
+            is_ready: true,
+            has_workers: true,
+            share: 1.0,
+            max_context_tokens: 0,
+            decode_memories: Vec::new(),
+        };
+        for has_left in [false, true] {
+            if has_left {
+                discovery.rules.set_presence(old.get_id(), false);
+            }
+            discovery.set_deployment_states(&[state.clone()].into());
+            let catalog = discovery.catalog.borrow();
+            let model = &catalog.resolve_name(None).unwrap()[0];
+            let expected = match has_left {
+                true => (Some(model.vocabulary_digest), Some(3)),
+                false => (Some(7), Some(1)),
+            };
+            let rank = discovery.rules.get_version_rank(&old.to_string());
+            assert_eq!((catalog.find_vocabulary(None, model), rank), expected);
         }
     }
 

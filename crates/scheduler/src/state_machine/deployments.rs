@@ -37,6 +37,8 @@ pub(super) struct DeploymentControl {
     defers_drains: bool,
     /// Every worker of a role has a deferred drain, so only the waiting answers get plans.
     pub is_closed: bool,
+    /// At the last tick, it served beside another version.
+    pub was_present: bool,
     shrink_detector: ShrinkDetector,
     /// For each of [`ROLES`].
     pub role_departures: [RoleDepartures; 2],
@@ -101,6 +103,7 @@ impl Scheduler {
                     answers_wait_until: Timestamp::ZERO,
                     defers_drains: false,
                     is_closed: false,
+                    was_present: false,
                     shrink_detector: ShrinkDetector::default(),
                     role_departures: Default::default(),
                     last_planned_at: now,
@@ -245,14 +248,7 @@ impl Scheduler {
         }
         for (index, entry) in deployments.iter() {
             // Neither shares nor growth tell which version an operator replaces next.
-            let has_other_version = deployments.iter().any(|(other_index, other)| {
-                other_index != index
-                    && other.deployment.name == entry.deployment.name
-                    && ROLES.into_iter().any(|role| {
-                        let counts = workers.get_role_counts(other_index, role);
-                        counts.active > counts.draining
-                    })
-            });
+            let has_other_version = self.fleet.has_other_version(index);
             let count_available = |role| {
                 let is_available = |state: &WorkerState| {
                     (state.deployment, state.role) == (index, role) && state.can_take_attempts()

@@ -98,7 +98,7 @@ impl Scheduler {
     }
 
     /// Returns whether `rules` had anything new.
-    fn apply_rules(&mut self, rules: &TrafficRules) -> bool {
+    pub(super) fn apply_rules(&mut self, rules: &TrafficRules) -> bool {
         if !self.traffic_rules.merge_rules(rules) {
             return false;
         }

@@ -24,6 +24,8 @@ impl Scheduler {
         if peer.role.is_worker() {
             self.update_departures(now, peer, is_address_new);
         }
+        let replaced_version = (known_worker.and_then(|worker| self.find_sole_deployment(worker)))
+            .filter(|&id| peer.role.is_worker() && id != peer.deployment.get_id());
         // An address can return as another process, even with another role.
         match known_worker {
             Some(worker) if !peer.role.is_worker() => self.remove_worker(worker),
@@ -32,6 +34,9 @@ impl Scheduler {
             }
             Some(worker) => self.fleet.remove_worker(worker, &mut self.telemetry),
             None => {}
+        }
+        if let Some(id) = replaced_version {
+            self.set_presence(id, false);
         }
         match peer.role {
             Role::Gateway => self.add_gateway(now, peer),

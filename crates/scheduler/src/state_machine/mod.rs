@@ -15,6 +15,7 @@ mod membership;
 mod monitoring;
 mod plan_queue;
 mod pool_queries;
+mod presence;
 mod rate_relay;
 mod readiness;
 mod report_stream;
@@ -609,7 +610,11 @@ impl Scheduler {
             (self.outputs).push_back(NetworkCommand::Reset(self.fleet.get_workers()[worker].id));
             // The worker may have returned at another address before its old entry timed out.
             let has_returned = self.has_successor(worker);
+            let replaced_version = self.find_sole_deployment(worker).filter(|_| has_returned);
             self.remove_worker(worker);
+            if let Some(id) = replaced_version {
+                self.set_presence(id, false);
+            }
             if !has_returned {
                 self.telemetry.departures.record_removal(now, status);
             }
@@ -623,6 +628,7 @@ impl Scheduler {
         (self.fleet).record_slow_links(now, &planner.list_slow_links());
         drop(planner);
         self.update_controls(now);
+        self.update_presences();
         self.update_shares(now);
         let (fleet, readiness) = (&self.fleet, &self.readiness);
         self.stream_settings = StreamSettings {

@@ -114,6 +114,21 @@ impl FleetTracker {
         can_leave
     }
 
+    pub fn has_serving_worker(&self, deployment: DeploymentIndex) -> bool {
+        [Role::Prefill, Role::Decode].into_iter().any(|role| {
+            let counts = self.workers.get_role_counts(deployment, role);
+            counts.active > counts.draining
+        })
+    }
+
+    /// Returns whether another deployment with the same model name has a serving worker.
+    pub fn has_other_version(&self, deployment: DeploymentIndex) -> bool {
+        let name = &self.deployments[deployment].deployment.name;
+        self.deployments.iter().any(|(index, other)| {
+            index != deployment && other.deployment.name == *name && self.has_serving_worker(index)
+        })
+    }
+
     /// Returns the workers of one pool that take attempts, each with whether its drain is deferred.
     pub fn iter_leaving_states(
         &self,

@@ -102,7 +102,8 @@ impl CompletionHandler {
         }
         if versions.is_empty() {
             let message = "the request was refused: the gateway cannot reach the version whose \
-                           vocabulary the model's token ids have";
+                           vocabulary the model's token ids have; if that version will not return, \
+                           run `kvfleet traffic LABEL --release-label`";
             return Err(ApiError {
                 message: message.into(),
                 ..Refusal::Unavailable.into()
