@@ -5,6 +5,7 @@ workers are killed and paused while they stream, and blocks are corrupted on SSD
 """
 
 import argparse
+import functools
 import itertools
 import json
 import os
@@ -34,6 +35,7 @@ from harness import (
     post_json,
     read_documents,
     read_metric,
+    retry_after_stall,
     start_engines,
     start_vllm_cluster,
     use_cores,
@@ -73,7 +75,8 @@ def stream_answer(
 ) -> Answer:
     answer = Answer(list(messages))
     with openai.OpenAI(base_url=f"{url}/v1", api_key="unused", max_retries=0) as client:
-        for chunk in client.chat.completions.create(
+        create_stream = functools.partial(
+            client.chat.completions.create,
             model=MODEL,
             messages=messages,
             stream=True,
@@ -85,7 +88,8 @@ def stream_answer(
             }
             | options,
             extra_headers={"x-request-timeout-ms": str(deadline_seconds * 1000)},
-        ):
+        )
+        for chunk in retry_after_stall(create_stream):
             fields = chunk.model_dump()
             answer.prompt_token_ids += fields.get("prompt_token_ids") or []
             for choice in fields["choices"]:

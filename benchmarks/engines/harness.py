@@ -14,6 +14,7 @@ import socket
 import subprocess
 import tempfile
 import time
+import traceback
 import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -46,6 +47,9 @@ POOL_FLAGS = [
     "--set=hardware.rate_limiters=false",
 ]
 START_TIMEOUT_SECONDS = 600
+# Engines that occupy every core can delay a node beyond the 50 ms in which it admits or refuses.
+STALL_CODE_PATTERN = re.compile(r"(gateway|scheduler)_overload")
+STALL_TIMEOUT_SECONDS = 5
 
 
 def download_model(model: str = MODEL, files: Sequence[str] = MODEL_FILES) -> Path:
@@ -326,11 +330,31 @@ def open_request(url: str, body: Mapping[str, Any]) -> Any:
         json.dumps({"model": MODEL, **body}).encode(),
         {"content-type": "application/json"},
     )
-    try:
-        return urllib.request.urlopen(request, timeout=600)
-    except urllib.error.HTTPError as error:
-        error.add_note(error.read().decode())
-        raise
+    return send_request(request)
+
+
+def send_request(request: urllib.request.Request) -> Any:
+    def send_once() -> Any:
+        try:
+            return urllib.request.urlopen(request, timeout=600)
+        except urllib.error.HTTPError as error:
+            error.add_note(error.read().decode())
+            raise
+
+    return retry_after_stall(send_once)
+
+
+def retry_after_stall(send: Callable[[], Any]) -> Any:
+    """Call `send` again only after the 429 of a stalled gateway or scheduler, from any client."""
+    deadline = time.monotonic() + STALL_TIMEOUT_SECONDS
+    while True:
+        try:
+            return send()
+        except Exception as error:
+            text = "".join(traceback.format_exception_only(error))
+            if not STALL_CODE_PATTERN.search(text) or time.monotonic() > deadline:
+                raise
+        time.sleep(0.1)
 
 
 def post_json(url: str, body: Mapping[str, Any]) -> Any:

@@ -13,7 +13,7 @@ import anthropic
 import openai
 import pydantic
 import pytest
-from harness import MODEL, post_json, start_process, start_vllm_cluster
+from harness import MODEL, post_json, send_request, start_process, start_vllm_cluster
 from test_vllm_cluster import create_reasoning_tokenizer, get_plain_url
 from tool_calls import WEATHER_TOOL
 
@@ -285,7 +285,7 @@ def test_a_sampled_chat_resumes_after_its_gateway_is_killed(cluster):
             json.dumps(body).encode(),
             {"last-event-id": last_id},
         )
-        with urllib.request.urlopen(request) as stream:
+        with send_request(request) as stream:
             for line in stream:
                 if line.startswith(b"id: "):
                     yield line[4:].strip(), json.loads(next(stream)[6:])

@@ -29,6 +29,7 @@ from harness import (
     post_json,
     read_documents,
     read_metric,
+    retry_after_stall,
     start_vllm_cluster,
     wait_until,
 )
@@ -175,15 +176,14 @@ def test_sampling_parameters_reach_the_engine(cluster: Cluster, options) -> None
 def test_chat_answers_have_the_engines_format(
     cluster: Cluster, is_streaming: bool, field: str, options
 ) -> None:
-    actual, expected = (
-        request_choice(
-            openai.OpenAI(base_url=f"{url}/v1", api_key="unused", max_retries=0),
-            is_streaming,
-            messages=[{"role": "user", "content": "Is Paris sunny?"}],
-            **options,
+    def get_choice(url: str):
+        client = openai.OpenAI(base_url=f"{url}/v1", api_key="unused", max_retries=0)
+        messages = [{"role": "user", "content": "Is Paris sunny?"}]
+        return retry_after_stall(
+            lambda: request_choice(client, is_streaming, messages=messages, **options)
         )
-        for url in (cluster.get_url(), get_plain_url(cluster))
-    )
+
+    actual, expected = map(get_choice, (cluster.get_url(), get_plain_url(cluster)))
     assert actual[field]
     assert is_equal(actual, expected), f"{actual} is not {expected}"
 

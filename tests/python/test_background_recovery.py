@@ -1,5 +1,6 @@
 """A background response outlives faults and readers, and a running response keeps little in memory."""
 
+import ctypes
 import itertools
 import json
 import os
@@ -33,6 +34,7 @@ from test_stored_responses import (
     count_document_copies,
 )
 
+AT_FDCWD, RENAME_EXCHANGE = -100, 2
 SLOW_PREFILL = ("--set", "hardware.prefill_tokens_per_second=8000")
 FAST_DECODE = (
     *("--set", "hardware.decode_step_base=200us"),
@@ -93,14 +95,21 @@ def occupy_decode_worker(client: Responses) -> Iterator[None]:
         yield
 
 
+def exchange_paths(first: Path, second: Path) -> None:
+    """This is atomic. Between two renames, a gateway's write would recreate the missing directory."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    if libc.renameat2(AT_FDCWD, bytes(first), AT_FDCWD, bytes(second), RENAME_EXCHANGE):
+        raise OSError(ctypes.get_errno(), f"cannot exchange {first} and {second}")
+
+
 @contextmanager
 def break_store(path: Path) -> Iterator[None]:
     """Makes every access below the directory `path` fail."""
-    hidden_path = path.rename(path.with_suffix(".hidden"))
-    path.touch()
+    (hidden_path := path.with_suffix(".hidden")).touch()
+    exchange_paths(path, hidden_path)
     yield
-    path.unlink()
-    hidden_path.rename(path)
+    exchange_paths(path, hidden_path)
+    hidden_path.unlink()
 
 
 def read_raw_events(response: Any) -> list[Any]:
