@@ -239,6 +239,48 @@ def test_a_response_completes_on_another_version(
             assert replay.headers.get("x-model-version") != "v1"
 
 
+NEEDS_TEXT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the prompt cannot be built again"
+)
+
+
+@pytest.mark.parametrize(
+    ("block_tokens", "timeout_ms"),
+    [(512, 600_000), pytest.param(256, 10_000, marks=NEEDS_TEXT)],
+)
+def test_a_response_changes_its_version_after_an_earlier_turn_was_deleted(
+    tmp_path: Path, block_tokens: int, timeout_ms: int
+) -> None:
+    flags = ("--gateways=2", "--set=model.version=v1")
+    with start_cluster(tmp_path, *flags) as cluster, ExitStack() as stack:
+        first_client = cluster.client.with_options(max_retries=20).responses
+        parent = ask_question(first_client, "Hello")
+        stream = create_response(
+            first_client, 150, timeout_ms, stream=True, previous_response_id=parent.id
+        )
+        response_id = read_first_token(stream).id
+        for name in ("prefill-0", "decode-0", "gateway-0"):
+            os.kill(cluster.process_ids[name], signal.SIGKILL)
+        url = json.loads((tmp_path / "cluster.json").read_text())["gateway_urls"][1]
+        client = connect_client(url)._client.with_options(max_retries=20).responses
+        client.delete(parent.id)
+        flag = f"--set=model.block_tokens={block_tokens}"
+        for role in ("prefill", "decode"):
+            worker = stack.enter_context(
+                start_new_version(cluster, role, tmp_path, flag)
+            )
+            stack.callback(worker.kill)
+        response = wait_for_outcome(client, response_id)
+        assert response.status == "incomplete"
+        items = [{"role": "user", "content": "Hello"}, *parent.output]
+        items.append({"role": "user", "content": DOCUMENT})
+        expected = ask_question(client, items, store=False)
+        assert response.output_text.startswith(expected.output_text)
+        assert response.usage.output_tokens == 150
+        assert response.usage.input_tokens == expected.usage.input_tokens
+        assert expected.usage.input_tokens_details.cached_tokens == 0
+
+
 def test_a_draining_gateway_leaves_a_response_without_workers_to_another(
     tmp_path: Path,
 ) -> None:

@@ -155,7 +155,7 @@ pub(super) fn load_models(
         current.tokenizer.clone()
     };
     Ok(LoadedModels {
-        models: list_served_models(deployment, &config, &tokenizer),
+        models: list_served_models(deployment, &config, &tokenizer, prompt_format),
         prompt_format,
     })
 }

@@ -115,6 +115,7 @@ impl ModelDiscovery {
         let tokenizers = Arc::<Tokenizers>::default();
         let files = TokenizerFiles::from_config(config)?;
         let tokenizer = tokenizers.get_or_build(&files, config)?;
+        let prompt_format = compute_prompt_format(&files, &config.api)?;
         let deployment = config.get_deployment();
         let id = deployment.get_id();
         let entries = vec![Entry {
@@ -122,7 +123,7 @@ impl ModelDiscovery {
             id,
             workers: Vec::new(),
             state: State::Loaded { source: None },
-            models: list_served_models(id, config, &tokenizer),
+            models: list_served_models(id, config, &tokenizer, prompt_format),
             prompt_format: None,
             mismatched_workers: Vec::new(),
             changed_at: Timestamp::ZERO,
@@ -143,7 +144,7 @@ impl ModelDiscovery {
             ),
             entries,
             has_default_name,
-            own_format: Some(compute_prompt_format(&files, &config.api)?),
+            own_format: Some(prompt_format),
             is_starting: true,
             is_recently_started: true,
             rules: TrafficRules::default(),

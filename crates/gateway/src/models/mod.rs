@@ -10,6 +10,7 @@ use std::sync::Arc;
 use kvfleet_config::Config;
 use kvfleet_model::EngineKind;
 use kvfleet_protocol::DeploymentId;
+use twox_hash::XxHash3_64;
 
 pub(crate) use self::catalog::{ModelCatalog, Versions};
 pub use self::description::describe_deployment;
@@ -26,11 +27,21 @@ pub(crate) struct ServedModel {
     pub tokenizer: Arc<Tokenizer>,
     /// Equal for models in which each token id has the same text.
     pub vocabulary_digest: u64,
+    /// A digest of the tokenizer, the chat template and their settings.
+    prompt_format: u64,
     /// The name of the base model, if this is an adapter.
     pub parent: Option<String>,
 }
 
 impl ServedModel {
+    /// Equal for versions that prepare each request alike, apart from its block keys.
+    pub fn compute_preparation_digest(&self) -> u64 {
+        let Config { model, api, .. } = &self.config;
+        let sizes = (model.block_tokens, model.context_limit);
+        let inputs = (self.prompt_format, &model.name, model.engine, sizes, api);
+        XxHash3_64::oneshot(&serde_json::to_vec(&inputs).expect("the fields are plain data"))
+    }
+
     /// Returns whether the hashes of token ids that were scanned for `other` suffice for this model.
     pub fn scans_like(&self, other: &Self) -> bool {
         self.config.model.engine == EngineKind::Simulated
@@ -44,6 +55,7 @@ fn list_served_models(
     deployment: DeploymentId,
     config: &Config,
     tokenizer: &Arc<Tokenizer>,
+    prompt_format: u64,
 ) -> Vec<Arc<ServedModel>> {
     let base = &config.model;
     let adapters = (base.iter_adapter_models()).map(|model| (model, Some(base.name.clone())));
@@ -57,6 +69,7 @@ fn list_served_models(
             },
             tokenizer: tokenizer.clone(),
             vocabulary_digest,
+            prompt_format,
             parent,
         })
     };

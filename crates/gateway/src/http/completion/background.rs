@@ -28,6 +28,7 @@ use crate::api::Api;
 use crate::error::ApiError;
 use crate::http::record::RequestRecord;
 use crate::http::response::build_json_response;
+use crate::models::ServedModel;
 use crate::parsing::RequestOptions;
 use crate::requests::{Claim, Failure};
 use crate::storage::{MAX_OUTAGE, Ownership, ResponseState, ResponseStatus, STORE_TIMEOUT};
@@ -542,6 +543,7 @@ fn serialize_prompt(
         cached_tokens: choices.requests[0].read_progress(|progress| progress.planned_cached_tokens),
         request_fields: options.request_fields.clone(),
         vocabulary_digest: (choices.model.as_ref()).map_or(0, |model| model.vocabulary_digest),
+        preparation_digest: (choices.model.as_deref()).map(ServedModel::compute_preparation_digest),
     };
     saved.serialize_record()
 }

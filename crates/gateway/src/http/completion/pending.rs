@@ -53,6 +53,8 @@ pub(super) struct SavedPrompt {
     pub request_fields: Option<Arc<str>>,
     /// That of the token ids in `request_fields`.
     pub vocabulary_digest: u64,
+    /// See [`ServedModel::compute_preparation_digest`].
+    pub preparation_digest: Option<u64>,
 }
 
 impl SavedPrompt {

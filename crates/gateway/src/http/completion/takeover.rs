@@ -82,6 +82,7 @@ impl StoredResponse<'_> {
             pending.set_version(&model, &prepared.options, &prepared.prompt);
             (saved.deployment, saved.prompt, saved.limits) =
                 (model.deployment, prepared.prompt, prepared.limits);
+            saved.preparation_digest = Some(model.compute_preparation_digest());
             prompt = saved.serialize_record();
         }
         let model = self.find_model(&pending)?;

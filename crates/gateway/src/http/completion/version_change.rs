@@ -4,13 +4,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvfleet_protocol::Prompt;
+
 use super::RequestHead;
 use super::pending::{PendingResponse, SavedPrompt};
 use super::stored_operations::StoredResponse;
+use super::versions::PerVersion;
 use crate::api::Api;
 use crate::clock::LocalTime;
 use crate::error::ApiError;
 use crate::models::ServedModel;
+use crate::parsing::reject_previous_response;
 use crate::preparation::PreparedRequest;
 use crate::storage::ResponseState;
 
@@ -23,9 +27,25 @@ pub(super) fn get_version_wait(remaining_time: Duration) -> Duration {
     MAX_VERSION_WAIT.min(remaining_time / 3)
 }
 
+/// Returns the request with its stored prompt, for a version that would prepare it alike. Its keys are those of
+/// the first version, so it neither reads the cache nor leaves blocks there.
+fn reuse_prompt(pending: &PendingResponse, saved: &SavedPrompt) -> PreparedRequest {
+    let mut prompt = Prompt::clone(&saved.prompt);
+    (
+        prompt.cache_policy.max_cached_tokens,
+        prompt.cache_hints.lifetime,
+    ) = (Some(0), None);
+    PreparedRequest {
+        options: pending.options.restore_options().into(),
+        limits: saved.limits,
+        prompt: prompt.into(),
+        prompt_token_ids: None,
+    }
+}
+
 impl StoredResponse<'_> {
     /// Returns `None` if the response's own version is ready, or no other one is. Fails if the others reject
-    /// the request, as after the deletion of an earlier turn.
+    /// the request, or need the text of an earlier turn that was deleted.
     pub(super) async fn prepare_other_version(
         &self,
         pending: &PendingResponse,
@@ -64,7 +84,22 @@ impl StoredResponse<'_> {
             template_time: LocalTime::from_unix_milliseconds(pending.created_at as i64 * 1000),
             ..RequestHead::default()
         };
-        let prepared = handler.prepare_versions(&head, body, versions).await?;
+        let prepared = match handler
+            .prepare_versions(&head, body, versions.clone())
+            .await
+        {
+            Err(error) if error.code == reject_previous_response().code => {
+                let prepared = PerVersion::from_iter(
+                    (versions.into_iter())
+                        .filter(|model| {
+                            saved.preparation_digest == Some(model.compute_preparation_digest())
+                        })
+                        .map(|model| (model, reuse_prompt(pending, saved))),
+                );
+                (!prepared.is_empty()).then_some(prepared).ok_or(error)?
+            }
+            result => result?,
+        };
         Ok((prepared.into_iter()).max_by(|a, b| get_share(&a.0).total_cmp(&get_share(&b.0))))
     }
 
