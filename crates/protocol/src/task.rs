@@ -100,6 +100,9 @@ pub struct PrefillProgress {
     pub started_tokens: u32,
     /// The least time of one block.
     pub time_per_block: Duration,
+    /// The attempt has ended, and its prefill has stopped before the end of its segment.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_final: bool,
 }
 
 /// What consecutive tokens add to an answer that the engine formats. It precedes those tokens.

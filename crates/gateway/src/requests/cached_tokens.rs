@@ -13,30 +13,27 @@ pub(super) struct ComputedPrompt {
     suffix_tokens: u32,
     /// What attempts have computed beyond their plans, because fetches failed.
     unplanned_tokens: u32,
-    /// The token indices that unfinished prefills may have computed. Sorted and disjoint.
-    abandoned_ranges: Vec<Range<u32>>,
+    /// The token indices that unfinished prefills may have computed, by their start. Each has its attempt's
+    /// number and its worker.
+    abandoned_ranges: Vec<(u32, NodeId, Range<u32>)>,
     /// The cached tokens of the request that began the answer, if that was another one.
     pub max_cached_tokens: Option<u32>,
 }
 
 impl ComputedPrompt {
-    fn insert_abandoned_range(&mut self, range: Range<u32>) {
-        self.abandoned_ranges.push(range);
-        self.abandoned_ranges.sort_by_key(|range| range.start);
-        self.abandoned_ranges.dedup_by(|next, previous| {
-            let is_joined = next.start <= previous.end;
-            if is_joined {
-                previous.end = previous.end.max(next.end);
-            }
-            is_joined
-        });
+    fn insert_abandoned_range(&mut self, attempt_number: u32, worker: NodeId, range: Range<u32>) {
+        self.abandoned_ranges.push((attempt_number, worker, range));
+        self.abandoned_ranges.sort_by_key(|entry| entry.2.start);
     }
 
     fn count_tokens(&self, prompt_tokens: u32) -> u32 {
         let suffix_start = prompt_tokens.saturating_sub(self.suffix_tokens);
-        let abandoned_tokens: u32 = (self.abandoned_ranges.iter())
-            .map(|range| range.end.min(suffix_start).saturating_sub(range.start))
-            .sum();
+        let (mut abandoned_tokens, mut counted_end) = (0, 0);
+        for (_, _, range) in &self.abandoned_ranges {
+            let end = range.end.min(suffix_start);
+            abandoned_tokens += end.saturating_sub(range.start.max(counted_end));
+            counted_end = counted_end.max(end);
+        }
         (self.suffix_tokens + abandoned_tokens).saturating_add(self.unplanned_tokens)
     }
 }
@@ -92,8 +89,8 @@ impl<C> Request<C> {
     }
 
     /// Accounts for a started attempt that ends before its prefill workers have all reported. The next attempt may
-    /// find their blocks cached, and a released worker even continues for it, so whole segments count as computed.
-    /// The exception is `stopped`: a worker that computes no more, with the time by which it has stopped.
+    /// find their blocks cached, and a released worker even continues for it, so whole segments count as computed
+    /// until their final reports. The exception is `stopped`: a worker that computes no more, with the time by which it has stopped.
     pub fn count_unreported_prefill(&mut self, stopped: Option<(NodeId, Timestamp)>) {
         let Some(placement) = &mut self.attempt.placement else {
             return;
@@ -123,7 +120,11 @@ impl<C> Request<C> {
             };
             if start < end {
                 let range = start..end.min(start.saturating_add(max_tokens));
-                self.history.computed_prompt.insert_abandoned_range(range);
+                self.history.computed_prompt.insert_abandoned_range(
+                    self.attempt.id.number,
+                    segment.worker,
+                    range,
+                );
                 start = end;
             }
         }
@@ -137,7 +138,19 @@ impl<C> RequestManager<C> {
         worker: NodeId,
         progress: PrefillProgress,
     ) {
-        if let Some(slot) = self
+        if progress.is_final {
+            let Some(slot) = self.requests.find_slot(progress.attempt.request) else {
+                return;
+            };
+            for (number, range_worker, range) in
+                &mut self.requests[slot].history.computed_prompt.abandoned_ranges
+            {
+                if (*number, *range_worker) == (progress.attempt.number, worker) {
+                    range.end =
+                        (range.end).min(range.start.saturating_add(progress.started_tokens));
+                }
+            }
+        } else if let Some(slot) = self
             .requests
             .find_attempt(progress.attempt, Phase::Prefilling)
             && let Some(placement) = &mut self.requests[slot].attempt.placement

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kvfleet_protocol::{
     AbortReason, AttemptId, AttemptUpdate, BlockRange, FlexLoad, Message, PrefillProgress,
-    QueuedPrefill, RejectionReason, Timestamp,
+    QueuedPrefill, RejectionReason, Timestamp, TokenBatch,
 };
 use slotmap::{SecondaryMap, SlotMap};
 
@@ -152,7 +152,7 @@ impl PrefillRequests {
             let finished =
                 request.find_finished_blocks(context.blocks.get_status(acquisition).missing);
             if !context.blocks.trim_acquisition(acquisition, &finished) {
-                return self.remove_request(context, id);
+                return self.remove_request(context, gateways, id);
             }
         }
         let status = context.blocks.get_status(acquisition);
@@ -272,6 +272,7 @@ impl PrefillRequests {
         gateways: &mut Gateways,
         id: PrefillId,
     ) {
+        self.report_final_progress(context.now, gateways, id);
         let request = &mut self.requests[id];
         (request.is_finished, request.attempt.phase) = (true, Phase::PastFirstToken);
         self.order.remove(id);
@@ -355,20 +356,40 @@ impl PrefillRequests {
         let Some(request) = self.requests.get_mut(id) else {
             return;
         };
-        if request.gateway.take().is_none() {
-            return self.remove_request(context, id);
-        }
+        let Some(gateway) = request.gateway.take() else {
+            return self.remove_request(context, gateways, id);
+        };
         gateways.unregister_attempt(context.now, request.attempt.get_id(), 0, end);
         let may_continue = request.attempt.phase == Phase::Started
             && !matches!(end, AttemptEnd::Aborted(reason) if reason.stops_prefill());
         if !may_continue {
-            return self.remove_request(context, id);
+            return self.remove_request(context, gateways, id);
         }
+        request.former_gateway = (!request.pending.is_empty()).then_some(gateway);
         (request.attempt.phase, request.pending_tail_tokens) = (Phase::PastFirstToken, 0);
         self.update_request(context, gateways, id);
     }
 
-    fn remove_request<E: Engine>(&mut self, context: &mut Context<E>, id: PrefillId) {
+    /// The request must compute nothing more.
+    fn report_final_progress(&mut self, now: Timestamp, gateways: &mut Gateways, id: PrefillId) {
+        if let Some(gateway) =
+            (self.requests.get_mut(id)).and_then(|request| request.former_gateway.take())
+        {
+            let batch = TokenBatch {
+                prefills: vec![self.describe_progress(&self.requests[id], true)],
+                ..TokenBatch::default()
+            };
+            gateways.send_message(now, gateway, Message::Tokens(batch));
+        }
+    }
+
+    fn remove_request<E: Engine>(
+        &mut self,
+        context: &mut Context<E>,
+        gateways: &mut Gateways,
+        id: PrefillId,
+    ) {
+        self.report_final_progress(context.now, gateways, id);
         if let Some(request) = self.requests.remove(id) {
             self.owners.remove(request.acquisition);
             if !request.is_finished {
@@ -432,19 +453,21 @@ impl PrefillRequests {
     /// Returns the progress of the started requests of `gateway` that have blocks left to compute.
     pub fn list_progress(&self, gateway: GatewayId) -> Vec<PrefillProgress> {
         let requests = self.order.iter().map(|entry| &self.requests[entry.1]);
-        let describe_request = |request: &PrefillRequest| {
-            let running_blocks = (request.running.as_ref()).map_or(0, |(blocks, _)| blocks.len());
-            PrefillProgress {
-                attempt: request.attempt.get_id(),
-                started_tokens: request.computed_tokens + running_blocks as u32 * self.block_tokens,
-                time_per_block: self.estimate_first_block_time(),
-            }
-        };
         requests
             .filter(|request| request.gateway == Some(gateway) && request.is_submitted)
             .filter(|request| !request.pending.is_empty())
-            .map(describe_request)
+            .map(|request| self.describe_progress(request, false))
             .collect()
+    }
+
+    fn describe_progress(&self, request: &PrefillRequest, is_final: bool) -> PrefillProgress {
+        let running_blocks = (request.running.as_ref()).map_or(0, |(blocks, _)| blocks.len());
+        PrefillProgress {
+            attempt: request.attempt.get_id(),
+            started_tokens: request.computed_tokens + running_blocks as u32 * self.block_tokens,
+            time_per_block: self.estimate_first_block_time(),
+            is_final,
+        }
     }
 
     /// Returns the expected time of the running chunk, if the engine has work that it can do.

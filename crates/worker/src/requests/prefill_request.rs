@@ -15,6 +15,8 @@ pub(super) struct PrefillRequest {
     pub attempt: Attempt,
     /// `None` once the attempt has ended, and the compute continues for other workers' requests.
     pub gateway: Option<GatewayId>,
+    /// The gateway that counts the rest of the segment as computed, until it learns where the compute has stopped.
+    pub former_gateway: Option<GatewayId>,
     pub acquisition: AcquisitionId,
     /// In the queue. It is later than `target_priority` while the request is deferred.
     pub priority: Priority,
@@ -55,6 +57,7 @@ impl PrefillRequest {
         pending.remove_all(&read_from_ssd);
         Self {
             gateway: Some(gateway),
+            former_gateway: None,
             acquisition,
             priority,
             target_priority: priority,

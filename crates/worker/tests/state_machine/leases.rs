@@ -166,3 +166,23 @@ fn a_gateway_of_release_0_5_0_cannot_resume_a_finished_background_answer() {
         assert_eq!(Vec::from_iter(results), [can_repeat_save; 2]);
     }
 }
+
+#[test]
+fn a_released_prefill_reports_where_it_has_stopped() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let attempt = cluster.submit_request(create_reader(0, &[], 1));
+    cluster.run_for(milliseconds(30));
+    for worker in 0..2 {
+        cluster.send_message(GATEWAY, worker, Message::Release(attempt));
+    }
+    cluster.run_for(milliseconds(1000));
+    let reports = (cluster.other_messages.iter()).flat_map(|message| match message {
+        Message::Tokens(batch) => &batch.prefills[..],
+        _ => &[],
+    });
+    let final_reports = Vec::from_iter(reports.filter(|report| report.is_final));
+    assert!(
+        matches!(final_reports[..], [report] if report.attempt == attempt && report.started_tokens > 0),
+        "{final_reports:?}"
+    );
+}

@@ -41,6 +41,7 @@ fn only_the_progress_of_a_stopped_prefill_counts_as_computed() {
                 attempt: get_attempt(1),
                 started_tokens,
                 time_per_block: Duration::from_millis(10),
+                is_final: false,
             };
             let batch = TokenBatch {
                 prefills: vec![progress],
@@ -67,4 +68,26 @@ fn the_last_prompt_token_is_never_cached() {
         complete_with_hit(&mut harness, get_attempt(1), 0),
         PROMPT_TOKENS - 1
     );
+}
+
+#[test]
+fn a_released_prefill_counts_only_until_it_has_stopped() {
+    for (worker_index, expected) in [(0, 412), (1, 0)] {
+        let mut harness = Harness::new();
+        harness.submit(REQUEST);
+        harness.accept_attempt(get_attempt(1), 0);
+        harness.handle_event(NetworkEvent::Disconnected(get_decode(0)));
+        let batch = TokenBatch {
+            prefills: vec![PrefillProgress {
+                attempt: get_attempt(1),
+                started_tokens: 100,
+                time_per_block: Duration::from_millis(10),
+                is_final: true,
+            }],
+            ..TokenBatch::default()
+        };
+        harness.receive(get_prefill(worker_index), Message::Tokens(batch));
+        let cached_tokens = complete_with_hit(&mut harness, get_attempt(2), PROMPT_TOKENS - 512);
+        assert_eq!(cached_tokens, expected);
+    }
 }
