@@ -451,6 +451,9 @@ def test_a_failed_response_is_replayed_with_its_events(tmp_path: Path) -> None:
             signal_node("decode-0", signal.SIGKILL)
             events = read_raw_events(response)
         assert [event["type"] for event in events[-2:]] == ["error", "response.failed"]
+        # An error that precedes the stored outcome repeats the last number.
+        assert events[-2]["sequence_number"] in (len(events) - 3, len(events) - 2)
+        events[-2]["sequence_number"] = len(events) - 2
         response_id = events[0]["response"]["id"]
         for number in (0, 4, len(events) - 2, len(events) - 1):
             replayed = replay_raw_events(clients[1], response_id, number)
@@ -462,12 +465,18 @@ def test_a_failed_response_is_replayed_with_its_events(tmp_path: Path) -> None:
 
 def test_the_error_at_the_deadline_does_not_wait_for_the_store(tmp_path: Path) -> None:
     with start_gateways(tmp_path) as (clients, signal_node):
-        stream = create_response(clients[0], 100, 4000, stream=True)
-        response_id = read_first_token(stream).id
-        with break_store(get_object_path(tmp_path, response_id, "input").parent):
-            signal_node("decode-0", signal.SIGKILL)
-            with pytest.raises(openai.APIError, match="deadline"):
-                list(stream)
+        streaming = clients[0].with_streaming_response
+        with create_response(streaming, 100, 4000, stream=True) as response:
+            lines = response.iter_lines()
+            events = (json.loads(line[5:]) for line in lines if line[:5] == "data:")
+            created, *_, last = itertools.islice(events, 5)
+            response_id = created["response"]["id"]
+            with break_store(get_object_path(tmp_path, response_id, "input").parent):
+                signal_node("decode-0", signal.SIGKILL)
+                *_, last, error = last, *events
+        assert error["code"] == "deadline_exceeded"
+        # Another gateway could have completed the response, with a token under the next number.
+        assert error["sequence_number"] == last["sequence_number"]
         assert wait_for_outcome(clients[1], response_id).status == "failed"
 
 

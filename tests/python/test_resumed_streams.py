@@ -18,6 +18,7 @@ import pytest
 from delaying_proxy import DelayingProxy
 from event_streams import EventStream, list_gateway_urls, pause_processes
 from tenant_clients import wait_until
+from test_background_recovery import read_metric
 from test_openai import start_cluster
 from test_usage_records import read_usage
 
@@ -93,6 +94,36 @@ def test_a_position_with_another_hash_does_not_restart_its_choice(url: str) -> N
     origin, _, position = stream.last_id.split(".")
     stream.last_id = f"{origin}.{'A' * 15}C.{position}"
     assert stream.connect(url, NO_REGENERATION).outcome == "stream_lost"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a lost lease looks like a choice that has not started",
+)
+def test_an_early_position_does_not_restart_a_choice_that_has_lost_its_lease(
+    tmp_path: Path,
+) -> None:
+    with start_cluster(tmp_path, "--decode=3") as cluster:
+        stream = (
+            EventStream(prompt="a", max_tokens=3, n=16)
+            .connect(cluster.url)
+            .read_chunks()
+        )
+        names = sorted(
+            (f"decode-{index}" for index in range(3)),
+            key=lambda name: read_metric(
+                tmp_path, name, "kvfleet_generated_tokens_total"
+            ),
+        )
+        os.kill(cluster.process_ids[names[1]], signal.SIGKILL)
+        stream.last_id = stream.last_id.split(".")[0] + f".{'A' * 16}" * 16
+        # A search for the leases can time out on a busy host.
+        outcomes = [
+            stream.connect(cluster.url, NO_REGENERATION).disconnect().outcome
+            for _ in range(10)
+        ]
+        assert set(outcomes) == {"stream_lost"}
 
 
 def test_a_changed_request_changes_no_bill(tmp_path: Path) -> None:

@@ -66,6 +66,7 @@ impl TurnStorage {
             salt: CacheScope::hash_salt(cache_salt),
             history_bytes: history.count_bytes(),
             parent_expires_at: history.expires_at,
+            retention_seconds: None,
             ancestors: history.recent_ids,
             items: serialize_with_literals(items).into(),
         })

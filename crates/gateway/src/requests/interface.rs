@@ -283,6 +283,8 @@ pub struct ManagerStatus {
     /// until a scheduler knows.
     pub max_context_tokens: u32,
     pub waiting_flex_count: usize,
+    /// The gateways of the cluster, or 0 if no scheduler says it.
+    pub gateway_count: u32,
     pub state: GatewayState,
     pub counters: RequestCounters,
 }

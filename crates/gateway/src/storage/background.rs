@@ -41,8 +41,10 @@ impl Records {
         let [input_path, pending_path, prompt_path] =
             [INPUT, PENDING, PROMPT].map(|kind| get_path(tenant, id, kind));
         futures::try_join!(
-            self.objects
-                .put(&input_path, encode_turn(input, &[], id.expires_at)?),
+            self.objects.put(
+                &input_path,
+                encode_turn(input, &[], id.expires_at, Some(self.retention_seconds))?
+            ),
             self.objects
                 .put(&pending_path, append_checksums(id, record, &[])),
             self.objects
@@ -122,6 +124,7 @@ impl Records {
             ancestors: turn.parse_ancestors()?,
             history_bytes: 0,
             parent_expires_at: 0,
+            retention_seconds: turn.retention_seconds,
             items: turn.items,
         }))
     }
@@ -178,7 +181,7 @@ impl ResponseStore {
             // It must not replace the tombstone of a deletion.
             let (path, content) = (
                 get_path(&tenant, id, INPUT),
-                encode_turn(&input, &[], id.expires_at)?,
+                encode_turn(&input, &[], id.expires_at, None)?,
             );
             records
                 .objects

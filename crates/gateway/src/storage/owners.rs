@@ -4,6 +4,7 @@
 //! | Path | Content |
 //! | --- | --- |
 //! | `owners/OWNER.heartbeat` | A random number, which changes every second while the process has entries, after `overdue ` while it has not saved an outcome by its deadline |
+//! | `owners/OWNER.handover` | Nothing. A draining process has a successor once another one has removed it. |
 //! | `owners/OWNER/ID.SERIAL` | An entry: the tenant of a response that the process runs or is about to take |
 //!
 //! An entry is removed only after the response's outcome, or once another entry stands for the response. No
@@ -18,7 +19,7 @@ use anyhow::Result;
 use futures::TryFutureExt;
 use kvfleet_protocol::TenantId;
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore};
+use object_store::{ObjectMeta, ObjectStore, PutPayload};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -30,6 +31,7 @@ use crate::error::ApiError;
 
 pub(super) const OWNER_DIRECTORY: &str = "owners";
 const HEARTBEAT_SUFFIX: &str = ".heartbeat";
+const HANDOVER_SUFFIX: &str = ".handover";
 const OVERDUE_PREFIX: &str = "overdue ";
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A process is lost while its heartbeat has not changed for this long.
@@ -52,10 +54,14 @@ impl OwnerId {
     }
 
     fn get_heartbeat_path(self) -> ObjectPath {
+        self.get_object_path(HEARTBEAT_SUFFIX)
+    }
+
+    fn get_object_path(self, suffix: &str) -> ObjectPath {
         // A share of its own keeps it from waiting behind entries or expiry.
         ObjectPath {
             tenant: Some(TenantId::from_name(HEARTBEAT_SUFFIX)),
-            path: format!("{OWNER_DIRECTORY}/{self}{HEARTBEAT_SUFFIX}").into(),
+            path: format!("{OWNER_DIRECTORY}/{self}{suffix}").into(),
         }
     }
 }
@@ -96,8 +102,18 @@ struct Observation {
     unchanged_for: Duration,
 }
 
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Handover {
+    #[default]
+    None,
+    Requested,
+    Written,
+    Acknowledged,
+}
+
 #[derive(Default)]
 struct OwnerState {
+    handover: Handover,
     /// The [`Ownership`]s of each response, by [`ResponseId::secret`].
     task_counts: HashMap<u128, usize>,
     released_entries: HashMap<Path, OrphanEntry>,
@@ -155,9 +171,10 @@ impl Owners {
             tokio::spawn(timeout(STORE_TIMEOUT, async move {
                 let results = tokio::join!(
                     owners.write_heartbeat(&records),
-                    owners.observe_heartbeats(&records)
+                    owners.observe_heartbeats(&records),
+                    owners.advance_handover(&records)
                 );
-                if let Err(error) = results.0.and(results.1) {
+                if let Err(error) = results.0.and(results.1).and(results.2) {
                     tracing::debug!("cannot exchange heartbeats in the response store: {error:#}");
                 }
             }));
@@ -184,17 +201,47 @@ impl Owners {
         Ok(())
     }
 
+    async fn advance_handover(&self, records: &Records) -> Result<()> {
+        let (path, handover) = (
+            self.own_id.get_object_path(HANDOVER_SUFFIX),
+            self.state.lock().handover,
+        );
+        let next = match handover {
+            Handover::Requested => {
+                records.objects.put(&path, PutPayload::new()).await?;
+                Handover::Written
+            }
+            Handover::Written if records.objects.read_size(&path).await?.is_none() => {
+                Handover::Acknowledged
+            }
+            _ => return Ok(()),
+        };
+        self.state.lock().handover = next;
+        Ok(())
+    }
+
+    /// Also acknowledges the handovers of other processes.
     async fn observe_heartbeats(&self, records: &Records) -> Result<()> {
         let (started_at, directory) = (Instant::now(), OWNER_DIRECTORY.into());
         let listing = (records.objects.store.list_with_delimiter(Some(&directory))).await?;
         let directories = (listing.common_prefixes.iter())
             .filter_map(|path| Some((OwnerId::parse(path.filename()?)?, None)));
+        let handovers = Vec::from_iter(listing.objects.iter().filter_map(|object| {
+            OwnerId::parse(object.location.filename()?.strip_suffix(HANDOVER_SUFFIX)?)
+                .filter(|&owner| owner != self.own_id)
+        }));
         let heartbeats = listing.objects.into_iter().filter_map(|object| {
             let name = object.location.filename()?.strip_suffix(HEARTBEAT_SUFFIX)?;
             Some((OwnerId::parse(name)?, Some(object)))
         });
         let heartbeats = HashMap::from_iter(directories.chain(heartbeats));
         (self.state.lock()).record_heartbeats(started_at, Instant::now(), heartbeats);
+        for owner in handovers {
+            // The next listing repeats it after an error.
+            _ = records
+                .delete_object(&owner.get_object_path(HANDOVER_SUFFIX))
+                .await;
+        }
         Ok(())
     }
 }
@@ -297,6 +344,16 @@ impl ResponseStore {
             Ok(content.is_some_and(|content| content.starts_with(OVERDUE_PREFIX.as_bytes())))
         })
         .await
+    }
+
+    /// Returns whether another process is known to recover orphans, which one of release 0.5.0 does not. The first
+    /// call asks the others.
+    pub fn find_successor(&self) -> bool {
+        let handover = &mut self.owners.state.lock().handover;
+        if *handover == Handover::None {
+            *handover = Handover::Requested;
+        }
+        *handover == Handover::Acknowledged
     }
 
     pub fn has_task(&self, id: ResponseId) -> bool {

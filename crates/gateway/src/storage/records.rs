@@ -63,6 +63,9 @@ pub(crate) struct StoredInput {
     pub history_bytes: usize,
     /// [`History::expires_at`], or 0 without a history.
     pub parent_expires_at: u64,
+    /// That of the gateway that accepted a background response. Present if the input was read from the store,
+    /// unless release 0.5.0 wrote it.
+    pub retention_seconds: Option<u64>,
     /// A JSON array, without whitespace between its tokens.
     pub items: Bytes,
 }
@@ -134,7 +137,7 @@ pub(super) enum Outcome {
 
 pub(super) struct Records {
     pub objects: Objects,
-    /// `gateway.response_retention`, for the responses that this gateway completes.
+    /// `gateway.response_retention`, for the responses that this gateway accepts.
     pub retention_seconds: u64,
 }
 
@@ -185,8 +188,15 @@ impl Records {
         if !id.is_background() {
             self.open_conversation(tenant, id, input, now).await?;
         }
-        let (path, expires_at) = (get_path(tenant, id, TURN), self.get_expiry(id, now));
-        let turn = encode_turn(input, output_items, expires_at)?;
+        let retention_seconds = match id.is_background() {
+            true => input.retention_seconds,
+            false => Some(self.retention_seconds),
+        };
+        let (path, expires_at) = (
+            get_path(tenant, id, TURN),
+            get_expiry(id, retention_seconds, now),
+        );
+        let turn = encode_turn(input, output_items, expires_at, None)?;
         match self.create_object(&path, turn.clone()).await? {
             Some(other) if other.is_empty() => Ok(false),
             // A gateway that wrote the same answer earlier has given it another expiry.
@@ -200,15 +210,6 @@ impl Records {
         }
     }
 
-    /// Returns the expiry of a response whose outcome comes at `now`.
-    fn get_expiry(&self, id: ResponseId, now: u64) -> u64 {
-        match self.retention_seconds {
-            // Another gateway has accepted the response for storage.
-            0 => id.expires_at,
-            seconds => id.expires_at.min(now + seconds),
-        }
-    }
-
     /// Precedes the first text of a response, so that a crash leaves none that would never expire.
     pub async fn open_conversation(
         &self,
@@ -219,7 +220,11 @@ impl Records {
     ) -> Result<()> {
         if input.ancestors.is_empty() {
             return self
-                .mark_conversation(tenant, id, self.get_expiry(id, now))
+                .mark_conversation(
+                    tenant,
+                    id,
+                    get_expiry(id, Some(self.retention_seconds), now),
+                )
                 .await;
         }
         ensure!(
@@ -425,6 +430,11 @@ impl Records {
     pub async fn read_content(&self, path: &ObjectPath) -> Result<Option<Bytes>> {
         self.objects.read_content(path).await
     }
+}
+
+/// Returns the expiry of a response whose outcome comes at `now`.
+fn get_expiry(id: ResponseId, retention_seconds: Option<u64>, now: u64) -> u64 {
+    retention_seconds.map_or(id.expires_at, |seconds| id.expires_at.min(now + seconds))
 }
 
 fn check_write_time(id: ResponseId, now: u64) -> Result<()> {

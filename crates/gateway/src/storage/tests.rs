@@ -74,6 +74,7 @@ async fn write_turn(
         salt: 7,
         history_bytes: 0,
         parent_expires_at: history.expires_at,
+        retention_seconds: Some(DAY),
         items: format!("[{}]", history.turns.len()).into(),
         ancestors: history.recent_ids,
     };
@@ -279,6 +280,7 @@ fn create_background_response() -> (ResponseId, StoredInput, StoredOutput) {
         salt: 7,
         history_bytes: 0,
         parent_expires_at: 0,
+        retention_seconds: Some(DAY),
         items: "[1]".into(),
         ancestors: Vec::new(),
     };
@@ -972,5 +974,26 @@ async fn known_issue_release_0_5_0_can_repeat_the_save_of_a_background_response(
         let path = get_path("tenant", id, kind);
         let other = records.create_object(&path, content.into()).await.unwrap();
         assert_eq!(other, None, "ID.{kind} differs from that of release 0.5.0");
+    }
+}
+
+#[tokio::test]
+async fn a_background_response_keeps_the_retention_of_the_gateway_that_accepted_it() {
+    for retention_seconds in [0, 3, 5 * DAY] {
+        let (mut records, (id, input, output)) = (
+            create_bucket_records(Duration::ZERO),
+            create_background_response(),
+        );
+        let id = ResponseId {
+            expires_at: 9 * DAY,
+            ..id
+        };
+        let writing = records.write_pending("tenant", id, &input, "{}".into(), "1".into());
+        writing.await.unwrap();
+        records.retention_seconds = retention_seconds;
+        let input = records.read_input("tenant", id).await.unwrap().unwrap();
+        let writing = records.write_response("tenant", id, &input, output, 0);
+        writing.await.unwrap();
+        assert!(is_stored(&records, id, DAY).await && !is_stored(&records, id, DAY + 1).await);
     }
 }

@@ -20,6 +20,9 @@ struct TurnHeader {
     ancestors: Vec<String>,
     /// See [`Turn::get_expiry`].
     expires_at: Option<u64>,
+    /// Of the input of a background response. See [`StoredInput::retention_seconds`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    retention_seconds: Option<u64>,
     checksum: Option<u64>,
 }
 
@@ -29,6 +32,9 @@ impl TurnHeader {
         let mut hasher = XxHash3_64::new();
         hasher.write(&self.salt.to_le_bytes());
         hasher.write(&self.expires_at.unwrap_or_default().to_le_bytes());
+        if let Some(seconds) = self.retention_seconds {
+            hasher.write(&seconds.to_le_bytes());
+        }
         hasher.write(self.ancestors.concat().as_bytes());
         items.into_iter().for_each(|part| hasher.write(part));
         hasher.finish()
@@ -39,6 +45,7 @@ pub(super) struct Turn {
     pub salt: u64,
     ancestors: Vec<String>,
     expires_at: Option<u64>,
+    pub retention_seconds: Option<u64>,
     pub items: Bytes,
 }
 
@@ -62,6 +69,7 @@ impl Turn {
             salt: header.salt,
             ancestors: header.ancestors,
             expires_at: header.expires_at,
+            retention_seconds: header.retention_seconds,
             items,
         })
     }
@@ -81,6 +89,7 @@ pub(super) fn encode_turn(
     input: &StoredInput,
     output_items: &[serde_json::Value],
     expires_at: u64,
+    retention_seconds: Option<u64>,
 ) -> Result<PutPayload> {
     let mut output_items = String::from_iter(output_items.iter().map(|item| format!(",{item}")));
     if input.items == "[]" && !output_items.is_empty() {
@@ -95,6 +104,7 @@ pub(super) fn encode_turn(
         salt: input.salt,
         ancestors: input.ancestors.iter().map(ResponseId::to_string).collect(),
         expires_at: Some(expires_at),
+        retention_seconds,
         checksum: None,
     };
     header.checksum = Some(header.compute_checksum(&items));

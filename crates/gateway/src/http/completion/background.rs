@@ -270,6 +270,8 @@ impl AnswerSaver {
                 && status.is_draining()
                 && self.log.receiver_count() == 0
                 && (self.unsaved.options.service_tier.is_flex() || !self.is_version_ready())
+                // The only gateway continues it after its restart.
+                && (status.get_manager_status().gateway_count <= 1 || store.find_successor())
                 // A response of release 0.5.0 has no stored prompt.
                 && (guard.is_some()
                     || matches!(store.load_prompt(tenant.clone(), *id).await, Ok(Some(_))));

@@ -96,11 +96,16 @@ impl EventSender {
         self.send_chunk(chunk, is_last).await
     }
 
-    /// Ends the stream with an `error` that is no event of the response. It repeats the client's last number,
-    /// since `next_number` belongs to the next event.
+    /// Appends an `error` that is no event of the response. It repeats the client's last number, since
+    /// `next_number` belongs to the next event.
+    fn write_open_error(&self, error: &ApiError, next_number: u64, output: &mut Vec<u8>) {
+        write_numbered_error(error, next_number.max(self.first_number) - 1, output);
+    }
+
+    /// Ends the stream with such an error.
     async fn send_open_error(&self, error: &ApiError, next_number: u64) -> Option<()> {
         let mut event = Vec::new();
-        write_numbered_error(error, next_number.max(self.first_number) - 1, &mut event);
+        self.write_open_error(error, next_number, &mut event);
         self.send_chunk(event.into(), true).await
     }
 
@@ -163,6 +168,11 @@ impl EventSender {
                     Some(Err(error.clone()))
                 } else if let Some(error) = log.failure.as_ref().filter(|_| !has_failed) {
                     writer.write_failure(error, &mut events);
+                    // Until the failure is stored, another gateway may give `number` to a token.
+                    if !matches!(log.end, Some(Ok(_))) {
+                        events.clear();
+                        self.write_open_error(error, next_number, &mut events);
+                    }
                     has_failed = true;
                     None
                 } else {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use kvfleet_protocol::TenantId;
 use tokio::sync::{oneshot, watch};
 
+use super::stored_operations::StoredResponse;
 use super::upload::Upload;
 use super::versions::{PerVersion, PreparedVersions, VersionStages};
 use super::{CompletionHandler, MemoryCharge, RequestHead};
@@ -187,8 +188,22 @@ impl PreparationJob {
     }
 
     async fn load_history(mut self: Box<Self>, store: Arc<ResponseStore>, id: ResponseId) {
+        let response = StoredResponse {
+            handler: &self.handler,
+            store: &store,
+            tenant: self.head.tenant.clone(),
+            id,
+        };
+        let loading = async {
+            match store.load_history(response.tenant.clone(), id).await? {
+                None if response.recheck_miss().await? => {
+                    store.load_history(response.tenant.clone(), id).await
+                }
+                history => Ok(history),
+            }
+        };
         let result = tokio::select! {
-            result = store.load_history(self.head.tenant.clone(), id) => result,
+            result = loading => result,
             () = self.result_sender.closed() => return,
         };
         match result.and_then(|history| history.ok_or_else(reject_previous_response)) {

@@ -315,9 +315,28 @@ impl StoredResponse<'_> {
             .await
     }
 
+    /// Follows a read that has missed the response, and returns whether to repeat it. Fails if a worker has the
+    /// answer of a stream without `background`: this gateway's wall clock is fast, or the id has no deadline.
+    pub(super) async fn recheck_miss(&self) -> Result<bool, ApiError> {
+        let (store, tenant, id) = (self.store, &self.tenant, self.id);
+        if id.is_background() {
+            return Ok(false);
+        }
+        if !store.has_outcome(tenant.clone(), id).await?
+            && let LeasePresence::Present(_) = self.probe_lease(false).await
+        {
+            return Err(ApiError::report_undecided_response());
+        }
+        store.has_final_response(tenant.clone(), id).await
+    }
+
     /// A response that is pending after its deadline fails here if no gateway and no worker has it.
     async fn load_state(&self) -> Result<CurrentState, ApiError> {
-        let pending = match self.store.load_state(self.tenant.clone(), self.id).await? {
+        let mut state = self.store.load_state(self.tenant.clone(), self.id).await?;
+        if state == ResponseState::Absent && self.recheck_miss().await? {
+            state = self.store.load_state(self.tenant.clone(), self.id).await?;
+        }
+        let pending = match state {
             ResponseState::Absent => return Err(reject_id()),
             ResponseState::Final(response) => return Ok(CurrentState::Final(response)),
             ResponseState::Pending(record) => PendingResponse::parse(&record)?,
