@@ -5,8 +5,13 @@
 
 use std::ops::Range;
 
+use kvfleet_protocol::count_delta_bytes;
+use kvfleet_transport::QuotaCharge;
 use parking_lot::Mutex;
 use serde_json::{Map, Value};
+
+/// A queue is charged in multiples of this, rounded down, so most answers never touch their tenant's counter.
+const CHARGE_STEP_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(crate) struct DeltaQueue(Mutex<QueueState>);
@@ -19,14 +24,32 @@ struct QueueState {
     deltas: Vec<String>,
     /// The number of the last attempt whose lease has got the deltas.
     leased_attempt: Option<u32>,
+    /// Of `deltas`.
+    byte_count: usize,
+    charge: Option<QuotaCharge>,
 }
 
 impl DeltaQueue {
+    pub fn new(charge: QuotaCharge) -> Self {
+        Self(Mutex::new(QueueState {
+            charge: Some(charge),
+            ..QueueState::default()
+        }))
+    }
+
     pub fn insert_deltas(&self, first_index: u32, deltas: Vec<String>) {
         let (state, first_index) = (&mut *self.0.lock(), first_index as usize);
         if (state.token_count..=state.deltas.len()).contains(&first_index) {
+            state.byte_count -= count_delta_bytes(&state.deltas[first_index..]);
+            state.byte_count += count_delta_bytes(&deltas);
             state.deltas.truncate(first_index);
             state.deltas.extend(deltas);
+            let amount = state.byte_count - state.byte_count % CHARGE_STEP_BYTES;
+            if let Some(charge) =
+                (state.charge.as_mut()).filter(|charge| charge.get_amount() != amount)
+            {
+                charge.resize(amount);
+            }
         }
     }
 

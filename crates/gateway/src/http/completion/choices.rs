@@ -328,7 +328,8 @@ impl ChoiceSubmitter<'_> {
     ) {
         let timeout = self.get_timeout(model, &prepared.options, prepared.limits);
         let stop_text = create_stop_text(model, &prepared.options);
-        let deltas = prepared.options.is_engine_formatted.then(Arc::default);
+        let deltas =
+            (self.handler.body_memory).create_delta_queue(&self.head.tenant, &prepared.options);
         request.start_request(prompt, prepared.limits, timeout, stop_text, deltas);
     }
 
@@ -436,6 +437,11 @@ impl ChoiceSubmitter<'_> {
         candidates: &[Candidate<'_>],
         choices: &mut Choices,
     ) -> Result<usize, ApiError> {
+        if candidates[0].options.is_engine_formatted
+            && !matches!(self.head.resumption, Some(Resumption::Resubmitted(_)))
+        {
+            (self.handler.body_memory).check_delta_memory(&self.head.tenant)?;
+        }
         self.check_memory(candidates, choices)?;
         choices.requests.push(self.submit_choice(0, candidates));
         let mut index = 0;
@@ -514,7 +520,7 @@ impl ChoiceSubmitter<'_> {
             lease,
             timeout: self.get_timeout(model, options, longest_limits),
         };
-        let deltas = options.is_engine_formatted.then(Arc::default);
+        let deltas = (self.handler.body_memory).create_delta_queue(&self.head.tenant, options);
         if let Some(parent) = self.meter.span_parent.as_deref() {
             submitter.trace_request(submission.id, parent.clone());
         }

@@ -9,6 +9,7 @@ use kvfleet_protocol::RefusalReason;
 use kvfleet_transport::{QuotaCharge, QuotaError, TenantQuota};
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 
+use crate::answer::DeltaQueue;
 use crate::error::ApiError;
 use crate::parsing::RequestOptions;
 use crate::requests::Refusal;
@@ -51,6 +52,8 @@ pub(crate) struct BodyMemory {
     quota: TenantQuota,
     /// Flex requests hold memory for minutes, so they take none from the others.
     flex_quota: TenantQuota,
+    /// The deltas of admitted answers cannot be refused, so they take no memory from other tenants either.
+    delta_quota: TenantQuota,
     total_bytes: Arc<AtomicI64>,
     limit_bytes: i64,
     /// One of several tenants may hold more than this only while half of the memory stays free.
@@ -71,6 +74,11 @@ impl BodyMemory {
             quota: TenantQuota::new(limit_bytes as usize, &config.security.api_keys, total_bytes),
             flex_quota: TenantQuota::new(
                 (limit_bytes as usize).saturating_mul(FLEX_LIMIT_FACTOR),
+                &config.security.api_keys,
+                Arc::default(),
+            ),
+            delta_quota: TenantQuota::new(
+                limit_bytes as usize,
                 &config.security.api_keys,
                 Arc::default(),
             ),
@@ -131,8 +139,30 @@ impl BodyMemory {
         }
     }
 
+    /// Returns `None` unless an engine formats the answer.
+    pub fn create_delta_queue(
+        &self,
+        tenant: &str,
+        options: &RequestOptions,
+    ) -> Option<Arc<DeltaQueue>> {
+        (options.is_engine_formatted)
+            .then(|| DeltaQueue::new(self.delta_quota.create_charge(tenant)).into())
+    }
+
+    /// Fails if one of several tenants has more deltas than the limit.
+    pub fn check_delta_memory(&self, tenant: &str) -> Result<(), ApiError> {
+        let (_, tenant_bytes) = self.delta_quota.create_charge(tenant).resize(0);
+        match tenant_bytes > self.limit_bytes && self.has_several_tenants() {
+            true => Err(ApiError::refuse_over_share(
+                "gateway.body_memory_limit for answers that an engine formats",
+            )),
+            false => Ok(()),
+        }
+    }
+
     pub fn add_reload_hooks(&self, reloader: &Reloader) -> anyhow::Result<()> {
         self.quota.add_reload_hook(reloader)?;
+        self.delta_quota.add_reload_hook(reloader)?;
         self.flex_quota.add_reload_hook(reloader)
     }
 
@@ -197,6 +227,21 @@ mod tests {
         assert!(charge_bytes("light", memory.guaranteed_bytes as usize).is_ok());
         drop(charges);
         assert_eq!(memory.create_charge("heavy").resize(0), (0, 0));
+    }
+
+    #[test]
+    fn large_deltas_refuse_only_their_own_tenant_until_their_answers_end() {
+        let memory = create_memory(&["heavy", "light"]);
+        let queue = DeltaQueue::new(memory.delta_quota.create_charge("heavy"));
+        for (first_index, mebibytes, is_refused) in
+            [(0, 200, false), (0, 200, false), (1, 60, true)]
+        {
+            queue.insert_deltas(first_index, vec!["a".repeat(mebibytes << 20)]);
+            assert_eq!(memory.check_delta_memory("heavy").is_err(), is_refused);
+        }
+        memory.check_delta_memory("light").unwrap();
+        drop(queue);
+        memory.check_delta_memory("heavy").unwrap();
     }
 
     #[test]
