@@ -392,6 +392,7 @@ impl<E: PayloadMode> Shard<E> {
                 // Its client attaches by itself.
                 LeaseTask::Adopt(_, terms) if clients.streams.is_pending(terms.stream) => {}
                 LeaseTask::Adopt(worker, terms) => gateway.decline_offer(now, worker, terms.stream),
+                LeaseTask::SaveCachedTokens(..) => {}
             }
         }
         while let Some((id, outcome)) = gateway.poll_deletion_outcome() {

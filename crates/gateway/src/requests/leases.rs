@@ -40,6 +40,8 @@ pub enum LeaseTask {
     Claim(RequestId, LeaseTerms, Claim),
     /// The worker offers a background answer. Attach to it, or call [`RequestManager::decline_offer`].
     Adopt(NodeId, LeaseTerms),
+    /// The first attempt of a background response starts with another count of cached tokens than it has stored.
+    SaveCachedTokens(LeaseTerms, u32),
 }
 
 /// What an answer that is generated again keeps of its first request.
@@ -65,6 +67,8 @@ pub(super) struct LeaseState {
     received_tokens: u32,
     /// The worker and the attempt that last had the lease after a prefill.
     holder: Option<(NodeId, AttemptId)>,
+    /// The prediction in the request's admission event.
+    pub admitted_cached_tokens: Option<u32>,
     /// The round trip of the live attempt's reservations. See [`Lease::max_deadline_error`].
     pub reservation_round_trip: Duration,
     /// Of an attaching request: the time from its arrival to the first request's deadline, by a wall clock.
@@ -267,6 +271,17 @@ impl<C> RequestManager<C> {
             tokens: request.output.clone(),
             deltas: Vec::new(),
         };
+        let stored_count = (request.history.computed_prompt.max_cached_tokens)
+            .or(request.lease.admitted_cached_tokens);
+        if terms.is_background()
+            && (request.history.started_attempt_count, is_activation) == (1, false)
+            && stored_count != Some(lease.cached_tokens)
+        {
+            (self.lease_tasks).push_back(LeaseTask::SaveCachedTokens(
+                terms.clone(),
+                lease.cached_tokens,
+            ));
+        }
         request.lease.is_token_used = true;
         let (attempt, worker) = (request.attempt.id, request.attempt.participants[0].worker);
         // A resumption that found the former lease would sample another continuation of it.

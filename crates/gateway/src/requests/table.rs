@@ -162,6 +162,9 @@ impl<C> RequestTable<C> {
         let has_first_token = matches!(&event, QueuedEvent::Tokens(range) if range.start == 0);
         let planned_cached_tokens =
             matches!(event, QueuedEvent::Admitted(_)).then(|| request.predict_cached_tokens());
+        if planned_cached_tokens.is_some() {
+            request.lease.admitted_cached_tokens = planned_cached_tokens;
+        }
         let event = match event {
             QueuedEvent::Admitted(after) => RequestEvent::Admitted {
                 after,

@@ -9,7 +9,8 @@ use object_store::PutPayload;
 
 use super::checksum::{VerifiedObject, append_checksums};
 use super::records::{
-    EVENTS, INPUT, Outcome, PENDING, PROMPT, RESPONSE, Records, TURN, get_path, log_cleanup_error,
+    CACHED_TOKENS, EVENTS, INPUT, Outcome, PENDING, PROMPT, RESPONSE, Records, TURN, get_path,
+    log_cleanup_error,
 };
 use super::turn::{Turn, encode_turn};
 use super::{ResponseId, ResponseStore, STORE_TIMEOUT, StoredInput};
@@ -195,6 +196,38 @@ impl ResponseStore {
     pub async fn delete_input(&self, tenant: String, id: ResponseId) -> Result<(), ApiError> {
         self.run_task(STORE_TIMEOUT, move |records| async move {
             records.delete_object(&get_path(&tenant, id, INPUT)).await
+        })
+        .await
+    }
+
+    /// The first `count` stays.
+    pub async fn save_cached_tokens(
+        &self,
+        tenant: String,
+        id: ResponseId,
+        count: u32,
+    ) -> Result<(), ApiError> {
+        self.run_task(STORE_TIMEOUT, move |records| async move {
+            let path = get_path(&tenant, id, CACHED_TOKENS);
+            (records
+                .objects
+                .put_if_absent(&path, count.to_string().into())
+                .await)
+                .map(drop)
+        })
+        .await
+    }
+
+    pub async fn load_cached_tokens(
+        &self,
+        tenant: String,
+        id: ResponseId,
+    ) -> Result<Option<u32>, ApiError> {
+        self.run_task(STORE_TIMEOUT, move |records| async move {
+            let content = records
+                .read_object(&get_path(&tenant, id, CACHED_TOKENS))
+                .await?;
+            Ok(content.and_then(|content| str::from_utf8(&content).ok()?.parse().ok()))
         })
         .await
     }

@@ -4,6 +4,7 @@
 //! | Path | Content |
 //! | --- | --- |
 //! | `owners/OWNER.heartbeat` | A random number, which changes every second while the process has entries, after `overdue ` while it has not saved an outcome by its deadline |
+//! | `owners/OWNER.probe` | A byte, removed at once. It shows a process without a heartbeat that the store accepts writes. |
 //! | `owners/OWNER.handover` | Nothing. A draining process has a successor once another one has removed it. |
 //! | `owners/OWNER/ID.SERIAL` | An entry: the tenant of a response that the process runs or is about to take |
 //!
@@ -31,10 +32,11 @@ use crate::error::ApiError;
 
 pub(super) const OWNER_DIRECTORY: &str = "owners";
 const HEARTBEAT_SUFFIX: &str = ".heartbeat";
+const PROBE_SUFFIX: &str = ".probe";
 const HANDOVER_SUFFIX: &str = ".handover";
 const OVERDUE_PREFIX: &str = "overdue ";
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// A process is lost while its heartbeat has not changed for this long.
+/// A process is lost while its heartbeat has not changed for this long, although the observer could write.
 const OWNER_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// Names one gateway process.
@@ -99,7 +101,8 @@ impl OrphanEntry {
 struct Observation {
     heartbeat: Option<ObjectMeta>,
     first_seen_at: Instant,
-    unchanged_for: Duration,
+    /// The start of the last listing.
+    last_seen_at: Instant,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -119,6 +122,8 @@ struct OwnerState {
     released_entries: HashMap<Path, OrphanEntry>,
     observations: HashMap<OwnerId, Observation>,
     observed_at: Option<Instant>,
+    /// From the first to the last of this process's uninterrupted periodic writes.
+    writable_period: Option<(Instant, Instant)>,
     /// When the last successful write of this process's heartbeat began.
     heartbeat_at: Option<Instant>,
     /// Each task that is saving an outcome after its deadline has a clone.
@@ -170,7 +175,7 @@ impl Owners {
             let (owners, records) = (self.clone(), records.clone());
             tokio::spawn(timeout(STORE_TIMEOUT, async move {
                 let results = tokio::join!(
-                    owners.write_heartbeat(&records),
+                    owners.write_heartbeat_or_probe(&records),
                     owners.observe_heartbeats(&records),
                     owners.advance_handover(&records)
                 );
@@ -181,7 +186,21 @@ impl Owners {
         }
     }
 
-    async fn write_heartbeat(&self, records: &Records) -> Result<()> {
+    /// A full store keeps every heartbeat from changing, and still serves listings.
+    async fn write_heartbeat_or_probe(&self, records: &Records) -> Result<()> {
+        let has_peers = (self.state.lock().observations.keys()).any(|&owner| owner != self.own_id);
+        let mut result = self.write_heartbeat(records).await;
+        if matches!(result, Ok(false)) && has_peers {
+            let path = self.own_id.get_object_path(PROBE_SUFFIX);
+            result = records.objects.put(&path, "1".into()).await.map(|()| true);
+            result = records.delete_object(&path).await.and(result);
+        }
+        (self.state.lock()).record_write(Instant::now(), matches!(result, Ok(true)));
+        result.map(drop)
+    }
+
+    /// Returns false if this process has no entries.
+    async fn write_heartbeat(&self, records: &Records) -> Result<bool> {
         let (has_entries, is_overdue) = {
             let state = self.state.lock();
             (
@@ -198,7 +217,7 @@ impl Owners {
                 .await?;
             self.state.lock().heartbeat_at = Some(started_at);
         }
-        Ok(())
+        Ok(has_entries)
     }
 
     async fn advance_handover(&self, records: &Records) -> Result<()> {
@@ -266,14 +285,29 @@ impl OwnerState {
             let observation = Observation {
                 heartbeat,
                 first_seen_at,
-                unchanged_for: started_at - first_seen_at,
+                last_seen_at: started_at,
             };
             self.observations.insert(owner, observation);
         }
     }
 
+    fn record_write(&mut self, now: Instant, is_written: bool) {
+        let period = (self.writable_period).filter(|&(_, last_at)| now - last_at <= OWNER_TIMEOUT);
+        self.writable_period =
+            is_written.then(|| (period.map_or(now, |(first_at, _)| first_at), now));
+    }
+
+    /// Returns for how long the heartbeat has been unchanged while this process could write.
+    fn measure_silence(&self, observation: &Observation) -> Duration {
+        self.writable_period
+            .map_or(Duration::ZERO, |(first_at, last_at)| {
+                observation.last_seen_at.min(last_at) - observation.first_seen_at.max(first_at)
+            })
+    }
+
     fn is_alive(&self, owner: OwnerId) -> bool {
-        (self.observations.get(&owner)).is_some_and(|seen| seen.unchanged_for < OWNER_TIMEOUT)
+        (self.observations.get(&owner))
+            .is_some_and(|seen| self.measure_silence(seen) < OWNER_TIMEOUT)
     }
 }
 
@@ -382,7 +416,7 @@ impl ResponseStore {
             let state = self.owners.state.lock();
             let lost_owners = (state.observations.iter())
                 .filter(|&(&owner, _)| owner != self.owners.own_id && !state.is_alive(owner))
-                .map(|(&owner, observation)| (owner, observation.unchanged_for));
+                .map(|(&owner, observation)| (owner, state.measure_silence(observation)));
             (
                 Vec::from_iter(state.released_entries.values().cloned()),
                 Vec::from_iter(lost_owners),
@@ -471,11 +505,30 @@ mod tests {
                 version: None,
             };
             let now = start + Duration::from_secs(seconds);
+            state.record_write(now, true);
             state.record_heartbeats(now, now, [(owner, Some(heartbeat))].into());
             state.is_alive(owner)
         };
         assert!(is_alive_at(0, 1) && is_alive_at(2, 1) && !is_alive_at(3, 1));
         assert!(is_alive_at(4, 2));
         assert!(is_alive_at(60, 2) && is_alive_at(62, 2) && !is_alive_at(63, 2));
+    }
+
+    #[test]
+    fn a_heartbeat_is_not_missed_while_the_store_accepts_no_write() {
+        for is_failure_reported in [false, true] {
+            let (mut state, owner, start) = (OwnerState::default(), OwnerId(1), Instant::now());
+            for seconds in 0..15 {
+                let (now, is_writable) = (
+                    start + Duration::from_secs(seconds),
+                    !(1..10).contains(&seconds),
+                );
+                if is_writable || is_failure_reported {
+                    state.record_write(now, is_writable);
+                }
+                state.record_heartbeats(now, now, [(owner, None)].into());
+                assert_eq!(state.is_alive(owner), seconds < 13, "{seconds} s");
+            }
+        }
     }
 }

@@ -6,6 +6,7 @@
 //! | `conversations/NAME/ID.response` | The body of `GET /v1/responses/ID`, and the checksums of it and of its events |
 //! | `conversations/NAME/ID.events` | The events of a completed or failed background response, without the last. Those of a completed one follow a comment line with its `ID.response`. |
 //! | `conversations/NAME/ID.pending`, `ID.input`, `ID.prompt` | The options, the input and the tokenized prompt of a background response, until its outcome. Another response can have the input too. |
+//! | `conversations/NAME/ID.cached-tokens` | The count of the first attempt of a background response, if it differs from that in `ID.prompt` |
 //! | `conversations/NAME/ID.expiry` | The expiry of a background response whose save was repeated after its turn was written |
 //! | `conversations/NAME/ID.claim-N` | The kind and the owner of the [`crate::requests::Claim`] that took fencing token N |
 //! | `conversations/NAME/ID.claim-N-result` | Whether that claim was confirmed, or a restart overtook it |
@@ -48,6 +49,7 @@ pub(super) const TURN: &str = "turn";
 pub(super) const RESPONSE: &str = "response";
 pub(super) const EVENTS: &str = "events";
 pub(super) const EXPIRY: &str = "expiry";
+pub(super) const CACHED_TOKENS: &str = "cached-tokens";
 pub(super) const PENDING: &str = "pending";
 pub(super) const INPUT: &str = "input";
 pub(super) const PROMPT: &str = "prompt";

@@ -356,9 +356,11 @@ impl AnswerSaver {
         let result = match result {
             Ok(result) => result,
             Err(_) => {
-                let error = failure
+                // `Revoked` stands for any other outcome, until the store has said which.
+                let error = (failure
                     .clone()
-                    .unwrap_or_else(ApiError::report_unknown_outcome);
+                    .filter(|error| !error.is_failure(Failure::Revoked)))
+                .unwrap_or_else(ApiError::report_unknown_outcome);
                 self.log.send_modify(|log| log.end = Some(Err(error)));
                 saving.await
             }

@@ -309,6 +309,13 @@ impl StoredResponse<'_> {
         }
     }
 
+    pub async fn save_cached_tokens(&self, count: u32) -> Result<(), ApiError> {
+        (self
+            .store
+            .save_cached_tokens(self.tenant.clone(), self.id, count))
+        .await
+    }
+
     pub async fn save_claim(&self, claim: Claim) -> Result<u32, Failure> {
         self.store
             .save_claim(self.tenant.clone(), self.id, claim)

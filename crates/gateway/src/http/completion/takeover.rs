@@ -104,7 +104,8 @@ impl StoredResponse<'_> {
         // It gets its lease and its fencing token after the claim.
         let mode = SubmitMode::Replacement(Replacement {
             fencing_token: 0,
-            max_cached_tokens: saved.cached_tokens,
+            max_cached_tokens: (store.load_cached_tokens(tenant.clone(), id).await?)
+                .or(saved.cached_tokens),
         });
         (choices.requests).push(submitter.open_choice(0, &model, &prepared, None, mode));
         let claiming = store.save_claim(tenant.clone(), id, Claim::Restart { fencing_token });

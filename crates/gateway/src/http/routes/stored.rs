@@ -136,7 +136,9 @@ impl Router {
     }
 
     async fn run_lease_task(&self, task: LeaseTask) {
-        let (LeaseTask::Claim(_, terms, _) | LeaseTask::Adopt(_, terms)) = &task;
+        let (LeaseTask::Claim(_, terms, _)
+        | LeaseTask::Adopt(_, terms)
+        | LeaseTask::SaveCachedTokens(terms, _)) = &task;
         let LeaseKind::Background {
             tenant,
             response_id,
@@ -164,6 +166,10 @@ impl Router {
                 {
                     tracing::debug!(%worker, reason = error.code, "a background response was not adopted");
                 }
+            }
+            // The store logs an error, after which only a restart has the count of the admission.
+            (&LeaseTask::SaveCachedTokens(_, count), Ok(stored)) => {
+                _ = stored.save_cached_tokens(count).await
             }
             _ => {}
         }

@@ -197,3 +197,28 @@ fn a_wall_clock_selects_the_deadline_of_an_attachment_only_within_the_pauses() {
         assert_eq!(timeout, Duration::from_secs(expected_seconds));
     }
 }
+
+#[test]
+fn a_background_response_without_a_plan_saves_the_cached_tokens_of_its_first_attempt() {
+    for has_timely_plan in [false, true] {
+        let mut harness = Harness::new();
+        credit::grant_credit(&mut harness, 0, 1, &[]);
+        let mut submission = harness.create_submission(REQUEST);
+        let terms = LeaseTerms {
+            stream: STREAM,
+            kind: LeaseKind::Background {
+                tenant: Default::default(),
+                response_id: Default::default(),
+            },
+            request_digest: None,
+        };
+        submission.lease = Some(terms.clone());
+        let (limits, timeout) = (submission.limits, submission.timeout);
+        harness.manager.submit_held(harness.now, submission, ());
+        harness.advance_milliseconds(if has_timely_plan { 1 } else { 50 });
+        harness.accept_attempt(get_attempt(1), 0);
+        (harness.manager).release_hold(harness.now, REQUEST, limits, timeout);
+        let expected = (!has_timely_plan).then_some(LeaseTask::SaveCachedTokens(terms, 0));
+        assert_eq!(harness.manager.poll_lease_task(), expected);
+    }
+}
