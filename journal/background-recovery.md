@@ -26,7 +26,7 @@ Only the chosen designs were built.
 
 ## What remains
 
-- A response cannot change its version after an earlier turn was deleted, or if it has token ids of another vocabulary.
+- After an earlier turn was deleted, a response can change only to a version that prepares requests alike. It cannot change if it has token ids of another vocabulary.
 - A restart claim that never starts its attempt still invalidates the earlier lease. The response then starts again from its prompt.
 - A gateway of 0.5.0 cannot resume the stream of an answer that restarted on a real engine.
 - A restart is not charged to the tenant's rate limits again.

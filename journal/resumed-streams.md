@@ -25,6 +25,10 @@ Only the chosen designs were built, except where a row says otherwise.
 choice is sampled again under the same `answer_id`. So a stopped choice now keeps its tokens until the deadline, and an answer that moves drops its former lease.
 What remains is a lease that was lost with its worker or to the tenant's memory limit. Rate limits still charge those tokens.
 
+Signing the ids would not help, since the client can send a genuine early one. No node can tell that from an honest client whose connection lost the later chunks.
+So a fix must either refuse that honest client or bill it for tokens that it never got. The first needs each choice's start at its siblings' workers, and the
+second a count for each sample in the usage records. Neither was built. `test_an_early_position_does_not_restart_a_choice_that_has_lost_its_lease` is expected to fail.
+
 ## Limits
 
 - `chaos` and the simulator have no clients with `n` above 1, and the simulator does not run the HTTP layer. The seeded faults for that case are in

@@ -17,3 +17,7 @@ label and logs why.
 **A bug of the fix.** That test failed once on a busy machine. A gateway learned of a release while it loaded a description with the old
 template, and then bound the label to that template again. It now discards a load whose binding has changed. The race did not show in
 116 further runs before the change, so no test forces it.
+
+**What remains.** The label of a gateway's own `[model]` follows that gateway's config. With the simulated engine, 0.5.0 let only the gateways have the template, so
+taking it from the workers would change the prompts of such clusters. Putting it in the deployment's id would separate the releases in a rolling upgrade. Refusing
+the later gateway would stop a rolling change of the template. None of these was built.

@@ -14,3 +14,9 @@ request that ended at a block boundary had been seen to report. The script and i
 
 **Cost.** Larger heartbeats, and no further message. The count is too low by the compute between the last heartbeat and the detection of the loss. A connection
 with other messages in every interval has no heartbeats.
+
+## A released worker
+
+Its whole segment counted, although it stops once no other worker waits for its blocks. It now tells its former gateway where it has stopped, which shortens
+that range. The tests are `a_released_prefill_reports_where_it_has_stopped` and `a_released_prefill_counts_only_until_it_has_stopped`. It costs one message for
+each abandoned prefill. A heartbeat could not carry it, since a worker sends none to a gateway without attempts.

@@ -10,5 +10,5 @@
 
 **Test.** `test_a_regenerated_prompt_is_billed_as_uncached_and_once`, which fails on 0.5.0.
 
-**Cost.** Up to 5 bytes in an event id. A background response that was admitted on an estimate and starts again can report too few cached tokens, and one
-that was admitted without a plan too many.
+**Cost.** Up to 5 bytes in an event id. A background response that was admitted on an estimate and starts again before any attempt can report too few cached tokens.
+One that was admitted without a plan [reported too many](history-restarted-response-billed-as-cached.md).

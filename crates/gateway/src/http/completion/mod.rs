@@ -55,7 +55,7 @@ use crate::metrics::Metrics;
 use crate::models::{ModelCatalog, ServedModel};
 use crate::parsing::ScannedBody;
 use crate::preparation::{Estimate, PreparedRequest};
-use crate::requests::{REFUSAL_CUTOFF, Refusal, Resumption};
+use crate::requests::{Failure, REFUSAL_CUTOFF, Refusal, Resumption};
 use crate::storage::ResponseStore;
 
 /// A request that is still being prepared at this age is submitted on an estimate.
@@ -496,7 +496,12 @@ fn refuse_for_store() -> ApiError {
 /// Only an admitted request can fail, so a failure of the store before admission is a refusal.
 fn convert_to_refusal(error: ApiError) -> ApiError {
     match error.kind {
-        ErrorKind::Failed => refuse_for_store(),
+        ErrorKind::Failed if error == Failure::StoreFailed.into() => refuse_for_store(),
+        // Its message names the cause.
+        ErrorKind::Failed => ApiError {
+            message: error.message,
+            ..refuse_for_store()
+        },
         _ => error,
     }
 }
