@@ -4,7 +4,7 @@
 
 **Symptom.** A flex response was admitted without a plan, and lost its gateway and its worker. 2,048 of its 2,427 new tokens were billed as cached.
 
-**Cause.** The store had the prediction of the admission, which without a plan is the whole prompt.
+**Cause.** The store had the prediction of the admission, which for a waiting flex request is the whole prompt.
 
 **Fix.** If the first attempt starts with another count, the gateway stores that as `ID.cached-tokens`, which a restart prefers. The script and its
 control exit 0.

@@ -203,6 +203,7 @@ fn a_background_response_without_a_plan_saves_the_cached_tokens_of_its_first_att
     for has_timely_plan in [false, true] {
         let mut harness = Harness::new();
         credit::grant_credit(&mut harness, 0, 1, &[]);
+        harness.cached_blocks = 1;
         let mut submission = harness.create_submission(REQUEST);
         let terms = LeaseTerms {
             stream: STREAM,
@@ -218,7 +219,7 @@ fn a_background_response_without_a_plan_saves_the_cached_tokens_of_its_first_att
         harness.advance_milliseconds(if has_timely_plan { 1 } else { 50 });
         harness.accept_attempt(get_attempt(1), 0);
         (harness.manager).release_hold(harness.now, REQUEST, limits, timeout);
-        let expected = (!has_timely_plan).then_some(LeaseTask::SaveCachedTokens(terms, 0));
+        let expected = (!has_timely_plan).then_some(LeaseTask::SaveCachedTokens(terms, 512));
         assert_eq!(harness.manager.poll_lease_task(), expected);
     }
 }
