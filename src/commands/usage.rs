@@ -1,9 +1,10 @@
 //! `kvfleet usage`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io::{BufWriter, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use anyhow::bail;
 use kvfleet_bench::{UsageSorter, read_usage_records};
 use serde_json::json;
 
@@ -17,7 +18,42 @@ pub struct Args {
     records: bool,
 }
 
+/// Returns a usage file under `directory` that none of `input_paths` covers: one in a subdirectory, or one
+/// with a further suffix. It ignores hidden entries and unreadable directories, such as `lost+found`.
+fn find_omitted_file(directory: &Path, input_paths: &HashSet<PathBuf>) -> Option<PathBuf> {
+    directory.read_dir().ok()?.flatten().find_map(|entry| {
+        let (path, name) = (entry.path(), entry.file_name());
+        let name = name.to_string_lossy();
+        if name.starts_with('.')
+            || path
+                .canonicalize()
+                .is_ok_and(|path| input_paths.contains(&path))
+        {
+            return None;
+        }
+        if path.is_dir() {
+            return find_omitted_file(&path, input_paths);
+        }
+        let is_omitted = name.contains(".jsonl.")
+            || name.ends_with(".jsonl") && !input_paths.contains(directory);
+        is_omitted.then_some(path)
+    })
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let input_paths: HashSet<_> = args
+        .paths
+        .iter()
+        .flat_map(|path| path.canonicalize())
+        .collect();
+    if let Some(path) = (input_paths.iter()).find_map(|path| find_omitted_file(path, &input_paths))
+    {
+        bail!(
+            "the result would omit {}, because only the .jsonl files directly in a PATH are read; \
+             decompress it or add its directory, or list the files to read",
+            path.display()
+        );
+    }
     let mut sorter = UsageSorter::default();
     for path in &args.paths {
         read_usage_records(path, &mut |record| sorter.add_record(record))?;

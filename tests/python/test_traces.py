@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from importlib.metadata import distribution
 
 import pytest
+from event_streams import list_gateway_urls
 from tenant_clients import wait_until
 from test_openai import IGNORE_EOS, MODEL, start_cluster
 
@@ -111,3 +112,35 @@ def test_requests_are_sampled_and_outlive_a_hung_collector(tmp_path, monkeypatch
             client.completions.create(model=MODEL, prompt="a", max_tokens=1)
     log = (tmp_path / "cluster/logs/gateway-0.log").read_text()
     assert "SpanDroppingStarted" in log
+
+
+def test_a_resumed_background_response_continues_the_trace(tmp_path, monkeypatch):
+    monkeypatch.setenv("OTEL_BSP_SCHEDULE_DELAY", "100")
+    monkeypatch.setenv("OTEL_RESOURCE_ATTRIBUTES", "service.name=custom-name")
+    log_path = tmp_path / "collector.log"
+    flags = ("--set=gateway.trace_sample_ratio=0", "--gateways=2")
+    with (
+        start_collector(log_path) as (endpoint, _),
+        start_cluster(tmp_path / "cluster", endpoint, *flags) as cluster,
+    ):
+        first = cluster.client.with_options(max_retries=20)
+        _, second_url = list_gateway_urls(tmp_path / "cluster")
+        second = first.with_options(base_url=f"{second_url}/v1")
+        response = first.responses.create(
+            model=MODEL,
+            input="a",
+            background=True,
+            max_output_tokens=10_000,
+            extra_body=IGNORE_EOS,
+        )
+        headers = {"traceparent": f"00-{TRACE_ID}-{CALLER_SPAN_ID}-01"}
+        with second.responses.retrieve(
+            response.id, stream=True, extra_headers=headers
+        ) as stream:
+            next(event for event in stream if event.type.endswith(".delta"))
+            second.responses.cancel(response.id)
+        wait_until(lambda: "output_tokens" in log_path.read_text())
+
+    root = next(span for span in read_spans(log_path) if "kvfleet.outcome" in span)
+    assert (root["Trace ID"], root["Parent ID"]) == (TRACE_ID, CALLER_SPAN_ID)
+    assert "custom-name" in log_path.read_text()

@@ -1,5 +1,6 @@
 """Usage records, against the usage that OpenAI's and Anthropic's clients receive."""
 
+import gzip
 import itertools
 import json
 import os
@@ -266,3 +267,22 @@ def test_the_memory_of_usage_totals_does_not_grow_with_the_answers(tmp_path):
         assert json.loads(process.communicate()[0])["requests"] == 100_000
     answer_bytes = (peak_kib[1] - peak_kib[0]) * 1024 / 50_000
     assert answer_bytes < 100
+
+
+def test_usage_fails_instead_of_omitting_a_file(tmp_path):
+    def run_usage(*paths):
+        argv = [BINARY, "usage", *paths]
+        result = subprocess.run(argv, capture_output=True, text=True, check=False)
+        return result.returncode, result.stderr
+
+    nested, compressed = tmp_path / "gateway-0/a.jsonl", tmp_path / "b.jsonl.gz"
+    nested.parent.mkdir()
+    assert run_usage(tmp_path) == (0, "")
+    nested.touch()
+    exit_code, error = run_usage(tmp_path)
+    assert exit_code == 1 and str(nested) in error
+    assert run_usage(tmp_path, nested.parent) == run_usage(tmp_path, nested) == (0, "")
+    compressed.write_bytes(gzip.compress(b"{}\n", mtime=0))
+    for path in (tmp_path, compressed):
+        exit_code, error = run_usage(path, nested)
+        assert exit_code == 1 and str(compressed) in error and "decompress" in error

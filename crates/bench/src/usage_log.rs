@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use kvfleet_protocol::UsageRecord;
 
 /// Passes each record of a file, or of the `.jsonl` files of a directory, to `handle_record`. It skips an
@@ -26,6 +26,13 @@ pub fn read_usage_records(
         return Ok(());
     }
     let mut reader = BufReader::new(File::open(path).with_context(describe_error)?);
+    // A binary file has NUL bytes too, so all its lines would be skipped.
+    let first_byte = reader.fill_buf().with_context(describe_error)?.first();
+    ensure!(
+        first_byte.is_none_or(|byte| b"{\0".contains(byte) || byte.is_ascii_whitespace()),
+        "{} does not start with a usage record in UTF-8; decompress it if it is compressed",
+        path.display()
+    );
     let (mut line, mut line_number) = (Vec::new(), 0u64);
     while reader
         .read_until(b'\n', &mut line)

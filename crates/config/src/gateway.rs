@@ -72,6 +72,16 @@ impl Default for GatewayConfig {
     }
 }
 
+/// A mistyped URL, such as `s3:/BUCKET`, would give each gateway a local directory of its own.
+fn is_directory_path(location: &str) -> bool {
+    let lowercase = location.trim_start().to_ascii_lowercase();
+    let has_scheme = (lowercase.split_once('/')).is_some_and(|(first, _)| first.ends_with(':'))
+        || ["s3:", "s3//"]
+            .iter()
+            .any(|prefix| lowercase.starts_with(prefix));
+    !location.is_empty() && !location.contains("://") && !has_scheme
+}
+
 impl GatewayConfig {
     pub fn get_response_store(&self) -> Option<&str> {
         self.response_store
@@ -82,8 +92,10 @@ impl GatewayConfig {
     pub(crate) fn validate(&self) -> Result<(), String> {
         if let Some(location) = &self.response_store {
             let is_valid = match location.split_once("://") {
-                Some((scheme, path)) => scheme == "s3" && !path.is_empty(),
-                None => !location.is_empty(),
+                Some((scheme, path)) => {
+                    scheme == "s3" && !path.is_empty() && !path.starts_with('/')
+                }
+                None => is_directory_path(location),
             };
             require(
                 is_valid,
@@ -93,9 +105,8 @@ impl GatewayConfig {
             )?;
         }
         if let Some(location) = &self.usage_log {
-            let is_valid = !location.is_empty() && !location.contains("://");
             require(
-                is_valid,
+                is_directory_path(location),
                 "gateway.usage_log",
                 location,
                 "a directory or `-`",
@@ -165,5 +176,29 @@ impl GatewayConfig {
             self.drain_delay,
             "at most 1 h",
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mistyped_url_is_not_a_directory() {
+        let validate_location = |location: &str| {
+            let mut configs = [GatewayConfig::default(), GatewayConfig::default()];
+            configs[0].response_store = Some(location.into());
+            configs[1].usage_log = Some(location.into());
+            configs.map(|config| config.validate().is_ok())
+        };
+        for location in [
+            "s3:/b/p", "S3:b", "s3//b", "s3:///p", "gs:/b", "file:/p", "",
+        ] {
+            assert_eq!(validate_location(location), [false, false], "{location}");
+        }
+        for location in ["s3", "s3/b", "./s3:/b/p", "/a:/b", "run-10:30/p"] {
+            assert_eq!(validate_location(location), [true, true], "{location}");
+        }
+        assert_eq!(validate_location("s3://b/p"), [true, false]);
     }
 }

@@ -1,5 +1,6 @@
 //! The schedulers that a node dials, in rank order. A reload can change them.
 
+use std::net::Ipv6Addr;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -95,7 +96,7 @@ pub(crate) fn select_scheduler_addresses(
     };
     for (index, address) in addresses.iter().enumerate() {
         let is_valid = (address.rsplit_once(':'))
-            .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+            .is_some_and(|(host, port)| is_valid_host(host) && port.parse::<u16>().is_ok());
         ensure!(is_valid, "{source} entry {address:?} is not HOST:PORT");
         ensure!(
             !addresses[..index].contains(address),
@@ -103,4 +104,48 @@ pub(crate) fn select_scheduler_addresses(
         );
     }
     Ok(addresses.to_vec())
+}
+
+/// A dialer cannot tell a malformed host from a name whose DNS record does not exist yet.
+fn is_valid_host(host: &str) -> bool {
+    let is_name = |text: &str| {
+        !text.is_empty()
+            && (text.chars())
+                .all(|character| character.is_alphanumeric() || ".-_".contains(character))
+    };
+    let unbracketed = (host
+        .strip_prefix('[')
+        .and_then(|rest| rest.strip_suffix(']')))
+    .unwrap_or(host);
+    let (address, zone) = unbracketed.split_once('%').unwrap_or((unbracketed, "0"));
+    is_name(host) || address.parse::<Ipv6Addr>().is_ok() && is_name(zone)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_accepted(address: &str) -> bool {
+        let mut config = Config::default();
+        config.scheduler.addresses = vec![address.into()];
+        select_scheduler_addresses(&config, &[]).is_ok()
+    }
+
+    #[test]
+    fn an_address_with_a_malformed_host_is_rejected() {
+        for host in ["s0", "s_0.a-b.", "10.0.0.1", "[::1]", "::1", "[fe80::1%2]"] {
+            assert!(is_accepted(&format!("{host}:7000")), "{host}");
+        }
+        for host in [
+            "",
+            " s0",
+            "s0:7000,s1",
+            "s0:7000",
+            "http://s0",
+            "[s0]",
+            "[::1",
+        ] {
+            assert!(!is_accepted(&format!("{host}:7000")), "{host}");
+        }
+    }
 }

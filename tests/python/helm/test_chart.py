@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import ssl
@@ -335,3 +336,19 @@ def test_extra_arguments_keep_their_numbers():
 )
 def test_invalid_values_name_their_key(workers, expected):
     assert expected in run_helm({"workers": workers}, "template", "kvfleet").stderr
+
+
+def test_a_checkout_with_crlf_renders_the_same_objects(tmp_path, monkeypatch):
+    expected = render_chart(ELASTIC_VALUES)
+    chart = shutil.copytree(CHART, tmp_path / "kvfleet")
+    for path in filter(Path.is_file, chart.rglob("*")):
+        path.write_bytes(path.read_bytes().replace(b"\n", b"\r\n"))
+    monkeypatch.setitem(globals(), "CHART", chart)
+    assert render_chart(ELASTIC_VALUES) == expected
+
+
+def test_null_removes_a_setting_of_a_tenant():
+    tenants = {"a": {"weight": None, "requests_per_minute": 0}, "b": None}
+    objects = render_chart({"tenants": tenants})
+    assert objects == render_chart({"tenants": {"a": {"requests_per_minute": 0}}})
+    assert "--set=tenants.a.requests_per_minute=0" in json.dumps([*objects.values()])

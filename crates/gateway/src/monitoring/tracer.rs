@@ -13,6 +13,7 @@ use opentelemetry_http::HeaderExtractor;
 use opentelemetry_otlp::{SpanExporter, WithExportConfig};
 use opentelemetry_sdk::Resource;
 use opentelemetry_sdk::propagation::TraceContextPropagator;
+use opentelemetry_sdk::resource::EnvResourceDetector;
 use opentelemetry_sdk::trace::{Sampler, SdkTracer, SdkTracerProvider, Span};
 
 /// How long a gateway that exits waits for the collector.
@@ -33,8 +34,10 @@ impl Tracer {
             .with_endpoint(format!("{}/v1/traces", endpoint.trim_end_matches('/')))
             .build()
             .context("cannot export to gateway.trace_endpoint")?;
+        // Later attributes replace earlier ones, so OTEL_RESOURCE_ATTRIBUTES can set the service's name.
         let resource = Resource::builder()
             .with_service_name("kvfleet")
+            .with_detector(Box::new(EnvResourceDetector::new()))
             .with_attribute(KeyValue::new(
                 "service.instance.id",
                 gateway_name.to_owned(),

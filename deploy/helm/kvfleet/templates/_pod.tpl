@@ -79,7 +79,10 @@ args:
   {{- if has .component (list "gateway" "scheduler") }}
   {{- range $tenant, $settings := .root.Values.tenants }}
   {{- range $key, $value := $settings }}
+  {{- /* Null removes a key, but Helm does that only for the keys that values.yaml has. */}}
+  {{- if not (kindIs "invalid" $value) }}
   - {{ printf "--set=tenants.%s.%s=%s" $tenant $key (toJson $value) | quote }}
+  {{- end }}
   {{- end }}
   {{- end }}
   {{- end }}

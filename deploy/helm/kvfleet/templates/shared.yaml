@@ -3,7 +3,10 @@ apiVersion: v1
 kind: ConfigMap
 metadata: {name: {{ $name }}}
 data:
-  {{- (.Files.Glob "scripts/*").AsConfig | nindent 2 }}
+  {{- /* A checkout can have CRLF line endings, which sh does not accept. */}}
+  {{- range $path, $_ := .Files.Glob "scripts/*" }}
+  {{- dict (base $path) ($.Files.Get $path | replace "\r\n" "\n") | toYaml | nindent 2 }}
+  {{- end }}
 ---
 apiVersion: v1
 kind: Service

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::extract::Query;
 use http::request::Parts;
-use http::{Method, Uri};
+use http::{HeaderMap, Method, Uri};
 use http_body_util::Either;
 use kvfleet_protocol::LeaseKind;
 use serde::Deserialize;
@@ -57,7 +57,7 @@ impl Router {
         let (router, id, head) = (
             self.clone(),
             id.to_owned(),
-            (head.method.clone(), head.uri.clone()),
+            (head.method.clone(), head.uri.clone(), head.headers.clone()),
         );
         let disconnection = CancellationToken::new();
         let _disconnection_guard = disconnection.clone().drop_guard();
@@ -81,7 +81,7 @@ impl Router {
         &self,
         tenant: &str,
         id: &str,
-        (method, uri): (Method, Uri),
+        (method, uri, headers): (Method, Uri, HeaderMap),
         disconnection: &CancellationToken,
     ) -> Result<Response, ApiError> {
         let stored = self.completions.find_stored_response(tenant, id)?;
@@ -99,7 +99,7 @@ impl Router {
                         .map_or(0, |number| number + 1);
                     return stored
                         .resume_stream(first_number, disconnection, || {
-                            self.create_background_record(tenant)
+                            self.create_background_record(tenant, Some(&headers))
                         })
                         .await;
                 }
@@ -130,7 +130,7 @@ impl Router {
             else {
                 return;
             };
-            let create_record = |tenant: &str| router.create_background_record(tenant);
+            let create_record = |tenant: &str| router.create_background_record(tenant, None);
             remaining_count = router.completions.recover_orphans(&create_record).await;
         }
     }
@@ -161,7 +161,7 @@ impl Router {
             }
             (&LeaseTask::Adopt(worker, _), Ok(stored)) if !self.status.is_draining() => {
                 if let Err(error) = stored
-                    .adopt_answer(worker, || self.create_background_record(tenant))
+                    .adopt_answer(worker, || self.create_background_record(tenant, None))
                     .await
                 {
                     tracing::debug!(%worker, reason = error.code, "a background response was not adopted");
@@ -175,12 +175,19 @@ impl Router {
         }
     }
 
-    fn create_background_record(&self, tenant: &str) -> Result<RequestRecord, ApiError> {
+    /// `headers` are those of the client that resumes the response, if any.
+    fn create_background_record(
+        &self,
+        tenant: &str,
+        headers: Option<&HeaderMap>,
+    ) -> Result<RequestRecord, ApiError> {
         let permit = (self.request_quota.acquire_unit(tenant))
             .map_err(|error| ApiError::refuse_for_quota(error, "gateway.max_connections"))?;
         let guards = (self.status.active_requests.create_guard(), None);
         let request = (self.create_request_id(), Api::Responses);
-        let mut record = RequestRecord::new(request, None, self.sinks.clone(), guards);
+        let mut record = RequestRecord::new(request, headers, self.sinks.clone(), guards);
+        // It has no usage until it holds the answer.
+        record.answer_id = None;
         record.tenant = Some(tenant.into());
         record.permit = Some(permit);
         Ok(record)
