@@ -255,6 +255,33 @@ mod tests {
         (memory.grow_charge(&mut memory.create_charge("batch"), 32 << 20)).unwrap();
     }
 
+    /// Known issue: each limit holds by itself, but nothing bounds their sum.
+    #[test]
+    #[should_panic(expected = "one tenant can hold")]
+    fn the_shares_of_one_tenant_fit_into_a_gibibyte() {
+        let (memory, gateway) = (
+            create_memory(&["heavy", "light"]),
+            Config::default().gateway,
+        );
+        let charge_body = || {
+            let mut charge = memory.create_charge("heavy");
+            (memory.grow_charge(&mut charge, 1 << 20).is_ok()).then_some(charge)
+        };
+        let charge_flex_request = || memory.charge_flex_request("heavy", 1 << 20).ok();
+        let charges = Vec::from_iter(
+            std::iter::from_fn(charge_body).chain(std::iter::from_fn(charge_flex_request)),
+        );
+        let byte_count = charges.iter().map(MemoryCharge::get_amount).sum::<usize>()
+            + memory.store_buffers.limit_bytes as usize
+            + gateway.tokenizer_cache_size.as_u64() as usize
+            + gateway.max_connections / 4 * 3 * crate::http::socket::BUFFER_BYTES;
+        assert!(
+            byte_count <= 1 << 30,
+            "one tenant can hold {} MiB",
+            byte_count >> 20
+        );
+    }
+
     #[test]
     fn two_tenants_leave_memory_for_the_largest_body_of_a_third() {
         let memory = create_memory(&["light", "first", "second"]);
