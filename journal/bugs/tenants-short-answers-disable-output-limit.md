@@ -7,8 +7,7 @@
 **Cause.** Each request was charged the predicted length, and the whole burst was admitted before any answer could correct that.
 
 **Fix.** An answer's exposure is the most that it can generate in a minute, minus its prediction. The sum over open answers is bounded by one limit,
-which the gateways divide, or by twice the sum at which predictions have recently held. The script's burst gets 5,511 tokens, so the minute has 128%
-of the limit. A fixed bound of one limit was not built: with a default `max_tokens`, it would allow a tenant with 20,000 tokens a minute only four
+which the gateways divide, or by twice the sum at which predictions have recently held. The script's burst got 5,511 and 6,963 tokens in two runs, so the minute had 128% and 142% of the limit. A fixed bound of one limit was not built: with a default `max_tokens`, it would allow a tenant with 20,000 tokens a minute only four
 short requests at a time, for good. What remains is a burst of long answers that is no larger than twice the earlier bursts of short ones. Nothing in
 those requests differs, so only refusing the short ones too, or pausing admitted answers, would bound it.
 
