@@ -155,9 +155,9 @@ fn decommissioned_worker_hands_over_every_block() {
     );
     assert_eq!(count_disk_blocks(cluster.get_process("decode-0")), 0);
     kill_node(&cluster, "decode-0");
-    for seed in 0..20 {
-        assert_eq!(complete_document(&client, seed, None), DOCUMENT_BLOCKS);
-    }
+    // No request has computed a block again. A plan may then do so, if a holder seems late.
+    wait_for_disk_blocks(&cluster, 20 * DOCUMENT_BLOCKS);
+    (0..20).for_each(|seed| wait_for_hit(&client, seed));
     let pool_client = connect_pool_client(&cluster);
     for seed in 0..30 {
         let mut buffers = [vec![0; create_value(seed).len()]];
