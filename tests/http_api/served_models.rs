@@ -447,12 +447,10 @@ fn a_label_keeps_its_first_template_at_every_gateway_until_it_is_released() {
     let cluster = TestCluster::start(&Vec::from_iter(flags.split(' ')));
     let client = Client::new(cluster.get_gateway_url(0));
     let start_worker = |name: &str, template: &str| {
-        let node = restart_node_with(&cluster, name, |argv| {
+        restart_node_with(&cluster, name, |argv| {
             argv.push("--set=model.name=m".to_owned());
             argv.push(format!("--set=api.chat_template={template:?}"));
-        });
-        wait_for_worker(&cluster, name);
-        node
+        })
     };
     let count_tokens = || {
         let body = json!({"model": "m", "messages": [{"role": "user", "content": "Hello"}]});
@@ -463,7 +461,19 @@ fn a_label_keeps_its_first_template_at_every_gateway_until_it_is_released() {
         kill_node(&cluster, name);
     }
     let first_worker = start_worker("prefill-1", "one");
-    let other_workers = ["prefill-2", "decode-1"].map(|name| start_worker(name, "one two"));
+    wait_until("the label has the first template", count_tokens);
+    let other_workers = ["prefill-2", "decode-1"].map(|name| {
+        let worker = start_worker(name, "one two");
+        wait_until("the worker finds that its template differs", || {
+            worker
+                .read_log()
+                .contains("so it fails /health")
+                .then_some(())
+        });
+        let url = cluster.get_process(name)["admin_url"].as_str().unwrap();
+        assert!(ureq::get(format!("{url}/health")).call().is_err());
+        worker
+    });
     // The gateway loads the description again when its source leaves.
     drop(first_worker);
     for _ in 0..10 {
@@ -492,6 +502,7 @@ fn a_label_keeps_its_first_template_at_every_gateway_until_it_is_released() {
     wait_until("the label has the other template", || {
         count_tokens().filter(|count| count == 2)
     });
+    wait_for_worker(&cluster, "decode-1");
 }
 
 #[test]

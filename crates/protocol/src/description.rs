@@ -7,6 +7,13 @@ use serde::{Deserialize, Serialize};
 /// Tokens that follow a part on its connection wait for about 1 ms at 1 Gbit/s.
 const MAX_PART_BYTES: usize = 128 << 10;
 
+#[derive(Default)]
+pub struct EncodedDescription {
+    pub bytes: Bytes,
+    /// As in [`crate::Message::PromptFormat`]. `None` if only gateways have the tokenizer.
+    pub prompt_format: Option<u64>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DescriptionPart {
     pub offset: usize,

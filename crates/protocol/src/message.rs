@@ -89,6 +89,8 @@ pub enum Message {
     DescriptionRequest {
         offset: usize,
     },
+    /// Ahead of `DescriptionLoaded`: the digest of the tokenizer and the chat template that the worker's label is bound to.
+    PromptFormat(u64),
     /// The gateway can serve the worker's deployment.
     DescriptionLoaded,
 

@@ -773,3 +773,45 @@ fn a_version_leaves_by_a_drain_or_a_replacement_but_not_by_an_outage() {
         assert_eq!(is_present, [expected, true], "case {index}");
     }
 }
+
+/// Known issue: workers keep only the counts from before a departure that a scheduler has seen.
+#[test]
+#[should_panic(expected = "the new worker is not held")]
+fn a_worker_that_exits_while_every_scheduler_is_down_is_expected_to_be_replaced() {
+    let earlier_fleet = Fleet::new([2, 0]);
+    let port = get_first_port(OLD);
+    let role_counts =
+        (earlier_fleet.harness.get_messages_to(port)).filter_map(|message| match message {
+            Message::FleetSize {
+                expected_role_counts,
+                ..
+            } => Some(*expected_role_counts),
+            _ => None,
+        });
+    let mut fleet = Fleet::new([1, 0]);
+    fleet.harness.get_worker_mut(port).expected_role_counts = role_counts.last().unwrap();
+    fleet.harness.restart_stream(port);
+    fleet.harness.advance_time(Duration::from_millis(100));
+    fleet
+        .harness
+        .start_worker(get_first_port(NEW), Role::Prefill);
+    let is_held = has_received(&fleet, get_first_port(NEW), &Message::AwaitOtherRole);
+    assert!(is_held, "the new worker is not held");
+}
+
+/// Known issue: a drain that has begun takes no more work.
+#[test]
+#[should_panic(expected = "the answer has no workers")]
+fn an_answer_that_is_preempted_during_the_last_drain_of_its_version_resumes() {
+    let mut fleet = Fleet::new([1, 1]);
+    fleet
+        .harness
+        .get_worker_mut(get_first_port(OLD))
+        .is_draining = true;
+    fleet.harness.advance_time(Duration::from_millis(100));
+    assert_eq!(
+        plan_preempted_answer(&mut fleet),
+        None,
+        "the answer has no workers"
+    );
+}

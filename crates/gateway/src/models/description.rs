@@ -6,13 +6,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use bytes::Bytes;
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use kvfleet_config::{ApiConfig, Config, RequestsConfig};
 use kvfleet_model::{EngineKind, ModelConfig};
-use kvfleet_protocol::DeploymentId;
+use kvfleet_protocol::{DeploymentId, EncodedDescription};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -33,7 +32,7 @@ struct Description {
 
 /// Returns what a worker with `config` sends to the gateways that do not know its deployment. Blocks
 /// while it reads the tokenizer's files.
-pub fn describe_deployment(config: &Config) -> anyhow::Result<Bytes> {
+pub fn describe_deployment(config: &Config) -> anyhow::Result<EncodedDescription> {
     let source = &config.gateway.tokenizer;
     let is_local = source.as_ref().is_some_and(|path| Path::new(path).exists());
     let description = Description {
@@ -53,7 +52,15 @@ pub fn describe_deployment(config: &Config) -> anyhow::Result<Bytes> {
     }
     let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
     std::io::Write::write_all(&mut encoder, &serde_json::to_vec(&description)?)?;
-    Ok(encoder.finish()?.into())
+    let files = match source {
+        None => Some(TokenizerFiles::from_config(config)?),
+        Some(_) => description.tokenizer_files,
+    };
+    Ok(EncodedDescription {
+        bytes: encoder.finish()?.into(),
+        prompt_format: (files.map(|files| compute_prompt_format(&files, &config.api)))
+            .transpose()?,
+    })
 }
 
 /// Returns a digest of all that turns a request into a prompt. Schedulers save it, so it must not change

@@ -76,6 +76,13 @@ impl Entry {
         request_part(endpoint, source, 0);
     }
 
+    fn confirm_load(&self, worker: NodeId, endpoint: &mut Endpoint) {
+        let messages = self.prompt_format.map(Message::PromptFormat).into_iter();
+        for message in messages.chain([Message::DescriptionLoaded]) {
+            endpoint.execute(NetworkCommand::Send(worker, message));
+        }
+    }
+
     fn get_bound_format(&self, rules: &TrafficRules) -> Option<u64> {
         rules.get_prompt_format(&self.deployment.to_string(), self.id)
     }
@@ -294,7 +301,7 @@ impl ModelDiscovery {
         let entry = &mut self.entries[index];
         entry.workers.push(worker);
         if !entry.models.is_empty() {
-            endpoint.execute(NetworkCommand::Send(worker, Message::DescriptionLoaded));
+            entry.confirm_load(worker, endpoint);
         }
         if entry.workers.len() == 1 + entry.mismatched_workers.len() {
             if let State::Failed = entry.state {
@@ -406,7 +413,7 @@ impl ModelDiscovery {
                 self.rules.set_other_names(&deployment.to_string(), names);
                 (entry.models, entry.prompt_format) = (loaded.models, Some(loaded.prompt_format));
                 for &worker in &entry.workers {
-                    endpoint.execute(NetworkCommand::Send(worker, Message::DescriptionLoaded));
+                    entry.confirm_load(worker, endpoint);
                 }
                 match entry.state {
                     State::Loading { source, .. } if entry.workers.contains(&source) => {

@@ -11,11 +11,10 @@ use std::sync::atomic::AtomicU64;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use bytes::Bytes;
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    Block, Clock, DescriptionPart, FetchReply, Message, NetworkCommand, NetworkEvent, RequestId,
-    Role, Timestamp,
+    Block, Clock, DescriptionPart, EncodedDescription, FetchReply, Message, NetworkCommand,
+    NetworkEvent, RequestId, Role, Timestamp,
 };
 use kvfleet_store::{FileDisk, MAX_JOB_BYTES, SsdErasure, Store};
 use kvfleet_transport::{BlockMemory, DataClient, Endpoint, FetchMesh};
@@ -48,7 +47,7 @@ pub(super) struct Node<E: ProcessEngine> {
     pub ssd_writes: UnfinishedWrites,
     large_copy_lock: Mutex<()>,
 
-    description: Bytes,
+    description: EncodedDescription,
     audit_log: Option<File>,
     pub executors: Arc<Executors>,
     pub memory: BlockMemory,
@@ -80,6 +79,8 @@ struct Core<E: ProcessEngine> {
     /// The task of each fetch. An entry of a finished fetch stays until its slot is reused.
     fetches: SecondaryMap<FetchId, AbortHandle>,
     fetch_traces: FetchTraces,
+    /// The last [`Message::PromptFormat`] is not that of the description.
+    has_wrong_prompt_format: bool,
     /// Ends the event loop.
     fatal_error: Option<anyhow::Error>,
     /// A new stream can have the slot of one whose last replies are still queued.
@@ -105,7 +106,7 @@ impl<E: ProcessEngine> Node<E> {
     pub fn start(
         config: &Config,
         options: &DriverOptions,
-        (endpoint, description): (Endpoint, Bytes),
+        (endpoint, description): (Endpoint, EncodedDescription),
         (store, drives, clock, saved_role): (Store<Block>, Vec<Drive>, Clock, Option<Role>),
         memory: BlockMemory,
         audit_log: Option<File>,
@@ -171,6 +172,7 @@ impl<E: ProcessEngine> Node<E> {
                     job_results,
                     fetches: SecondaryMap::new(),
                     fetch_traces: FetchTraces::default(),
+                    has_wrong_prompt_format: false,
                     fatal_error: None,
                     outbound_streams: FxHashMap::default(),
                 }),
@@ -313,8 +315,20 @@ impl<E: ProcessEngine> Node<E> {
             if let NetworkEvent::Received(scheduler, Message::JoinRefused(reason)) = &event {
                 tracing::warn!(%scheduler, reason, "a scheduler has refused this worker");
             }
+            if let NetworkEvent::Received(_, Message::PromptFormat(bound_format)) = event {
+                core.has_wrong_prompt_format =
+                    (self.description.prompt_format).is_some_and(|format| format != bound_format);
+                continue;
+            }
+            // A gateway that restarts could not load the label from such workers, so their restart must stop.
+            if core.has_wrong_prompt_format
+                && let NetworkEvent::Received(gateway, Message::DescriptionLoaded) = event
+            {
+                tracing::error!(%gateway, "this worker's tokenizer or chat template differs from the first one of its label, so it fails /health; give it another model.version");
+                continue;
+            }
             if let NetworkEvent::Received(peer, Message::DescriptionRequest { offset }) = event {
-                let part = DescriptionPart::new(&self.description, offset);
+                let part = DescriptionPart::new(&self.description.bytes, offset);
                 endpoint.execute(NetworkCommand::Send(
                     peer,
                     Message::DescriptionPart(part.into()),

@@ -2,7 +2,6 @@
 
 use std::path::PathBuf;
 
-use bytes::Bytes;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use kvfleet_config::Config;
 use kvfleet_protocol::Role;
@@ -35,7 +34,8 @@ pub struct DriverOptions {
     /// Returns what a gateway needs to serve the deployment. Without it, only gateways that were
     /// started with the same deployment can use the worker.
     #[arg(skip)]
-    pub describe_deployment: Option<fn(&Config) -> anyhow::Result<Bytes>>,
+    pub describe_deployment:
+        Option<fn(&Config) -> anyhow::Result<kvfleet_protocol::EncodedDescription>>,
 }
 
 fn create_role_parser(roles: &'static [Role]) -> impl TypedValueParser<Value = Role> {
