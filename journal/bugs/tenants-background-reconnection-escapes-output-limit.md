@@ -7,11 +7,11 @@
 **Cause.** An attachment took the next 60 s as paid by the former request, also if the answer had stopped and was restarted.
 
 **Fix.** Every attachment charges the rest, and a superseded request refunds it: see [the design](../rate-limits.md#output-is-charged-to-the-answer).
-That alone would count a long answer up to twice, once for its past minute and once for its next. So the superseded request keeps only what, with the
-new prediction, makes one minute of output. An attached answer's speed is now measured too. The script gets 4,970 tokens.
+An attached answer's speed is now measured too.
 
-**Test.** `a_background_response_counts_once_however_often_its_client_reconnects` and `a_background_response_that_an_attachment_restarts_is_charged`.
+**Test.** `a_background_response_counts_however_often_its_client_reconnects` and `a_background_response_that_an_attachment_restarts_is_charged`.
 The background case of `a_resumed_stream_pays_for_the_tokens_that_its_client_lacks` asserted the bug, a charge of 0, and now expects the rest of 5
 tokens.
 
-**Cost.** The tokens that a background response generates without a gateway, usually for about a second, are not charged.
+**Cost.** The tokens that a background response generates without a gateway, usually for about a second, are not charged. A long answer
+counts for its past minute and its next one, because [the refund for that](review-limits-regressions.md) was undone.

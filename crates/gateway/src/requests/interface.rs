@@ -31,6 +31,7 @@ pub struct Submission {
     pub id: RequestId,
     /// Among the choices of one response. Only the first is charged for the request and its prompt.
     pub choice_index: u32,
+    pub choice_count: u32,
     /// When the request's last byte arrived. The refusal cutoff and the deadline start here.
     pub arrived_at: Timestamp,
     /// The version for which `prompt` is hashed, and its block size.

@@ -24,7 +24,7 @@ use super::output_exposure::{AnswerExposure, OutputExposure};
 use super::request::{Phase, Request};
 use super::schedulers::HEARTBEAT_TIMEOUT;
 use super::table::QueuedEvent;
-use super::{Failure, REFUSAL_CUTOFF, Refusal, RequestManager, Submission};
+use super::{REFUSAL_CUTOFF, Refusal, RequestManager, Submission};
 
 /// The longest time until the other gateways learn of a charge, and between two predictions.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -162,16 +162,22 @@ impl TenantState {
         u64::from(self.find_max_length(request, RATE_WINDOW)).saturating_sub(predicted_length)
     }
 
-    /// Returns whether `request` has delivered enough tokens to set `tokens_per_second`.
-    fn measure_speed<C>(&mut self, now: Timestamp, request: &Request<C>, charge: &Charge) -> bool {
-        let is_measurable = request.delivery.token_count
-            >= charge.attached_tokens as usize + PREDICTION_STEP_TOKENS as usize;
-        if is_measurable {
+    /// Returns the predicted rest of an attached answer. All choices of an admitted response must fit again,
+    /// even if this gateway has measured nothing and so predicts `max_tokens`.
+    fn predict_attached_rest<C>(&self, request: &Request<C>) -> u32 {
+        let rest = self.predict_length(request, RATE_WINDOW) - request.output.len() as u32;
+        let limit = self.limits[OUTPUT].map_or(0, NonZeroU64::get);
+        u64::from(rest).min(limit / u64::from(request.submission.choice_count)) as u32
+    }
+
+    fn measure_speed<C>(&mut self, now: Timestamp, request: &Request<C>, charge: &Charge) {
+        if request.delivery.token_count
+            >= charge.attached_tokens as usize + PREDICTION_STEP_TOKENS as usize
+        {
             let token_count = request.output.len() as u32 - charge.attached_tokens;
             self.tokens_per_second =
                 Some(f64::from(token_count) / (now - request.delivery.first_at).as_secs_f64());
         }
-        is_measurable
     }
 }
 
@@ -801,10 +807,13 @@ impl<C> RequestManager<C> {
         if now >= state.unconfirmed.1 {
             state.unconfirmed = (RateAmounts::default(), now + UNCONFIRMED_INTERVAL);
         }
+        // A prompt without a plan may turn out to be uncached.
+        let amounts = add_amounts(charge.amounts, charge.predicted.unwrap_or_default());
         let fits_share = |(kind, limit): (RateKind, u64)| {
             let (amount, unconfirmed) =
-                (charge.get_total(kind), state.unconfirmed.0[kind as usize]);
-            let remainder = limit.saturating_sub(totals[kind as usize].saturating_sub(amount));
+                (amounts[kind as usize], state.unconfirmed.0[kind as usize]);
+            let other_total = totals[kind as usize].saturating_sub(charge.get_total(kind));
+            let remainder = limit.saturating_sub(other_total);
             let is_small = (unconfirmed + amount) * gateway_count <= limit / UNCONFIRMED_DIVISOR;
             amount * gateway_count <= remainder && (unconfirmed == 0 || is_small)
         };
@@ -815,7 +824,6 @@ impl<C> RequestManager<C> {
         if is_refused {
             self.refuse_request(now, slot, Refusal::Unavailable);
         } else {
-            let amounts = RateKind::ALL.map(|kind| charge.get_total(kind));
             state.unconfirmed.0 = add_amounts(state.unconfirmed.0, amounts);
         }
         is_refused
@@ -934,7 +942,7 @@ impl<C> RequestManager<C> {
                 false => received_tokens,
             };
             let amounts = [0, 0, 0, token_count.saturating_sub(paid_tokens).into()];
-            let remaining_count = state.predict_length(request, RATE_WINDOW) - token_count;
+            let remaining_count = state.predict_attached_rest(request);
             let charge = Charge {
                 paid_tokens,
                 counted_tokens: token_count,
@@ -987,8 +995,7 @@ impl<C> RequestManager<C> {
         let terms = (request.submission.lease.as_ref())
             .filter(|terms| terms.kind == LeaseKind::ResumableChoice)?;
         let state = limiter.tenants.get(&tenant)?;
-        let remaining_count =
-            state.predict_length(request, RATE_WINDOW) - request.output.len() as u32;
+        let remaining_count = state.predict_attached_rest(request);
         // The margin covers the tokens that the client lacks of the earlier choices, which are charged twice.
         let margin = state.limits[OUTPUT]?.get() / OUTPUT_MARGIN_DIVISOR;
         // The attachment of a running choice makes its former gateway stop the others.
@@ -1012,7 +1019,6 @@ impl<C> RequestManager<C> {
         if let Some(mut charge) = limiter.charges.remove(&(tenant, submission.id)) {
             limiter.receipts.remove(&submission.id);
             let token_count = request.output.len() as u32;
-            let mut paid_length = token_count;
             if let Some(state) = limiter.tenants.get_mut(&tenant) {
                 (state.answer_lengths).record_tokens(charge.counted_tokens, token_count);
                 let length = matches!(event, QueuedEvent::Completed(..)).then_some(token_count);
@@ -1023,18 +1029,10 @@ impl<C> RequestManager<C> {
                     if !is_natural {
                         state.max_cut_length = state.max_cut_length.max(token_count);
                     }
-                } else if matches!(event, QueuedEvent::Failed(Failure::Superseded))
-                    && state.measure_speed(now, request, &charge)
-                {
-                    // Its successor's prediction is a renewal: both together pay for at most one window.
-                    let remaining_count = state.predict_length(request, RATE_WINDOW) - token_count;
-                    let kept_count =
-                        (state.count_reachable_tokens(RATE_WINDOW)).saturating_sub(remaining_count);
-                    paid_length = token_count.min(charge.paid_tokens.saturating_add(kept_count));
                 }
             }
             let mut amounts = charge.amounts;
-            amounts[OUTPUT] = paid_length.saturating_sub(charge.paid_tokens).into();
+            amounts[OUTPUT] = token_count.saturating_sub(charge.paid_tokens).into();
             if request.history.started_attempt_count == 0
                 || matches!(event, QueuedEvent::Refused(..))
             {

@@ -80,6 +80,7 @@ impl Clients {
         let submission = Box::new(Submission {
             id,
             choice_index: 0,
+            choice_count: 1,
             arrived_at: now,
             deployment: version.deployment,
             block_tokens: version.block_tokens,

@@ -103,6 +103,7 @@ impl Requests {
         let prompt = Arc::new(build_prompt(Namespace::default(), &tokens, block_tokens));
         let submission = Submission {
             choice_index: 0,
+            choice_count: 1,
             id: RequestId(index.into()),
             arrived_at: cluster.now,
             deployment: cluster.setup.config.model.get_deployment().get_id(),

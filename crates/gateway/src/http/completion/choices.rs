@@ -499,6 +499,7 @@ impl ChoiceSubmitter<'_> {
         let submission = Submission {
             id: self.meter.allocate_choice_id(self.id, choice_index),
             choice_index,
+            choice_count: candidates[0].options.choice_count,
             arrived_at: submitter.clock.to_timestamp(self.arrived_at),
             deployment: model.deployment,
             block_tokens: model.config.model.block_tokens,

@@ -300,6 +300,7 @@ impl Harness {
             retry_count: Some(0),
             id,
             choice_index: 0,
+            choice_count: 1,
             arrived_at: self.now,
             prompt: Arc::new(create_prompt(&[])),
             limits: OutputLimits {

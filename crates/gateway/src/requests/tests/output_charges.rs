@@ -157,13 +157,13 @@ fn a_long_answer_counts_once_at_every_gateway_while_its_charge_is_renewed() {
 }
 
 #[test]
-fn a_background_response_counts_once_however_often_its_client_reconnects() {
+fn a_background_response_counts_however_often_its_client_reconnects() {
     let mut harness = create_gateway(1, [0, 0, 0, 7000]);
     let (mut attempt, step_count) = (create_attempt(1, 1), 400);
     assert!(admit_request(&mut harness, 1, 20_000, true));
     for id in 2..8 {
         generate_tokens(&mut harness, (attempt, 0), step_count, |_| {});
-        check_remainder(&mut harness, 1000, 200);
+        assert!(!admit_request(&mut harness, 900, 1201, true));
         let fencing_token = id as u32;
         let notice = LeaseMessage::Superseded {
             attempt,
@@ -180,6 +180,57 @@ fn a_background_response_counts_once_however_often_its_client_reconnects() {
             answer,
         );
         attempt = create_attempt(id, 0);
+    }
+}
+
+#[test]
+fn the_tokens_of_a_superseded_request_stay_charged_when_its_successor_ends() {
+    check_remainder(&mut supersede_long_answer(true), 5000, 0);
+}
+
+/// Known issue: the successor predicts a whole window, in which the earlier tokens expire.
+#[test]
+#[should_panic(expected = "counts for over a window")]
+fn a_long_answer_counts_for_one_window_after_a_reconnection() {
+    let mut harness = supersede_long_answer(false);
+    assert!(
+        admit_request(&mut harness, 3, 800, true),
+        "the answer counts for over a window"
+    );
+}
+
+/// Returns a gateway with a limit of 7,000 at which an answer was attached again after 2,000 tokens.
+fn supersede_long_answer(is_cancelled: bool) -> Harness {
+    let (mut harness, attempt) = (create_gateway(1, [0, 0, 0, 7000]), create_attempt(1, 1));
+    assert!(admit_request(&mut harness, 1, 20_000, true));
+    generate_tokens(&mut harness, (attempt, 0), 400, |_| {});
+    let notice = LeaseMessage::Superseded {
+        attempt,
+        fencing_token: 2,
+    };
+    harness.receive(get_decode(0), notice.into());
+    let submission = create_request(&harness, 2, 20_000, true);
+    let answer = (AnswerState::Running { offset: 2000 }, 2000);
+    attach_answer(&mut harness, submission, (LeaseKind::Resumable, 0), answer);
+    if is_cancelled {
+        harness.manager.cancel(harness.now, RequestId(2));
+        harness.collect_outputs();
+    }
+    harness
+}
+
+#[test]
+fn all_stopped_choices_restart_at_a_gateway_that_has_measured_no_answer() {
+    let mut harness = create_gateway(1, [0, 0, 0, 15_000]);
+    for choice_index in 0..4 {
+        let submission = Submission {
+            choice_index,
+            choice_count: 4,
+            ..create_request(&harness, choice_index.into(), 16_000, false)
+        };
+        let terms = (LeaseKind::ResumableChoice, 1);
+        let event = attach_answer(&mut harness, submission, terms, (AnswerState::Stopped, 10));
+        assert_eq!(event, Observed::Admitted, "choice {choice_index}");
     }
 }
 

@@ -280,6 +280,21 @@ fn a_gateway_without_receipts_admits_only_its_share_of_a_twentieth_of_the_limit(
 }
 
 #[test]
+fn prompts_on_credit_count_as_uncached_while_their_receipts_are_late() {
+    let prompt_tokens = u64::from(create_upload(&Harness::new(), 0, 0).count_prompt_tokens());
+    let mut harness = create_gateway(1, [0, 10 * prompt_tokens, 0, 0]);
+    super::credit::grant_credit(&mut harness, 0, 100, &[]);
+    for id in 0..20 {
+        let submission = create_upload(&harness, id, 0);
+        harness.manager.submit(harness.now, submission, ());
+        harness.collect_outputs();
+    }
+    harness.advance_milliseconds(31);
+    let admissions = (harness.events.iter()).filter(|&event| *event == Observed::Admitted);
+    assert_eq!(admissions.count(), 1);
+}
+
+#[test]
 fn a_limit_holds_while_receipts_and_updates_are_late() {
     let events = [1, 2].map(|seed| {
         let mut harness = create_gateway(seed, [1, 0, 0, 0]);
