@@ -1,6 +1,6 @@
 //! Tests of plans in two zones of two domains.
 
-use kvfleet_protocol::{Distance, PathDelivery, PoolOrder, TenantId};
+use kvfleet_protocol::{Distance, PathDelivery, PoolOrder, Precedence, TenantId};
 
 use super::*;
 
@@ -219,6 +219,15 @@ fn a_saturated_uplink_sheds_the_larger_tenant_and_the_worse_priority() {
             "{counts:?}"
         );
     }
+}
+
+#[test]
+fn a_saturated_uplink_sheds_retries_before_first_attempts() {
+    let counts = count_admissions(|request| request.precedence = Precedence::Retry);
+    assert!(
+        counts[0] >= 48 && (150..250).contains(&counts[1]),
+        "retries have displaced first attempts: {counts:?}"
+    );
 }
 
 #[test]

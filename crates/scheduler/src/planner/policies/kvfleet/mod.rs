@@ -397,7 +397,14 @@ impl KvfleetPolicy {
             if request.is_credited {
                 LinkAdmission::check_credited_request(context, bottleneck)?;
             } else if request.busy_workers.is_empty() {
-                (self.link_admission).check_new_request(context, bottleneck, rng, explanation)?;
+                let precedence = self.admission.select_precedence(context);
+                (self.link_admission).check_new_request(
+                    context,
+                    bottleneck,
+                    precedence,
+                    rng,
+                    explanation,
+                )?;
             }
         }
         self.check_plan(context, options, &decode)?;
