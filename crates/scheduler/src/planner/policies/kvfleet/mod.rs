@@ -397,14 +397,7 @@ impl KvfleetPolicy {
             if request.is_credited {
                 LinkAdmission::check_credited_request(context, bottleneck)?;
             } else if request.busy_workers.is_empty() {
-                let precedence = self.admission.select_precedence(context);
-                (self.link_admission).check_new_request(
-                    context,
-                    bottleneck,
-                    precedence,
-                    rng,
-                    explanation,
-                )?;
+                (self.link_admission).check_new_request(context, bottleneck, rng, explanation)?;
             }
         }
         self.check_plan(context, options, &decode)?;

@@ -3,7 +3,7 @@
 //! Such a link has no priorities, so each further transfer delays the booked ones, and only a short
 //! backlog keeps their predictions true. A request's use of it is known only after its placement.
 
-use kvfleet_protocol::{Precedence, RefusalReason};
+use kvfleet_protocol::RefusalReason;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
@@ -13,12 +13,10 @@ use super::super::stalled::StalledBudget;
 use super::{MAX_COST_CLASS, OVERLOAD_QUEUE_SHARE};
 use crate::planner::context::PlanContext;
 use crate::planner::links::LinkIndex;
-use crate::planner::{Explanation, PlannerRng, ShedCause};
+use crate::planner::{Explanation, PlannerRng};
 
 /// The column of [`LinkAdmission::demand`] that is read. All hold seconds of a shared link.
 const RESOURCE: Resource = Resource::DecodeIngress;
-/// Puts the cheapest retry after the most expensive first attempt.
-const RETRY_CLASS_OFFSET: i8 = 2 * MAX_COST_CLASS + 1;
 
 /// The shared link of a plan with the longest backlog, including the plan's own transfers.
 #[derive(Clone, Copy)]
@@ -67,23 +65,20 @@ pub struct LinkAdmission {
 
 impl LinkAdmission {
     /// Counts a new request. As the backlog of `bottleneck` grows, only a smaller part of the
-    /// demand is admitted, in the order of tenant share, priority, `precedence` and link time.
+    /// demand is admitted, in the order of tenant share, priority and link time.
     pub fn check_new_request(
         &mut self,
         context: &PlanContext,
         bottleneck: Bottleneck,
-        precedence: Precedence,
         rng: &mut PlannerRng,
         explanation: &mut Explanation,
     ) -> Result<(), RefusalReason> {
         let (now, request, target) = (context.now, context.request, context.first_token_target);
-        let is_retry = precedence == Precedence::Retry;
         let class = Class {
             priority: request.priority,
             is_deferrable: true,
             cost_class: (bottleneck.own_seconds.log2().floor() as i8)
-                .clamp(-MAX_COST_CLASS, MAX_COST_CLASS)
-                + i8::from(is_retry) * RETRY_CLASS_OFFSET,
+                .clamp(-MAX_COST_CLASS, MAX_COST_CLASS),
         };
         let cost = Resource::ALL.map(|_| bottleneck.own_seconds);
         (self.demand).record_request(now, target, request, class, cost);
@@ -115,10 +110,7 @@ impl LinkAdmission {
         }
         explanation.demand_rank = (rank.request / total_rate) as f32;
         explanation.admitted_rank = (admitted_rate / total_rate) as f32;
-        explanation.shed_cause = Some(match rank.find_shed_cause(admitted_rate) {
-            ShedCause::Cost if is_retry => ShedCause::Precedence,
-            cause => cause,
-        });
+        explanation.shed_cause = Some(rank.find_shed_cause(admitted_rate));
         Err(RefusalReason::OverFairShare)
     }
 
