@@ -216,3 +216,25 @@ def test_an_adapter_is_identified_by_contents_that_cannot_change(
     monkeypatch.setenv("VLLM_ALLOW_RUNTIME_LORA_UPDATING", "1")
     with pytest.raises(ValueError, match="VLLM_ALLOW_RUNTIME_LORA_UPDATING"):
         frontend_adapters.describe_adapters(state)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="Known issue: neither workers nor schedulers know how many adapters fit in a batch",
+)
+def test_an_engine_whose_batch_cannot_hold_its_adapters_is_refused(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Plans assume that a request can join any batch, but vLLM queues it behind the other adapter's."""
+    state = MagicMock()
+    config = state.vllm_config.lora_config
+    config.compute_hash.return_value, config.max_cpu_loras, config.max_loras = "", 2, 1
+    write_adapter(tmp_path / "adapter", 1)
+    state.openai_serving_models.lora_requests = {
+        name: LoRARequest(name, index, str(tmp_path / "adapter"))
+        for index, name in enumerate(["first", "second"], 1)
+    }
+    monkeypatch.setattr(frontend_adapters, "_IMPORT_TIME", time.time_ns())
+    with pytest.raises(ValueError, match="--max-loras"):
+        frontend_adapters.describe_adapters(state)

@@ -340,6 +340,36 @@ def test_every_block_is_exact(
     assert set(counts) == {"failed loads", "loaded blocks", "preemptions"}
 
 
+@pytest.mark.parametrize(
+    "name",
+    [
+        "no window",
+        pytest.param(
+            "window at a block's edge",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="Known issue: a local hit lacks the blocks before its windows",
+            ),
+        ),
+    ],
+)
+def test_an_evicted_prefix_is_stored_again_after_an_unlimited_local_hit(
+    config: VllmConfig,  # noqa: F811
+    name: str,
+) -> None:
+    engine = MockEngine(config, GEOMETRIES[name], 4, is_worker=False)
+    engine.run_requests(40, concurrency=1)
+    incomplete_ids = [
+        request_id
+        for request_id, sequence in engine.sequences.items()
+        if sequence.request.status != RequestStatus.FINISHED_ABORTED
+        and len(sequence.saved_parts)
+        < RANK_COUNT * len(engine.ranks[0].get_savable_blocks(sequence.request))
+    ]
+    assert incomplete_ids == []
+
+
 def test_a_full_cache_waits_for_saves_instead_of_preempting(
     config: VllmConfig,  # noqa: F811
 ) -> None:

@@ -38,6 +38,18 @@ fn requests_are_refused_while_the_pools_are_cut_off_from_each_other() {
     }
 }
 
+/// Known issue: only failed fetches show the cut, so their requests have been admitted.
+#[test]
+#[should_panic(expected = "admitted requests have failed")]
+fn the_first_requests_after_a_cut_between_the_pools_are_refused_or_served() {
+    let mut scenario = create_scenario(4, 10, &["5s:partition-workers:decode:120s"]);
+    (scenario.has_real_payloads, scenario.workload.load) = (false, 0.3);
+    let report = run_scenario(&scenario);
+    report.require_no_violations().unwrap();
+    let failed_count = report.total.counts.get_failed_count();
+    assert_eq!(failed_count, 0, "admitted requests have failed");
+}
+
 #[test]
 fn plans_use_the_pairs_that_a_partial_partition_has_left() {
     let racks = [

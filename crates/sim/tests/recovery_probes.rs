@@ -10,7 +10,7 @@ use kvfleet_sim::Scenario;
 
 /// Sends a prompt of 300,000 tokens with a deadline of 8 s every 5 s, so that no request measures a
 /// device that is known to be slow. `fault` must last from 1 s to 151 s.
-fn check_recovery(fault: &str, configure: impl Fn(&mut Scenario)) {
+fn run_fault(fault: &str, configure: impl Fn(&mut Scenario)) -> kvfleet_bench::Report {
     let mut trace = tempfile::Builder::new()
         .suffix(".jsonl")
         .tempfile()
@@ -27,6 +27,11 @@ fn check_recovery(fault: &str, configure: impl Fn(&mut Scenario)) {
     configure(&mut scenario);
     let report = run_scenario(&scenario);
     report.require_no_violations().unwrap();
+    report
+}
+
+fn check_recovery(fault: &str, configure: impl Fn(&mut Scenario)) {
+    let report = run_fault(fault, configure);
     for (seconds, expected) in [(30..150, (24, 0)), (165..196, (0, 7))] {
         let counts = report.by_second[seconds.clone()]
             .iter()
@@ -58,4 +63,23 @@ fn a_slow_uplink_causes_refusals_until_it_recovers_and_no_longer() {
         scenario.topology.locations.domain_size = Some(1);
         scenario.network.oversubscription = 1.0;
     });
+}
+
+fn assert_no_failures(fault: &str) {
+    let failed_count = run_fault(fault, |_| {}).total.counts.get_failed_count();
+    assert_eq!(failed_count, 0, "admitted requests have failed");
+}
+
+/// Known issue: only a request or a probe measures a device, and only slow devices get probes.
+#[test]
+#[should_panic(expected = "admitted requests have failed")]
+fn the_first_request_on_a_slow_engine_is_refused_or_served() {
+    assert_no_failures("1s:slow-engine=10%:prefill:150s");
+}
+
+/// Known issue: see the previous test.
+#[test]
+#[should_panic(expected = "admitted requests have failed")]
+fn the_first_request_on_a_slow_link_is_refused_or_served() {
+    assert_no_failures("1s:slow-link=1%:prefill:150s");
 }

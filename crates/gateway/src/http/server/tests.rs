@@ -182,6 +182,48 @@ async fn a_congested_pool_refuses_long_text_undecoded_but_passes_ids_and_short_t
     barrier.wait();
 }
 
+/// An empty step that passes the barrier twice, and so takes a thread's core away in between.
+struct StalledJob(Arc<Barrier>);
+
+impl Job for StalledJob {
+    fn get_remaining_bytes(&self) -> usize {
+        0
+    }
+
+    fn is_urgent(&self) -> bool {
+        false
+    }
+
+    fn is_long(&self) -> bool {
+        false
+    }
+
+    fn run_step(self: Box<Self>) -> Option<Box<dyn Job>> {
+        self.0.wait();
+        self.0.wait();
+        None
+    }
+}
+
+/// Known issue: a request has no estimate until its whole body is parsed.
+#[tokio::test]
+#[should_panic(expected = "no CPU time to parse it")]
+async fn a_body_of_many_elements_is_judged_on_an_estimate_while_the_cores_are_slow() {
+    let (barrier, cpu_pool) = (Arc::new(Barrier::new(3)), start_pool());
+    for _ in 0..2 {
+        let job = Box::new(StalledJob(barrier.clone()));
+        cpu_pool.submit(TenantId::from_name("other"), job);
+    }
+    barrier.wait();
+    let client = connect_client(cpu_pool).await;
+    let request = json!({"messages": vec![json!({"role": "user", "content": "a"}); 10_000]});
+    let path = "/v1/chat/completions";
+    let response = send_request(&client, Method::POST, path, request.to_string()).await;
+    barrier.wait();
+    // The state machine gives 503, since it has no scheduler.
+    assert_eq!(response.status(), 503, "{}", response.body());
+}
+
 #[tokio::test]
 async fn an_http2_head_response_has_the_headers_of_get_and_no_body() {
     let client = connect_client(start_pool()).await;

@@ -163,6 +163,28 @@ fn interrupted_answers_do_not_yield_to_a_distant_tight_deadline() {
     }
 }
 
+/// Known issue: another tenant's share of a decode worker goes before a distant deadline.
+#[test]
+#[should_panic(expected = "the first answer misses its deadline")]
+fn another_tenant_does_not_slow_an_answer_past_a_distant_deadline() {
+    let [own_count, other_count] =
+        [0, 1].map(|tenant| count_admitted(&mut start_long_tight_answer(), |_| tenant, 100_000));
+    assert!(own_count <= 13, "{own_count}");
+    assert!(other_count <= 13, "the first answer misses its deadline");
+}
+
+/// Known issue: only a plan has the deadline, and a worker's report does not.
+#[test]
+#[should_panic(expected = "the first answer misses its deadline")]
+fn a_scheduler_protects_a_deadline_that_was_admitted_before_its_start() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let mut request = create_cached_request(&mut harness, 0, 2000, 1000);
+    request.deadline_after = Duration::from_secs(14);
+    report_reservation(&mut harness, &request);
+    let count = count_admitted(&mut harness, |_| 0, 100_000);
+    assert!(count <= 12, "the first answer misses its deadline");
+}
+
 #[test]
 fn credit_covers_only_the_context_that_a_tight_deadline_allows() {
     let harness = start_tight_answer();

@@ -44,6 +44,45 @@ fn retries_fill_the_spare_capacity_and_displace_no_first_attempt() {
     );
 }
 
+/// Offers one prefill worker a load of 0.5 in new prompts, beside a backlog of refused ones that return
+/// with `precedence`. Returns how many new ones are refused after the first 10 s.
+fn count_displaced_prompts(precedence: Precedence) -> u32 {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let mut backlog = std::collections::VecDeque::from_iter((0..1000).filter(|&document| {
+        let request = harness.create_request(document, 8000);
+        harness.plan(&request).is_err()
+    }));
+    let mut refused_count = 0;
+    for step in 0..600 {
+        harness.advance_time(Duration::from_millis(50));
+        harness.send_report(1, Duration::ZERO, &WorkerReport::default());
+        for _ in 0..2 {
+            let document = backlog.pop_front().unwrap();
+            let mut request = harness.create_request(document, 8000);
+            request.precedence = precedence;
+            backlog.extend(harness.plan(&request).is_err().then_some(document));
+        }
+        if step % 2 == 0 {
+            let request = harness.create_request(1000 + step, 8000);
+            refused_count += u32::from(harness.plan(&request).is_err() && step >= 200);
+        }
+    }
+    refused_count
+}
+
+/// Known issue: without the client's header, only the gateway that refused a prompt marks its retry.
+#[test]
+#[should_panic(expected = "unmarked retries have displaced")]
+fn retries_that_their_gateway_does_not_recognize_displace_no_first_attempt() {
+    let [marked_count, unmarked_count] =
+        [Precedence::Retry, Precedence::FirstAttempt].map(count_displaced_prompts);
+    assert!(marked_count <= 10, "{marked_count}");
+    assert!(
+        unmarked_count <= 10,
+        "unmarked retries have displaced {unmarked_count} of 200 first attempts"
+    );
+}
+
 #[test]
 fn retries_keep_a_minimum_share_in_overload() {
     let [first_load, retry_load] = measure_admitted_loads(2.0, 2.0, 0, 0);
