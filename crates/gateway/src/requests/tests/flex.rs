@@ -335,7 +335,9 @@ fn list_bypassing_requests(max_prompt_tokens: u32) -> Vec<u64> {
     defer_requests(&mut harness);
     let mut ids = Vec::new();
     for millisecond in 0..3000 {
-        if millisecond == 105 {
+        if millisecond == 1505 {
+            submit_flex_with_length(&mut harness, 4, "a", 6000);
+        } else if millisecond == 105 {
             for (id, tenant, token_count) in [(1, "a", 1000), (2, "b", 6000), (3, "b", 1000)] {
                 submit_flex_with_length(&mut harness, id, tenant, token_count);
             }
@@ -359,14 +361,14 @@ fn list_bypassing_requests(max_prompt_tokens: u32) -> Vec<u64> {
 
 #[test]
 fn a_prompt_that_cannot_fit_blocks_no_prompt_that_can() {
-    assert_eq!(list_bypassing_requests(7000), [1, 2, 3]);
+    assert_eq!(list_bypassing_requests(7000), [1, 2, 3, 4]);
 }
 
 #[test]
 fn no_prompt_bypasses_one_that_waits_for_flex_sequences_to_end() {
     // The other tenant may have the first turn, which is its share.
     let ids = list_bypassing_requests(9000);
-    assert!(!ids.contains(&1) && !ids.contains(&3), "{ids:?}");
+    assert!(ids.iter().all(|&id| id == 2), "{ids:?}");
 }
 
 #[test]
