@@ -15,9 +15,10 @@ The options were compared by reasoning, and only the last was built.
 The listener of a control connection sends its log's id and hashes of its listed addresses as they are written. The dialer decides, and
 the listener uses no connection before the dialer has confirmed it. A scheduler is accepted if
 
-- it has the dialer's log, or
+- it has the dialer's log,
 - most addresses of its list are in the dialer's list, or in that of a scheduler that the dialer has accepted. "Most" refers to the
-  shorter list, and to the longer one if the logs differ.
+  shorter list, and to the longer one if the logs differ, or
+- the dialer has no log, and its list extends the scheduler's by schedulers that have all answered with an empty disk.
 
 A node with neither kind of evidence, as behind proxies, at its start or after a reload of all its addresses, joins the cluster to which most of its addresses lead. Schedulers without a log
 count as one cluster in that vote, and if their lists differ too, [the vote stays open](bugs/ci-late-scheduler-is-refused.md) until a log exists. A gateway checks the

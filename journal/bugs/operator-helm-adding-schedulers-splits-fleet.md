@@ -16,3 +16,12 @@ meant.
 
 **Cost.** A cluster that starts for the first time would join a cluster of one scheduler that has one of its addresses, written
 identically.
+
+## Its review
+
+An independent tester (a model) showed with `review-cache-logless-cluster-joins-other-cluster.py` that this fix gave wrong answers. Schedulers
+without a data directory never have a log, so their running cluster accepted another's only scheduler at one of its addresses. The handshake now says
+whether a scheduler can save a log, and only those count as added. `a_cluster_without_data_directories_refuses_a_single_scheduler_with_a_log` tests that.
+
+The fleet still splits while an added scheduler does not run (`review-cache-pending-scheduler-splits-fleet.py`). That cannot be told from a cluster whose
+only scheduler with a log is down. `known_issue_a_new_node_joins_the_only_scheduler_while_an_added_one_is_absent` is an expected failure.

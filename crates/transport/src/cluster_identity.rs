@@ -21,6 +21,9 @@ pub struct ClusterIdentity {
     log: Option<ClusterId>,
     /// Of the listed addresses as they are written. A stale DNS record changes only what they resolve to.
     address_hashes: BTreeSet<u64>,
+    /// A scheduler without a data directory never gets a log, so its lack of one does not show that it is new.
+    #[serde(default)]
+    can_save_log: bool,
 }
 
 fn hash_address(address: &str) -> u64 {
@@ -64,13 +67,14 @@ impl State {
             .any(|known| known.is_same_cluster(self.own.log, peer))
     }
 
-    /// Returns whether this node's list extends that of `peer` by schedulers that have answered without a log.
+    /// Returns whether this node's list extends that of `peer` by schedulers that have answered with an empty disk.
     /// No cluster with a log then competes with that of `peer`, however short its list is.
     fn is_list_extension(&self, peer: &ClusterIdentity) -> bool {
         let (hashes, peer_hashes) = (&self.own.address_hashes, &peer.address_hashes);
         let has_no_log = |hash: &u64| {
             self.own_address_hash == Some(*hash)
-                || (self.accepted.get(hash)).is_some_and(|known| known.log.is_none())
+                || (self.accepted.get(hash))
+                    .is_some_and(|known| known.can_save_log && known.log.is_none())
         };
         self.own.log.is_none()
             && peer.log.is_some()
@@ -121,6 +125,11 @@ impl ClusterGuard {
         guard.set_log(log);
         guard.set_addresses(addresses);
         guard
+    }
+
+    /// This node is a scheduler with a data directory.
+    pub fn enable_log(&self) {
+        self.state.lock().own.can_save_log = true;
     }
 
     pub fn get_identity(&self) -> ClusterIdentity {
@@ -213,7 +222,9 @@ mod tests {
 
     /// Returns whether `guard` accepts, at `address`, a scheduler with `log` and `addresses`.
     fn is_accepted(guard: &ClusterGuard, address: &str, log: Option<u64>, addresses: &str) -> bool {
-        let peer = create_guard(true, log, addresses).get_identity();
+        let peer = create_guard(true, log, addresses);
+        peer.enable_log();
+        let peer = peer.get_identity();
         let id = SocketAddr::from(([127, 0, 0, 1], 1)).into();
         guard.check_scheduler(address, id, &peer).is_ok()
     }
@@ -262,6 +273,28 @@ mod tests {
             assert!(!is_accepted(&guard, "a0", Some(2), "b0"));
             assert!(is_accepted(&guard, "a0", Some(1), "a0"));
         }
+    }
+
+    #[test]
+    fn a_cluster_without_data_directories_refuses_a_single_scheduler_with_a_log() {
+        let guard = create_guard(false, None, "a0 a1 a2");
+        let peer = create_guard(true, None, "a0 a1 a2").get_identity();
+        for address in ["a1", "a2"] {
+            let id = SocketAddr::from(([127, 0, 0, 1], 1)).into();
+            guard.check_scheduler(address, id, &peer).unwrap();
+        }
+        assert!(!is_accepted(&guard, "a0", Some(2), "a0"));
+    }
+
+    #[test]
+    #[should_panic(expected = "the only scheduler is refused")]
+    fn known_issue_a_new_node_joins_the_only_scheduler_while_an_added_one_is_absent() {
+        let guard = create_guard(false, None, "a0 a1 a2");
+        assert!(is_accepted(&guard, "a1", None, "a0 a1 a2"));
+        assert!(
+            is_accepted(&guard, "a0", Some(1), "a0"),
+            "the only scheduler is refused"
+        );
     }
 
     #[test]

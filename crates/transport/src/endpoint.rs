@@ -108,6 +108,10 @@ impl Endpoint {
         };
         let (listed_addresses, addresses) = select_schedulers(config)?;
         let cluster = ClusterGuard::new(role == Role::Scheduler, log, &listed_addresses);
+        // Only a scheduler with a data directory dials the others.
+        if role == Role::Scheduler && dials_schedulers {
+            cluster.enable_log();
+        }
         let cluster = Arc::new(cluster);
         let (address_sender, scheduler_addresses) = watch::channel(addresses);
         // A reload cannot change it, because it decides how blocks are stored.
