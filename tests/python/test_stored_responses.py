@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -15,6 +16,7 @@ from test_openai import BLOCK_TOKENS, MODEL, START_TIMEOUT_SECONDS, start_cluste
 
 DOCUMENT = "A private clause of the contract. " * 2000
 API_KEYS = 'security.api_keys=[{key = "a", tenant = "a"}, {key = "b", tenant = "b"}]'
+STALL_REFUSAL_PATTERN = "(gateway|scheduler)_overload|no scheduler or worker"
 
 
 class S3Server:
@@ -152,6 +154,17 @@ def test_only_its_tenant_reads_continues_or_deletes_a_response(tmp_path):
         assert count_document_copies(tmp_path) == 0
 
 
+def ask_after_stall(*arguments, **options):
+    """Like `ask_question`, but repeats the refusals that a stall of 30 ms in a node causes."""
+    for _ in range(3):
+        try:
+            return ask_question(*arguments, **options)
+        except openai.APIStatusError as error:
+            if not re.search(STALL_REFUSAL_PATTERN, error.message):
+                raise
+    return ask_question(*arguments, **options)
+
+
 def test_an_outage_of_s3_fails_only_its_users_and_loses_nothing(tmp_path, s3_server):
     setting = "gateway.response_store=s3://bucket/prefix"
     with start_cluster(tmp_path / "cluster", "--set", setting) as cluster:
@@ -160,30 +173,30 @@ def test_an_outage_of_s3_fails_only_its_users_and_loses_nothing(tmp_path, s3_ser
         with s3_server.run_process() as process:
             # A new server takes up to 20 s for its second write.
             for _ in range(2):
-                retry_until_available(lambda: ask_question(client, "Hello"))
-            first = ask_question(client, DOCUMENT)
-            second = ask_question(client, "Why?", first)
+                retry_until_available(lambda: ask_after_stall(client, "Hello"))
+            first = ask_after_stall(client, DOCUMENT)
+            second = ask_after_stall(client, "Why?", first)
             process.send_signal(signal.SIGSTOP)
-            assert ask_question(client, "Hello", store=False).output_text
+            assert ask_after_stall(client, "Hello", store=False).output_text
             with pytest.raises(openai.InternalServerError) as failure:
-                ask_question(client, "How?", second, **short_deadline)
+                ask_after_stall(client, "How?", second, **short_deadline)
             assert "x-admitted-after-ms" in failure.value.response.headers
             with pytest.raises(openai.InternalServerError, match="was refused"):
-                ask_question(client, "How?", second)
+                ask_after_stall(client, "How?", second)
             with pytest.raises(openai.APIError, match="response store"):
-                for event in ask_question(
+                for event in ask_after_stall(
                     client, "Hello", stream=True, **short_deadline
                 ):
                     assert event.type != "response.incomplete"
         with s3_server.run_process():
             stored = retry_until_available(lambda: client.retrieve(second.id))
             repeated = retry_until_available(
-                lambda: ask_question(client, "Why?", first, store=False)
+                lambda: ask_after_stall(client, "Why?", first, store=False)
             )
             assert stored.output_text == repeated.output_text == second.output_text
             client.delete(first.id)
             with pytest.raises(openai.BadRequestError, match="was deleted"):
-                ask_question(client, "How?", second)
+                ask_after_stall(client, "How?", second)
 
 
 def test_a_response_that_outlasts_its_retention_is_read_after_its_outcome(tmp_path):
