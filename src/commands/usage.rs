@@ -19,8 +19,13 @@ pub struct Args {
 }
 
 /// Returns a usage file under `directory` that none of `input_paths` covers: one in a subdirectory, or one
-/// with a further suffix. It ignores hidden entries and unreadable directories, such as `lost+found`.
-fn find_omitted_file(directory: &Path, input_paths: &HashSet<PathBuf>) -> Option<PathBuf> {
+/// with a further suffix. It ignores hidden entries and unreadable directories, such as `lost+found`,
+/// and symbolic links to an ancestor. `visited_paths` has the canonical paths of the searched directories.
+fn find_omitted_file(
+    directory: &Path,
+    input_paths: &HashSet<PathBuf>,
+    visited_paths: &mut HashSet<PathBuf>,
+) -> Option<PathBuf> {
     directory.read_dir().ok()?.flatten().find_map(|entry| {
         let (path, name) = (entry.path(), entry.file_name());
         let name = name.to_string_lossy();
@@ -32,10 +37,16 @@ fn find_omitted_file(directory: &Path, input_paths: &HashSet<PathBuf>) -> Option
             return None;
         }
         if path.is_dir() {
-            return find_omitted_file(&path, input_paths);
+            let target = path.canonicalize().ok()?;
+            if directory.starts_with(&target) || !visited_paths.insert(target.clone()) {
+                return None;
+            }
+            return find_omitted_file(&target, input_paths, visited_paths);
         }
-        let is_omitted = name.contains(".jsonl.")
-            || name.ends_with(".jsonl") && !input_paths.contains(directory);
+        let is_omitted = match name.ends_with(".jsonl") {
+            true => !input_paths.contains(directory),
+            false => name.contains(".jsonl"),
+        };
         is_omitted.then_some(path)
     })
 }
@@ -46,7 +57,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .iter()
         .flat_map(|path| path.canonicalize())
         .collect();
-    if let Some(path) = (input_paths.iter()).find_map(|path| find_omitted_file(path, &input_paths))
+    if let Some(path) = (input_paths.iter())
+        .find_map(|path| find_omitted_file(path, &input_paths, &mut HashSet::new()))
     {
         bail!(
             "the result would omit {}, because only the .jsonl files directly in a PATH are read; \

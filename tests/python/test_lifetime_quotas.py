@@ -81,4 +81,4 @@ def test_a_renewal_is_free_after_workers_reconnect(tmp_path: Path) -> None:
         wait_until(lambda: len(proxy.clients) >= len(names))
         time.sleep(2)
         assert sum(read_metric(tmp_path, name, LIFETIME_METRIC) for name in names)
-        wait_until(lambda: request_lifetime(client, prompt) == 30 * BLOCK_TOKENS)
+        assert request_lifetime(client, prompt) == 30 * BLOCK_TOKENS

@@ -38,6 +38,8 @@ STRICT_TEMPLATE = (
     "{% for message in messages %}{% if not loop.first and "
     "message.role in ['system', messages[loop.index0 - 1].role] %}"
     "{{ raise_exception('roles must alternate') }}{% endif %}"
+    "{% if message.role == 'assistant' and not message.content %}"
+    "{{ raise_exception('an answer is empty') }}{% endif %}"
     "[{{ message.role }}]{{ message.content }}{% endfor %}[assistant]"
 )
 # Like Llama 3.1's, it prints only the first part of a system message, and with tools a user's too.
@@ -260,6 +262,16 @@ def test_messages_are_merged_for_a_strict_template(
         assert request_answer(strict_client, path, {key: messages}) == expected
     with pytest.raises(openai.BadRequestError, match="roles must alternate"):
         request_answer(strict_client, "/chat/completions", {"messages": messages})
+
+
+def test_an_empty_answer_is_omitted_for_a_strict_template(
+    strict_client: openai.OpenAI,
+) -> None:
+    chat = {"messages": [{"role": "user", "content": "A\nB"}]}
+    expected = request_answer(strict_client, "/chat/completions", chat)
+    pairs = [("user", "A"), ("assistant", ""), ("user", "B")]
+    items = [{"role": role, "content": text} for role, text in pairs]
+    assert request_answer(strict_client, "/responses", {"input": items}) == expected
 
 
 @pytest.mark.parametrize("follow_up", [{"input": "Who pays?"}, {"input": []}, {}])

@@ -286,3 +286,28 @@ def test_usage_fails_instead_of_omitting_a_file(tmp_path):
     for path in (tmp_path, compressed):
         exit_code, error = run_usage(path, nested)
         assert exit_code == 1 and str(compressed) in error and "decompress" in error
+
+
+def test_usage_detects_dated_files_and_ends_beside_link_cycles(tmp_path):
+    def run_usage():
+        argv = [BINARY, "usage", tmp_path / "usage"]
+        result = subprocess.run(
+            argv, capture_output=True, text=True, check=False, timeout=60
+        )
+        return result.returncode, result.stderr
+
+    subdirectory = tmp_path / "usage/other"
+    subdirectory.mkdir(parents=True)
+    dated = tmp_path / "usage/a.jsonl-20270110"
+    dated.touch()
+    exit_code, error = run_usage()
+    assert exit_code == 1 and str(dated) in error
+    dated.unlink()
+    (tmp_path / "archive").mkdir()
+    (tmp_path / "archive/b.jsonl").touch()
+    for name, target in [("current", "."), ("latest", "."), ("root", tmp_path)]:
+        (subdirectory / name).symlink_to(target)
+    assert run_usage() == (0, "")
+    (subdirectory / "archive").symlink_to(tmp_path / "archive")
+    exit_code, error = run_usage()
+    assert exit_code == 1 and "b.jsonl" in error

@@ -624,3 +624,34 @@ fn absent_nodes_stay_listed_across_restarts_until_they_return() {
     harness.start_worker(3, Role::Prefill);
     assert_eq!(list_absent_nodes(&harness).len(), 3);
 }
+
+/// Returns the problems of a scheduler that was down while the node at `absent_port` left.
+fn list_problems_after_restart(absent_port: u16) -> Vec<String> {
+    let mut harness = start_fleet(3);
+    harness.connect(OTHER_GATEWAY, Role::Gateway, 1);
+    let records = harness.scheduler.list_node_records(harness.now).unwrap();
+    harness.disconnect(absent_port);
+    harness.scheduler = Scheduler::new(&harness.config, 2, harness.now, None);
+    harness.scheduler.restore_nodes(harness.now, records);
+    harness.connect(GATEWAY, Role::Gateway, 0);
+    for (port, role) in [(1, Role::Prefill), (2, Role::Decode), (3, Role::Prefill)] {
+        if port != absent_port {
+            harness.start_worker(port, role);
+        }
+    }
+    serve_good_requests(&mut harness, 4, 0);
+    harness.scheduler.get_status(harness.now).verdict.problems
+}
+
+#[test]
+fn a_gateway_that_leaves_during_a_schedulers_restart_causes_no_warning() {
+    assert_eq!(list_problems_after_restart(OTHER_GATEWAY), [""; 0]);
+}
+
+/// An open bug: journal/bugs/page-restart-forgets-dead-zone.md. The scheduler's inputs are those of a
+/// clean stop, because it was down for the whole drain.
+#[test]
+#[should_panic(expected = "prefill-3 (lost)")]
+fn a_worker_that_drains_during_a_schedulers_restart_causes_no_warning() {
+    assert_eq!(list_problems_after_restart(3), [""; 0]);
+}

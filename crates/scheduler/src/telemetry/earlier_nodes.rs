@@ -146,9 +146,21 @@ impl EarlierNodes {
         })
     }
 
+    fn has_lost_worker(&self, unix_time: Duration, location: &Location) -> bool {
+        self.iter_absent(unix_time).any(|(record, _)| {
+            record.role.is_worker() && !record.is_stopping && record.location.zone == location.zone
+        })
+    }
+
+    /// A gateway that left while no process of this scheduler ran has probably been replaced under
+    /// another name, as in an upgrade. It counts as lost only if a worker of its zone does.
     pub fn iter_gateways(&self, unix_time: Duration) -> impl Iterator<Item = GatewayStatus> {
-        let gateways =
-            (self.iter_absent(unix_time)).filter(|(record, _)| record.role == Role::Gateway);
+        let gateways = self.iter_absent(unix_time).filter(move |(record, _)| {
+            record.role == Role::Gateway
+                && (record.last_seen_at.is_some()
+                    || record.is_stopping
+                    || self.has_lost_worker(unix_time, &record.location))
+        });
         gateways.map(|(record, absent_seconds)| GatewayStatus {
             name: record.name.clone(),
             address: record.address,

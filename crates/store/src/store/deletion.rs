@@ -144,12 +144,14 @@ impl<P: Payload> Store<P> {
         });
         self.coverage.log.merge_truncation(segment);
         for id in ids {
-            let owner = self.table.get(id).owner.map(|owner| BlockOwner {
-                epoch: self.coverage.log.get_epoch(owner.scope),
-                ..owner
-            });
-            self.set_owner(id, owner);
-            self.normalize_extent(id);
+            // The scope and the coverage stay the same, so no queue, index or event changes.
+            let extent = self.table.get_mut(id);
+            if let Some(owner) = &mut extent.owner {
+                owner.epoch = self.coverage.log.get_epoch(owner.scope);
+            }
+            if extent.spans.iter().any(Span::is_on_ssd) {
+                self.purge.record_revealed_owner(id);
+            }
         }
     }
 

@@ -235,7 +235,7 @@ impl ChatTemplate {
             }
         }
         if merge_policy == MergePolicy::Always {
-            roles::merge_messages(&mut messages, has_parts);
+            roles::merge_messages(&mut messages, has_parts, continues_final_message);
         }
         if let Some(omissions) = omissions {
             roles::merge_parts(&mut messages, &omissions.truncated_roles);

@@ -122,18 +122,40 @@ fn can_merge(earlier: &Message, later: &Message) -> bool {
         && !earlier.contains_key("tool_calls")
 }
 
+/// Returns whether `later` is an assistant's reply to a user without text, reasoning or tool calls.
+fn is_empty_answer(earlier: &Message, later: &Message) -> bool {
+    earlier["role"] == "user"
+        && later["role"] == "assistant"
+        && !(["tool_calls", "reasoning", "reasoning_content"].iter())
+            .any(|&key| later.contains_key(key))
+        && match &later["content"] {
+            Value::Array(parts) => parts.iter().all(|part| part["text"] == ""),
+            content => content == "",
+        }
+}
+
 /// Returns whether [`merge_messages`] would change the messages, and keep a continued one last.
 pub(super) fn has_mergeable_messages(conversation: &Conversation) -> bool {
     let messages = &conversation.messages;
     !(conversation.continues_final_message && messages.last().is_some_and(is_instruction))
-        && (messages.windows(2))
-            .any(|pair| is_instruction(&pair[1]) || can_merge(&pair[0], &pair[1]))
+        && (messages.windows(2)).any(|pair| {
+            is_instruction(&pair[1])
+                || can_merge(&pair[0], &pair[1])
+                || is_empty_answer(&pair[0], &pair[1])
+        })
 }
 
-/// Gives `messages` the strictest order that templates require: one system message at the start, and
-/// no role twice in a row. Every `content` must be an array of parts, or else every one a string.
-pub(super) fn merge_messages(messages: &mut Vec<Message>, has_parts: bool) {
+/// Gives `messages` the strictest order that templates require: one system message at the start, no empty
+/// answer, and no role twice in a row. Every `content` must be an array of parts, or else every one a string.
+pub(super) fn merge_messages(
+    messages: &mut Vec<Message>,
+    has_parts: bool,
+    continues_final_message: bool,
+) {
     merge_system_messages(messages, has_parts);
+    let continued_message = messages.pop_if(|_| continues_final_message);
+    messages.dedup_by(|later, earlier| is_empty_answer(earlier, later));
+    messages.extend(continued_message);
     messages.dedup_by(|later, earlier| {
         if !can_merge(earlier, later) {
             return false;
