@@ -655,3 +655,24 @@ fn a_gateway_that_leaves_during_a_schedulers_restart_causes_no_warning() {
 fn a_worker_that_drains_during_a_schedulers_restart_causes_no_warning() {
     assert_eq!(list_problems_after_restart(3), [""; 0]);
 }
+
+/// An open bug: journal/bugs/page-gateway-faults-misreport-good-share.md.
+#[test]
+#[should_panic(expected = "the open requests have not counted as failed")]
+fn the_requests_of_a_gateway_that_is_killed_during_its_drain_count_as_failed() {
+    let mut harness = start_fleet(2);
+    harness.connect(OTHER_GATEWAY, Role::Gateway, 1);
+    let report = GatewayReport {
+        is_draining: true,
+        active_request_count: 20,
+        ..GatewayReport::default()
+    };
+    harness.receive_message(OTHER_GATEWAY, Message::GatewayReport(report.into()));
+    harness.disconnect(OTHER_GATEWAY);
+    serve_good_requests(&mut harness, 8, 0);
+    let status = harness.scheduler.get_status(harness.now);
+    assert_eq!(
+        status.gateways[1].outcomes.failed_count, 20,
+        "the open requests have not counted as failed"
+    );
+}

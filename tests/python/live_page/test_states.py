@@ -1,5 +1,6 @@
 """The live page of a real cluster in each bad state."""
 
+import json
 import re
 import shutil
 import signal
@@ -246,3 +247,22 @@ def test_refusals_and_a_missing_role_are_shown_for_their_version(start_cluster, 
     expect(page.locator("#problems")).to_contain_text("m@v1 (no decode worker)")
     expect(old_row).to_have_class("warning")
     save_screenshot(page, "refused-version")
+
+
+def test_an_invalid_resumption_does_not_hide_a_broken_stream(start_cluster):
+    cluster = start_cluster("--gateways=2")
+
+    def get_killed_gateway():
+        status = json.loads(cluster.run_command("status", "--json").stdout)
+        return next(node for node in status["gateways"] if node["name"] == "gateway-0")
+
+    stream = wait_until(
+        lambda: (stream := cluster.open_stream()).status == 200 and stream
+    )
+    event_id = next(line for line in stream if line.startswith(b"id:"))[3:].strip()
+    wait_until(lambda: get_killed_gateway()["active_request_count"])
+    cluster.send_signal("gateway-0", signal.SIGKILL)
+    wait_until(lambda: get_killed_gateway()["condition"] == "lost")
+    options = {"headers": {"last-event-id": event_id}, "stream": True}
+    wait_until(lambda: cluster.send_prompt([2], gateway_index=1, **options)[0] == 400)
+    wait_until(lambda: get_killed_gateway()["outcomes"]["failed_count"], 0.5)

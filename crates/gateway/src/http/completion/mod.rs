@@ -127,13 +127,16 @@ impl CompletionHandler {
         socket: &SocketActivity,
         mut record: RequestRecord,
     ) -> Response {
-        if head.resumption.is_some() || head.reattachment.is_some() {
-            record.record_resumption();
-        }
         let mut choices = Choices::default();
         // Boxed, so that an open stream does not keep the memory of this stage.
         let mut result =
             Box::pin(self.submit_request(&head, incoming, socket, &mut record, &mut choices)).await;
+        // The good share includes a refused resumption, but no invalid one. The admission can be too late
+        // for the schedulers, which count an interrupted request as failed after a timeout.
+        let is_invalid = matches!(&result, Err(error) if error.kind == ErrorKind::Invalid);
+        if !is_invalid && (head.resumption.is_some() || head.reattachment.is_some()) {
+            record.record_resumption();
+        }
         while let Ok(Answer {
             writer, retained, ..
         }) = &mut result
