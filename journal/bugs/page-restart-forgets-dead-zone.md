@@ -14,5 +14,5 @@ Asking the other schedulers would not cover a restart of all of them. The roster
 
 **Tests.** `test_a_dead_zone_stays_listed_after_a_schedulers_restart` and `absent_nodes_stay_listed_across_restarts_until_they_return`.
 
-**Cost.** One list of the nodes each second on the decision thread, which was not measured. A node that stops cleanly while the
+**Cost.** One list of the nodes each second on the decision thread, which was not measured. A worker that stops cleanly while the
 scheduler is down shows as lost, which is a warning for an hour unless it returns under its name or address.

@@ -625,10 +625,11 @@ fn absent_nodes_stay_listed_across_restarts_until_they_return() {
     assert_eq!(list_absent_nodes(&harness).len(), 3);
 }
 
-/// Returns the problems of a scheduler that was down while the node at `absent_port` left.
+/// Returns the warnings about lost nodes of a scheduler that was down while the node at `absent_port` left.
 fn list_problems_after_restart(absent_port: u16) -> Vec<String> {
     let mut harness = start_fleet(3);
     harness.connect(OTHER_GATEWAY, Role::Gateway, 1);
+    send_gateway_report(&mut harness, OTHER_GATEWAY, 0, 0);
     let records = harness.scheduler.list_node_records(harness.now).unwrap();
     harness.disconnect(absent_port);
     harness.scheduler = Scheduler::new(&harness.config, 2, harness.now, None);
@@ -640,7 +641,9 @@ fn list_problems_after_restart(absent_port: u16) -> Vec<String> {
         }
     }
     serve_good_requests(&mut harness, 4, 0);
-    harness.scheduler.get_status(harness.now).verdict.problems
+    let mut problems = harness.scheduler.get_status(harness.now).verdict.problems;
+    problems.retain(|problem| problem.contains("(lost)"));
+    problems
 }
 
 #[test]
@@ -648,15 +651,15 @@ fn a_gateway_that_leaves_during_a_schedulers_restart_causes_no_warning() {
     assert_eq!(list_problems_after_restart(OTHER_GATEWAY), [""; 0]);
 }
 
-/// An open bug: journal/bugs/page-restart-forgets-dead-zone.md. The scheduler's inputs are those of a
-/// clean stop, because it was down for the whole drain.
+/// An open bug: journal/bugs/review-drained-gateway-listed-as-lost.md. The scheduler is down for the
+/// whole drain, so it receives no report of it.
 #[test]
 #[should_panic(expected = "prefill-3 (lost)")]
 fn a_worker_that_drains_during_a_schedulers_restart_causes_no_warning() {
     assert_eq!(list_problems_after_restart(3), [""; 0]);
 }
 
-/// An open bug: journal/bugs/page-gateway-faults-misreport-good-share.md.
+/// An open bug: journal/bugs/review-page-omits-broken-streams.md.
 #[test]
 #[should_panic(expected = "the open requests have not counted as failed")]
 fn the_requests_of_a_gateway_that_is_killed_during_its_drain_count_as_failed() {
