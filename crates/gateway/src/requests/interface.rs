@@ -284,7 +284,7 @@ pub struct ManagerStatus {
     /// until a scheduler knows.
     pub max_context_tokens: u32,
     pub waiting_flex_count: usize,
-    /// The gateways of the cluster, or 0 if no scheduler says it.
+    /// The gateways of the cluster: 2 if the schedulers do not count them, and 0 without a scheduler.
     pub gateway_count: u32,
     pub state: GatewayState,
     pub counters: RequestCounters,

@@ -485,7 +485,10 @@ impl<C> RequestManager<C> {
                 .find_deployment(self.own_deployment)
                 .map_or(0, |state| state.max_context_tokens),
             waiting_flex_count: self.count_waiting_flex_requests(),
-            gateway_count: self.schedulers.find_gateway_count().unwrap_or(0),
+            gateway_count: match self.schedulers.iter_ids().next() {
+                Some(_) => self.schedulers.estimate_gateway_count(),
+                None => 0,
+            },
             state: self.get_state(),
             counters: self.counters,
         }

@@ -157,17 +157,27 @@ impl TenantState {
         }
     }
 
-    /// Returns how far the answer of `request` can exceed `predicted_length` within a window.
+    /// Returns how far the answer of `request` can exceed `predicted_length` within a window. That of a flex request
+    /// does not count: it can wait for minutes, and would exclude the tenant's other requests meanwhile.
     fn count_exposed_tokens<C>(&self, request: &Request<C>, predicted_length: u64) -> u64 {
+        if request.is_flex() {
+            return 0;
+        }
         u64::from(self.find_max_length(request, RATE_WINDOW)).saturating_sub(predicted_length)
     }
 
     /// Returns the predicted rest of an attached answer. All choices of an admitted response must fit again,
-    /// even if this gateway has measured nothing and so predicts `max_tokens`.
-    fn predict_attached_rest<C>(&self, request: &Request<C>) -> u32 {
+    /// even if this gateway has measured nothing and so predicts `max_tokens`. They then divide what
+    /// `used_tokens` leaves of the limit.
+    fn predict_attached_rest<C>(&self, request: &Request<C>, used_tokens: u64) -> u32 {
         let rest = self.predict_length(request, RATE_WINDOW) - request.output.len() as u32;
         let limit = self.limits[OUTPUT].map_or(0, NonZeroU64::get);
-        u64::from(rest).min(limit / u64::from(request.submission.choice_count)) as u32
+        let choice_count = u64::from(request.submission.choice_count);
+        match self.tokens_per_second {
+            _ if u64::from(rest) <= limit / choice_count => rest,
+            Some(_) => (limit / choice_count) as u32,
+            None => (limit.saturating_sub(used_tokens) / choice_count) as u32,
+        }
     }
 
     fn measure_speed<C>(&mut self, now: Timestamp, request: &Request<C>, charge: &Charge) {
@@ -801,8 +811,7 @@ impl<C> RequestManager<C> {
             self.refuse_for_receipt(now, slot, kind);
             return true;
         }
-        // A scheduler of 0.5.0 does not count the gateways.
-        let gateway_count = self.schedulers.find_gateway_count().map_or(2, u64::from);
+        let gateway_count = u64::from(self.schedulers.estimate_gateway_count());
         let totals = limiter.ledger.get_totals(now, tenant);
         if now >= state.unconfirmed.1 {
             state.unconfirmed = (RateAmounts::default(), now + UNCONFIRMED_INTERVAL);
@@ -871,13 +880,13 @@ impl<C> RequestManager<C> {
         has_waited
     }
 
-    /// `totals` include the charge of `attempt`.
+    /// `totals` include the charge of `attempt`, and count estimates as uncached.
     pub(super) fn handle_rate_receipt(
         &mut self,
         now: Timestamp,
         scheduler: NodeId,
         attempt: AttemptId,
-        totals: RateAmounts,
+        mut totals: RateAmounts,
     ) {
         let restarting_slot = self.requests.find_attempt(attempt, Phase::AwaitingReceipt);
         let Some(slot) = restarting_slot.or(self.requests.find_attempt(attempt, Phase::Reserving))
@@ -891,6 +900,12 @@ impl<C> RequestManager<C> {
             .zip(limiter.tenants.get(&tenant))
             .filter(|_| !request.is_admitted() || restarting_slot.is_some());
         let exceeded = parts.and_then(|((receipt, charge), state)| {
+            totals[UNCACHED] = match charge.predicted.unwrap_or_default()[UNCACHED] {
+                // Estimates exclude only each other. The scheduler has relayed every charge in `totals`
+                // before the receipt, so the replica bounds the sum of the others.
+                0 => totals[UNCACHED].min(limiter.ledger.get_totals(now, tenant)[UNCACHED]),
+                estimated_tokens => totals[UNCACHED].saturating_sub(estimated_tokens),
+            };
             state.iter_limits().find(|&(kind, limit)| {
                 let (index, required) = (kind as usize, receipt.required[kind as usize]);
                 required > 0
@@ -924,8 +939,9 @@ impl<C> RequestManager<C> {
         answer_state: AnswerState,
     ) -> bool {
         let tenant = self.requests[slot].submission.scope.tenant;
+        let used_tokens = self.rate_limiter.ledger.get_totals(now, tenant)[OUTPUT];
         let required = (answer_state == AnswerState::Stopped)
-            .then(|| self.find_restart_amounts(slot))
+            .then(|| self.find_restart_amounts(slot, used_tokens))
             .flatten();
         if let Some(required) = required
             && let Some((kind, wait)) = self.rate_limiter.find_exceeded_limit(now, tenant, required)
@@ -942,7 +958,7 @@ impl<C> RequestManager<C> {
                 false => received_tokens,
             };
             let amounts = [0, 0, 0, token_count.saturating_sub(paid_tokens).into()];
-            let remaining_count = state.predict_attached_rest(request);
+            let remaining_count = state.predict_attached_rest(request, used_tokens);
             let charge = Charge {
                 paid_tokens,
                 counted_tokens: token_count,
@@ -989,13 +1005,13 @@ impl<C> RequestManager<C> {
 
     /// Returns what a stopped answer needs of the limits, if anything. A client can stop a choice at will, which
     /// refunds its prediction, so its rest must fit again.
-    fn find_restart_amounts(&self, slot: usize) -> Option<RateAmounts> {
+    fn find_restart_amounts(&self, slot: usize, used_tokens: u64) -> Option<RateAmounts> {
         let (limiter, request) = (&self.rate_limiter, &self.requests[slot]);
         let tenant = request.submission.scope.tenant;
         let terms = (request.submission.lease.as_ref())
             .filter(|terms| terms.kind == LeaseKind::ResumableChoice)?;
         let state = limiter.tenants.get(&tenant)?;
-        let remaining_count = state.predict_attached_rest(request);
+        let remaining_count = state.predict_attached_rest(request, used_tokens);
         // The margin covers the tokens that the client lacks of the earlier choices, which are charged twice.
         let margin = state.limits[OUTPUT]?.get() / OUTPUT_MARGIN_DIVISOR;
         // The attachment of a running choice makes its former gateway stop the others.

@@ -277,10 +277,10 @@ impl SchedulerSet {
         Some(now - link.last_received_at)
     }
 
-    /// Returns `None` unless a scheduler has said it.
-    pub fn find_gateway_count(&self) -> Option<u32> {
+    /// A scheduler of 0.5.0 does not count the gateways, so without a count this assumes that another exists.
+    pub fn estimate_gateway_count(&self) -> u32 {
         let counts = self.links.iter().map(|link| link.heartbeat.gateway_count);
-        counts.max().filter(|&count| count > 0)
+        counts.max().filter(|&count| count > 0).unwrap_or(2)
     }
 
     pub fn iter_ids(&self) -> impl Iterator<Item = NodeId> {

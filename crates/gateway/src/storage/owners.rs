@@ -124,6 +124,8 @@ struct OwnerState {
     observed_at: Option<Instant>,
     /// From the first to the last of this process's uninterrupted periodic writes.
     writable_period: Option<(Instant, Instant)>,
+    /// The last of those writes has failed.
+    has_write_error: bool,
     /// When the last successful write of this process's heartbeat began.
     heartbeat_at: Option<Instant>,
     /// Each task that is saving an outcome after its deadline has a clone.
@@ -187,7 +189,7 @@ impl Owners {
     }
 
     /// A full store keeps every heartbeat from changing, and still serves listings.
-    async fn write_heartbeat_or_probe(&self, records: &Records) -> Result<()> {
+    pub async fn write_heartbeat_or_probe(&self, records: &Records) -> Result<()> {
         let has_peers = (self.state.lock().observations.keys()).any(|&owner| owner != self.own_id);
         let mut result = self.write_heartbeat(records).await;
         if matches!(result, Ok(false)) && has_peers {
@@ -195,7 +197,9 @@ impl Owners {
             result = records.objects.put(&path, "1".into()).await.map(|()| true);
             result = records.delete_object(&path).await.and(result);
         }
-        (self.state.lock()).record_write(Instant::now(), matches!(result, Ok(true)));
+        let mut state = self.state.lock();
+        state.record_write(Instant::now(), matches!(result, Ok(true)));
+        state.has_write_error = result.is_err();
         result.map(drop)
     }
 
@@ -371,8 +375,11 @@ impl ResponseStore {
         self.owners.state.lock().overdue_saves.clone()
     }
 
-    /// See [`Self::announce_overdue_save`].
+    /// See [`Self::announce_overdue_save`]. A store that rejects writes rejects that announcement too.
     pub async fn has_overdue_save(&self, owner: OwnerId) -> Result<bool, ApiError> {
+        if self.owners.state.lock().has_write_error {
+            return Ok(true);
+        }
         self.run_task(STORE_TIMEOUT, move |records| async move {
             let content = records.read_content(&owner.get_heartbeat_path()).await?;
             Ok(content.is_some_and(|content| content.starts_with(OVERDUE_PREFIX.as_bytes())))

@@ -407,7 +407,7 @@ impl Records {
         erase(TURN).await?;
         erase(RESPONSE).await?;
         if id.is_background() {
-            try_join_all([PENDING, INPUT, PROMPT, EVENTS].map(erase)).await?;
+            try_join_all([PENDING, INPUT, PROMPT, EVENTS, CACHED_TOKENS].map(erase)).await?;
         } else if id.byte_count as usize >= super::MIN_OFFLOADED_BYTES {
             erase(INPUT).await?;
         }

@@ -115,6 +115,45 @@ async fn a_timely_read_ends_a_stall_although_its_probe_has_no_answer() {
 }
 
 #[tokio::test]
+async fn a_save_is_overdue_while_the_store_rejects_heartbeats() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = GatewayConfig {
+        response_store: Some(directory.path().to_str().unwrap().into()),
+        ..GatewayConfig::default()
+    };
+    let mut store = ResponseStore::open(&config).unwrap().unwrap();
+    // The periodic task keeps the former value, so only this test writes these heartbeats.
+    store.owners = owners::Owners::new();
+    let (owner, other) = (store.get_owner_id(), owners::OwnerId(1));
+    // A directory in place of this gateway's heartbeat fails its writes, and no read of another.
+    let heartbeat_path = directory.path().join(format!("owners/{owner}.heartbeat"));
+    std::fs::create_dir_all(heartbeat_path.join("child")).unwrap();
+    let _ownership = store.create_ownership("tenant", create_id(1, DAY), true);
+    for is_full in [true, false] {
+        let result = store.owners.write_heartbeat_or_probe(&store.records).await;
+        assert_eq!(result.is_err(), is_full);
+        assert_eq!(store.has_overdue_save(other).await.ok(), Some(is_full));
+        if is_full {
+            std::fs::remove_dir_all(&heartbeat_path).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_deletion_erases_the_cached_token_count() {
+    let (records, directory) = create_records();
+    let id = create_id(1, DAY).bind_to_tenant("tenant", true);
+    let path = get_path("tenant", id, records::CACHED_TOKENS);
+    write_turn(&records, id, History::default(), 0)
+        .await
+        .unwrap();
+    records.objects.put(&path, "512".into()).await.unwrap();
+    records.delete_response("tenant", id, 0).await.unwrap();
+    let file = get_file(&directory, id, records::CACHED_TOKENS);
+    assert_eq!(std::fs::read(file).unwrap_or_default(), b"");
+}
+
+#[tokio::test]
 async fn an_absent_directory_gives_errors_instead_of_misses_and_takes_no_write() {
     let (records, directory) = create_records();
     let id = append_turn(&records, History::default(), 0).await.unwrap();

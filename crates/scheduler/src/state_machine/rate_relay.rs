@@ -3,7 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use kvfleet_protocol::{NodeId, RateAmounts, RateLedger, RateUpdate, TenantId, Timestamp};
+use kvfleet_protocol::{
+    NodeId, RateAmounts, RateKind, RateLedger, RateUpdate, TenantId, Timestamp,
+};
 
 #[derive(Default)]
 pub(super) struct RateRelay {
@@ -22,8 +24,9 @@ impl RateRelay {
     ) -> Vec<RateUpdate> {
         let new_updates = self.ledger.merge_updates(now, updates);
         let totals = (updates.iter().map(RateUpdate::get_tenant))
-            .map(|tenant| (tenant, self.ledger.get_totals(now, tenant)));
-        self.merged_totals.insert(gateway, totals.collect());
+            .map(|tenant| (tenant, self.sum_charges(now, tenant)))
+            .collect();
+        self.merged_totals.insert(gateway, totals);
         new_updates
     }
 
@@ -35,12 +38,20 @@ impl RateRelay {
         gateway: NodeId,
         tenant: TenantId,
     ) -> RateAmounts {
-        let totals = self.ledger.get_totals(now, tenant);
+        let totals = self.sum_charges(now, tenant);
         (self.merged_totals.get(&gateway))
             .and_then(|tenants| tenants.get(&tenant))
             .map_or(totals, |merged| {
                 std::array::from_fn(|index| merged[index].min(totals[index]))
             })
+    }
+
+    /// Includes the prompts that may be cached, so that receipts order those too.
+    fn sum_charges(&mut self, now: Timestamp, tenant: TenantId) -> RateAmounts {
+        let mut totals = self.ledger.get_totals(now, tenant);
+        let total = &mut totals[RateKind::UncachedTokens as usize];
+        *total = total.saturating_add(self.ledger.get_estimated_tokens(now, tenant));
+        totals
     }
 
     pub fn remove_gateway(&mut self, gateway: NodeId) {
@@ -72,5 +83,21 @@ mod tests {
         });
         let receipts = gateways.map(|gateway| relay.create_receipt(now, gateway, tenant)[0]);
         assert_eq!(receipts, [1, 2]);
+    }
+
+    #[test]
+    fn a_receipt_includes_the_estimates_up_to_its_own() {
+        let (now, tenant, mut relay) = (Timestamp::ZERO, TenantId(1), RateRelay::default());
+        let gateways = [1, 2].map(|port| {
+            let key = RateEntryKey(port.into(), 0).to_prediction_key();
+            let gateway = SocketAddr::from(([127, 0, 0, 1], port)).into();
+            let mut ledger = RateLedger::default();
+            ledger.add_amounts(now, tenant, key, [0, 5000, 0, 0]);
+            let update = ledger.find_update(now, tenant, key);
+            relay.merge_updates(now, gateway, update.as_slice());
+            gateway
+        });
+        let receipts = gateways.map(|gateway| relay.create_receipt(now, gateway, tenant)[1]);
+        assert_eq!(receipts, [5000, 10_000]);
     }
 }

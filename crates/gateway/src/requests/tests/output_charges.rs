@@ -235,6 +235,22 @@ fn all_stopped_choices_restart_at_a_gateway_that_has_measured_no_answer() {
 }
 
 #[test]
+fn stopped_choices_divide_the_remainder_at_a_gateway_that_has_measured_no_answer() {
+    let mut harness = create_gateway(1, [0, 0, 0, 15_000]);
+    assert!(admit_request(&mut harness, 9, 5000, true));
+    for choice_index in 0..2 {
+        let submission = Submission {
+            choice_index,
+            choice_count: 2,
+            ..create_request(&harness, choice_index.into(), 16_000, false)
+        };
+        let terms = (LeaseKind::ResumableChoice, 1);
+        let event = attach_answer(&mut harness, submission, terms, (AnswerState::Stopped, 10));
+        assert_eq!(event, Observed::Admitted, "choice {choice_index}");
+    }
+}
+
+#[test]
 fn a_background_response_that_an_attachment_restarts_is_charged() {
     let mut harness = create_gateway(1, [0, 0, 0, 1000]);
     let submission = create_request(&harness, 1, 700, true);
@@ -399,6 +415,43 @@ fn long_answers_stay_within_the_limit_after_bursts_of_short_ones() {
     );
 }
 
+/// Returns a gateway with a limit of 10,000 that predicts short answers, and how many of 50 flex requests with a
+/// `max_tokens` of 1,000 it has admitted.
+fn admit_flex_burst() -> (Harness, usize) {
+    let mut harness = create_gateway(1, [0, 0, 0, 10_000]);
+    for id in 1000..1100 {
+        let ids = admit_burst(&mut harness, id, 1);
+        complete_short_answers(&mut harness, &ids);
+    }
+    let is_admitted = |&id: &u64| {
+        let submission = Submission {
+            service_tier: ServiceTier::Flex,
+            ..create_request(&harness, id, 1000, false)
+        };
+        admit_submission(&mut harness, submission) == Observed::Admitted
+    };
+    let admitted_count = (2000..2050).filter(is_admitted).count();
+    (harness, admitted_count)
+}
+
+#[test]
+fn flex_requests_without_output_exclude_no_request_that_fits() {
+    let (mut harness, admitted_count) = admit_flex_burst();
+    assert!(admit_request(&mut harness, 1, 1000, false));
+    assert_eq!(admitted_count, 50);
+}
+
+/// Known issue: only predictions bound the output of flex requests.
+#[test]
+#[should_panic(expected = "can generate")]
+fn long_flex_answers_stay_within_the_limit_after_short_answers() {
+    let token_count = admit_flex_burst().1 * 1000;
+    assert!(
+        token_count <= 20_000,
+        "the burst can generate {token_count} tokens"
+    );
+}
+
 #[test]
 fn a_retry_delay_is_short_only_if_the_open_answers_can_refund_enough() {
     for (ignore_eos, has_cut_answer, can_refund) in [
@@ -442,6 +495,28 @@ fn an_estimate_excludes_only_other_estimates_and_only_until_its_plan() {
         );
         assert!(harness.last_retry_after <= Duration::from_secs(1));
         assert!(admit_request(harness, 3, 1, true));
+    }
+}
+
+#[test]
+fn a_receipt_counts_earlier_estimates_only_against_an_estimate() {
+    let refusal = create_refusal(RateKind::UncachedTokens);
+    for (is_estimate, total, expected) in [
+        (true, 5000, Observed::Admitted),
+        (true, 10_000, refusal),
+        (false, 10_000, Observed::Admitted),
+    ] {
+        let mut harness = create_gateway(1, [0, 4000, 0, 0]);
+        let submission = create_upload(&harness, REQUEST.0, 0);
+        match is_estimate {
+            true => (harness.manager).submit_estimate(harness.now, submission, 5000, ()),
+            false => harness.manager.submit(harness.now, submission, ()),
+        };
+        harness.accept_attempt(get_attempt(1), 0);
+        assert_eq!(harness.events, []);
+        let receipt = Message::RateReceipt(get_attempt(1), [0, total, 0, 0].into());
+        harness.receive(get_scheduler(0), receipt);
+        assert_eq!(harness.events, [expected], "{is_estimate}, {total}");
     }
 }
 

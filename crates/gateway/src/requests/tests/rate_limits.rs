@@ -280,6 +280,13 @@ fn a_gateway_without_receipts_admits_only_its_share_of_a_twentieth_of_the_limit(
 }
 
 #[test]
+fn a_gateway_assumes_another_if_its_schedulers_report_no_count() {
+    let mut harness = Harness::new();
+    harness.receive_heartbeat(0, true);
+    assert_eq!(harness.manager.get_status(harness.now).gateway_count, 2);
+}
+
+#[test]
 fn prompts_on_credit_count_as_uncached_while_their_receipts_are_late() {
     let prompt_tokens = u64::from(create_upload(&Harness::new(), 0, 0).count_prompt_tokens());
     let mut harness = create_gateway(1, [0, 10 * prompt_tokens, 0, 0]);
