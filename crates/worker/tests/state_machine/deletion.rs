@@ -393,3 +393,34 @@ fn a_truncation_fails_only_the_puts_in_scopes_that_a_deletion_has_covered() {
         }
     }
 }
+
+/// An open bug: journal/bugs/review-large-deletion-reports-zero.md.
+#[test]
+#[should_panic(expected = "a report exceeds the queue limit of a control connection")]
+fn a_large_deletion_fits_the_queue_of_a_control_connection() {
+    let [log, deleted_log, _] = create_logs(SCOPE);
+    let mut config = Config::default();
+    config.hardware.dram_capacity *= 16u64;
+    let mut cluster = Cluster::new(config, 1, 1);
+    send_log(&mut cluster, SCHEDULER, &log);
+    for seed in 0..400_000 {
+        let key = BlockKey::from_bits(u128::MAX / 3 + seed);
+        let worker = &mut cluster.nodes[0].worker;
+        let put = worker.begin_put(cluster.now, SCOPE, 16).unwrap();
+        let blocks = vec![Block::seal(key, vec![1; 16].into())];
+        (worker.handle_put(cluster.now, put, &[key].into(), 0, blocks)).unwrap();
+    }
+    cluster.run_for(milliseconds(100));
+    cluster.nodes[0].reports.clear();
+    send_log(&mut cluster, SCHEDULER, &deleted_log);
+    cluster.run_for(milliseconds(100));
+    for report in &cluster.nodes[0].reports {
+        let mut frame = Vec::new();
+        encode_frame(report, &mut frame).unwrap();
+        assert!(
+            frame.len() <= 16 << 20,
+            "a report exceeds the queue limit of a control connection: {} bytes",
+            frame.len()
+        );
+    }
+}
