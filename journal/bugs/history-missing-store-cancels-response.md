@@ -9,11 +9,12 @@ returned.
 
 **Cause.** Any 404 or `ENOENT` counted as a missing object, and a write created the store's root again.
 
-**Fix.** In a bucket only the code `NoSuchKey` is a miss. `HEAD` has no code, so a `GET` confirms its misses. In a directory the
-root must exist before and after each operation.
+**Fix.** In a bucket only the code `NoSuchKey` is a miss. `HEAD` has no code, so a `GET` confirms its misses. In a directory the root must exist before and after each operation,
+and so must the directory of the conversations once the gateway has seen it, since a mount point exists without its volume.
 
-**Test.** `an_absent_directory_gives_errors_instead_of_misses_and_takes_no_write` and
+**Test.** `an_empty_mount_point_is_no_empty_store`,
+`an_absent_directory_gives_errors_instead_of_misses_and_takes_no_write` and
 `only_the_404_of_a_missing_key_is_a_miss_in_a_bucket`.
 
-**Cost.** One more request for each `HEAD` that misses, and two `stat` calls for each file operation. A root that is the mount
-point itself still exists without its volume, and a gateway that starts before the mount creates the root.
+**Cost.** One more request for each `HEAD` that misses, and two `stat` calls for each file operation. After an operator empties the store,
+its gateways need a restart. One that starts before the mount cannot tell that from a new store.

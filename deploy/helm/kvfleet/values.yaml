@@ -36,7 +36,7 @@ gateway:
   usageLog: false
   # With an OTLP/HTTP endpoint, such as http://collector:4318, gateways export traces. Put OTEL_* variables in envSecrets.
   tracing: {endpoint: "", sampleRatio: 0.01}
-  resources: {requests: {cpu: "2", memory: 1Gi}}
+  resources: {requests: {cpu: "2", memory: 2Gi}}
   nodeSelector: {}
   tolerations: []
   extraArgs: []

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -18,6 +19,7 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload}
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
 
+use super::records::CONVERSATION_DIRECTORY;
 use super::{STALL_THRESHOLD, files};
 
 /// Bounds the connections or files that are open for the store.
@@ -38,6 +40,8 @@ pub(super) struct Objects {
     pub store: Box<dyn ObjectStore>,
     /// The root of `store`, if its objects are local files.
     directory: Option<PathBuf>,
+    /// See [`check_volume`].
+    was_directory_used: Arc<AtomicBool>,
     permits: Arc<Semaphore>,
     /// Only the holder of a tenant's lock waits for `permits`, so tenants get them in round-robin order.
     queue_locks: parking_lot::Mutex<HashMap<Option<TenantId>, Arc<Mutex<()>>>>,
@@ -76,6 +80,7 @@ impl Objects {
         Self {
             store,
             directory: None,
+            was_directory_used: Arc::default(),
             permits: Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)),
             queue_locks: Default::default(),
             timely_read: Notify::new(),
@@ -97,8 +102,9 @@ impl Objects {
         let Some(directory) = &self.directory else {
             return Ok(None);
         };
-        let (root, file_path, permit) = (
+        let (root, was_used, file_path, permit) = (
             directory.clone(),
+            self.was_directory_used.clone(),
             directory.join(path.path.as_ref()),
             self.acquire_permit(path).await?,
         );
@@ -106,7 +112,7 @@ impl Objects {
         let task = spawn_blocking(move || {
             let _permit = permit;
             // While the volume is absent, a miss is false, and a write would be hidden by its return.
-            let check_root = || root.metadata().with_context(|| root.display().to_string());
+            let check_root = || check_volume(&root, &was_used);
             check_root()?;
             let result = operation(&file_path).with_context(|| file_path.display().to_string());
             check_root().and(result)
@@ -265,6 +271,18 @@ impl Objects {
     pub async fn send_probe(&self) -> Result<()> {
         ignore_not_found(self.store.head(&"probe".into()).await).map(drop)
     }
+}
+
+/// Fails if `root` is absent, or has lost the directory of the conversations, which no gateway removes.
+/// A mount point exists without its volume too.
+fn check_volume(root: &std::path::Path, was_used: &AtomicBool) -> Result<()> {
+    // Read first, since another thread may create the directory meanwhile.
+    let is_expected = was_used.load(Ordering::Acquire);
+    let result = match root.join(CONVERSATION_DIRECTORY).metadata() {
+        Err(_) if !is_expected => root.metadata().map(drop),
+        result => result.map(|_| was_used.store(true, Ordering::Release)),
+    };
+    result.with_context(|| format!("the store's volume is absent from {}", root.display()))
 }
 
 fn ignore_not_found<T>(result: object_store::Result<T>) -> Result<Option<T>> {

@@ -166,6 +166,29 @@ async fn an_absent_directory_gives_errors_instead_of_misses_and_takes_no_write()
     assert!(read_history(&records, id, 0).await.is_some());
 }
 
+#[tokio::test]
+async fn an_empty_mount_point_is_no_empty_store() {
+    let (records, directory) = create_records();
+    let id = append_turn(&records, History::default(), 0).await.unwrap();
+    let volume = tempfile::tempdir().unwrap();
+    std::fs::rename(directory.path(), volume.path()).unwrap();
+    std::fs::create_dir(directory.path()).unwrap();
+    assert!(records.read_outcome("tenant", id, 0).await.is_err());
+    assert!(append_turn(&records, History::default(), 0).await.is_err());
+}
+
+#[tokio::test]
+#[should_panic(expected = "the response is lost")]
+async fn known_issue_a_gateway_that_starts_before_the_mount_loses_no_response() {
+    let (records, directory) = create_records();
+    let id = append_turn(&records, History::default(), 0).await.unwrap();
+    let hidden = tempfile::tempdir().unwrap();
+    std::fs::rename(directory.path(), hidden.path()).unwrap();
+    std::fs::create_dir_all(directory.path().join(CONVERSATION_DIRECTORY)).unwrap();
+    let history = read_history(&records, id, 0).await;
+    assert!(history.is_some(), "the response is lost");
+}
+
 #[test]
 fn a_write_is_repeated_if_its_empty_directory_is_removed() {
     let root = tempfile::tempdir().unwrap();
