@@ -5,7 +5,7 @@ import os
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 import anthropic
 import openai
@@ -24,6 +24,8 @@ LIMITS = {
 }
 FLAGS = ("--gateways=3", "--set=gateway.drain_delay=0s")
 FIRST_TOKENS = itertools.count()
+# It is below the refusal cutoff, at which credit admits a request.
+MAX_PLANNED_ADMISSION_MS = 20
 
 
 def send_prompt(client, tenant):
@@ -99,13 +101,29 @@ def test_limits_hold_with_uneven_traffic_and_lost_nodes(tmp_path):
         assert not [name for name in response.headers if "ratelimit" in name]
 
 
+@contextmanager
+def send_first_request(directory, flag):
+    """Yields a new cluster, and the headers of a first request that had its plan at its admission.
+
+    After a stall, a request is admitted on credit, and its headers do not count its prompt.
+    """
+    for index in range(10):
+        with start_cluster(directory / str(index), flag) as cluster:
+            create = cluster.client.with_options(max_retries=20).completions
+            headers = create.with_raw_response.create(
+                model=MODEL, prompt=[1] * 10, n=2, max_tokens=20, stream=True
+            ).headers
+            if float(headers["x-admitted-after-ms"]) < MAX_PLANNED_ADMISSION_MS:
+                yield cluster, headers
+                return
+    pytest.fail("every first request was admitted late")
+
+
 def test_headers_refusals_and_a_reload(tmp_path):
     limits = "requests_per_minute=2,output_tokens_per_minute=100,uncached_tokens_per_minute=1000"
-    with start_cluster(tmp_path, f"--set=tenants.default={{{limits}}}") as cluster:
+    flag = f"--set=tenants.default={{{limits}}}"
+    with send_first_request(tmp_path, flag) as (cluster, headers):
         create = cluster.client.with_options(max_retries=20).completions
-        headers = create.with_raw_response.create(
-            model=MODEL, prompt=[1] * 10, n=2, max_tokens=20, stream=True
-        ).headers
         limits = {
             name.removeprefix("x-ratelimit-"): value
             for name, value in headers.items()
