@@ -41,7 +41,8 @@ def list_counts(records):
 def test_each_request_of_each_api_has_one_record(tmp_path):
     directory = tmp_path / "usage"
     flags = [f"--set=gateway.usage_log={directory}", create_key_setting("a", "b")]
-    flags.append("--set=tenants.b.uncached_tokens_per_minute=1")
+    # A limit of prompt tokens would not refuse a request that is admitted on credit after a stall.
+    flags.append("--set=tenants.b.output_tokens_per_minute=1")
     with start_cluster(tmp_path, *flags) as cluster:
         (client,) = connect_clients(tmp_path, "a", max_retries=20)
         expected = []
@@ -92,7 +93,7 @@ def test_each_request_of_each_api_has_one_record(tmp_path):
             client.completions.create(model=SECRET_TEXT, prompt="a")
         (limited,) = connect_clients(tmp_path, "b")
         with pytest.raises(openai.APIStatusError) as refusal:
-            limited.completions.create(model=MODEL, prompt=SECRET_TEXT)
+            limited.completions.create(model=MODEL, prompt=SECRET_TEXT, n=2)
 
         (gateway,) = (p for p in cluster.processes if p["role"] == "gateway")
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
