@@ -44,6 +44,8 @@ def cluster(tmp_path_factory):
         directory,
         *("--prefill=1", "--decode=1", "--schedulers=1", "--dram-capacity=400MB"),
         *("--set=requests.first_token_target=60s", "--set=requests.base_timeout=5m"),
+        # The default follows the step time at the start, so slower steps would refuse concurrent choices.
+        "--set=requests.token_interval_target=10s",
         "--gateways=4",
         cache_blocks=32,
         engine_flags=[
