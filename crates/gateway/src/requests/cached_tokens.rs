@@ -99,6 +99,8 @@ impl<C> Request<C> {
             return;
         };
         placement.is_counted = true;
+        // Another choice may compute the rest, and a response reports only its least count.
+        let stopped = stopped.filter(|_| self.submission.choice_count == 1);
         let block_tokens = self.submission.block_tokens;
         let mut start = plan.cached_blocks.saturating_mul(block_tokens);
         for (index, segment) in plan.prefill.iter().enumerate() {
@@ -139,7 +141,9 @@ impl<C> RequestManager<C> {
         progress: PrefillProgress,
     ) {
         if progress.is_final {
-            let Some(slot) = self.requests.find_slot(progress.attempt.request) else {
+            let Some(slot) = (self.requests.find_slot(progress.attempt.request))
+                .filter(|&slot| self.requests[slot].submission.choice_count == 1)
+            else {
                 return;
             };
             for (number, range_worker, range) in

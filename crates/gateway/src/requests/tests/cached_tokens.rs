@@ -91,3 +91,48 @@ fn a_released_prefill_counts_only_until_it_has_stopped() {
         assert_eq!(cached_tokens, expected);
     }
 }
+
+/// Returns the cached tokens of one of two choices whose prefill stops after 100 tokens, and whose retry hits.
+fn count_cached_tokens_of_choice(event: NetworkEvent, is_final: bool) -> u32 {
+    let mut harness = Harness::new();
+    let submission = Submission {
+        choice_count: 2,
+        ..harness.create_submission(REQUEST)
+    };
+    harness.manager.submit(harness.now, submission, ());
+    harness.collect_outputs();
+    harness.accept_attempt(get_attempt(1), 0);
+    let batch = TokenBatch {
+        prefills: vec![PrefillProgress {
+            attempt: get_attempt(1),
+            started_tokens: 100,
+            time_per_block: Duration::from_millis(10),
+            is_final,
+        }],
+        ..TokenBatch::default()
+    };
+    let mut events = [
+        NetworkEvent::Received(get_prefill(0), Message::Tokens(batch)),
+        event,
+    ];
+    events.rotate_left(is_final.into());
+    (events.into_iter()).for_each(|event| harness.handle_event(event));
+    complete_with_hit(&mut harness, get_attempt(2), PROMPT_TOKENS - 512)
+}
+
+#[test]
+fn blocks_that_another_choice_may_have_computed_are_not_cached() {
+    for (worker, is_final) in [(get_prefill(0), false), (get_decode(0), true)] {
+        let event = NetworkEvent::Disconnected(worker);
+        assert_eq!(count_cached_tokens_of_choice(event, is_final), 0);
+    }
+}
+
+/// Known issue: a choice cannot tell another request's blocks from those of its own response.
+#[test]
+#[should_panic(expected = "the hit is billed as uncached")]
+fn a_hit_after_an_abandoned_prefill_counts_with_several_choices() {
+    let event = NetworkEvent::Disconnected(get_prefill(0));
+    let cached_tokens = count_cached_tokens_of_choice(event, false);
+    assert_eq!(cached_tokens, 412, "the hit is billed as uncached");
+}
