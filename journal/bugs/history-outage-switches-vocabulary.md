@@ -19,3 +19,12 @@ Marking outages alone would miss a power loss.
 
 **Cost.** If a version's last workers are killed and not replaced within `scheduler.worker_removal_timeout`, and the vocabularies differ, token ids
 get 503 until the label is released. The error names that command.
+
+## Its review
+
+An independent tester (a model) found two regressions.
+
+- `review-vocabulary-crashed-canary-blocks-later-rollout.py`: a canary that had crashed kept its rank, and got the name's vocabulary at the next rollout.
+  A version without workers now keeps its rank only while no older one runs. The test is `a_canary_without_workers_ranks_after_a_later_version`.
+- `review-vocabulary-crashed-version-blocks-alias-and-replacement.py` is open, and has no test. A replacement is recognized only while the old worker's entry
+  exists, and a gateway without the old version's description takes every alias of the model for one of that version.

@@ -10,3 +10,6 @@
 result, because a template may reject a user's message there. That case was not tested.
 
 **Test.** `test_an_empty_answer_is_omitted_for_a_strict_template`.
+
+A later tester showed the same 400 after a tool's result, so the fallback omits that empty answer too
+(`merging_omits_an_empty_answer_to_a_tool_result`).

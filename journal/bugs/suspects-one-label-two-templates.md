@@ -21,3 +21,5 @@ template, and then bound the label to that template again. It now discards a loa
 **What remains.** The label of a gateway's own `[model]` follows that gateway's config. With the simulated engine, 0.5.0 let only the gateways have the template, so
 taking it from the workers would change the prompts of such clusters. Putting it in the deployment's id would separate the releases in a rolling upgrade. Refusing
 the later gateway would stop a rolling change of the template. None of these was built.
+
+A worker with another template now [fails `/health`](operator-crlf-template-refuses-model.md), for which the script waits, so it stops in its set-up.

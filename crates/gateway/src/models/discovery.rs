@@ -225,11 +225,21 @@ impl ModelDiscovery {
         }
         let deployments = list_running_deployments(&self.entries, &self.states);
         let labels = Vec::from_iter(deployments.iter().map(ToString::to_string));
+        // Only a model's oldest version has its vocabulary, and so needs its rank through an outage.
+        let has_older_version = |label: &str| {
+            deployments.iter().zip(&labels).any(|(deployment, other)| {
+                is_label_of(label, &deployment.name)
+                    && (self.rules.get_version_rank(other))
+                        .is_some_and(|rank| Some(rank) < self.rules.get_version_rank(label))
+            })
+        };
         let bound_labels = self.rules.iter_bound_labels();
         let departed_labels = Vec::from_iter(
             bound_labels
                 .filter(|label| !labels.contains(label))
-                .filter(|label| find_present_owner(&self.rules, label).is_none())
+                .filter(|label| {
+                    find_present_owner(&self.rules, label).is_none() || has_older_version(label)
+                })
                 .cloned(),
         );
         for (deployment, label) in deployments.iter().zip(&labels) {
@@ -694,6 +704,33 @@ mod tests {
             let rank = discovery.rules.get_version_rank(&old.to_string());
             assert_eq!((catalog.find_vocabulary(None, model), rank), expected);
         }
+    }
+
+    #[test]
+    fn a_canary_without_workers_ranks_after_a_later_version() {
+        let config = Config::default();
+        let mut discovery = ModelDiscovery::new(&config).unwrap();
+        discovery.update_startup(true);
+        let [old, canary, new] = ["old", "canary", "new"].map(|version| Deployment {
+            version: Some(version.to_owned()),
+            ..config.get_deployment()
+        });
+        for (deployment, time) in [&old, &canary, &new].into_iter().zip(1..) {
+            (discovery.rules).bind_label(&deployment.to_string(), deployment.get_id(), time);
+        }
+        discovery.rules.set_presence(canary.get_id(), true);
+        (discovery.rules).record_vocabulary_digest(canary.get_id(), 7);
+        let states = [old, new].map(|deployment| DeploymentState {
+            deployment,
+            is_ready: true,
+            has_workers: true,
+            share: 0.5,
+            max_context_tokens: 0,
+            decode_memories: Vec::new(),
+        });
+        discovery.set_deployment_states(&states.into());
+        let rank = discovery.rules.get_version_rank(&canary.to_string());
+        assert_eq!(rank, Some(4));
     }
 
     #[test]

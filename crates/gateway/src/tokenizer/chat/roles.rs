@@ -122,9 +122,9 @@ fn can_merge(earlier: &Message, later: &Message) -> bool {
         && !earlier.contains_key("tool_calls")
 }
 
-/// Returns whether `later` is an assistant's reply to a user without text, reasoning or tool calls.
+/// Returns whether `later` is an assistant's reply to a user or a tool without text, reasoning or tool calls.
 fn is_empty_answer(earlier: &Message, later: &Message) -> bool {
-    earlier["role"] == "user"
+    (earlier["role"] == "user" || earlier["role"] == "tool")
         && later["role"] == "assistant"
         && !(["tool_calls", "reasoning", "reasoning_content"].iter())
             .any(|&key| later.contains_key(key))
@@ -179,4 +179,23 @@ pub(super) fn merge_messages(
         earlier.extend(later.shift_remove_entry("tool_calls"));
         true
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merging_omits_an_empty_answer_to_a_tool_result() {
+        let turns = [("tool", "7"), ("assistant", ""), ("user", "Why?")];
+        let mut messages = Vec::from_iter(turns.map(|(role, content)| {
+            Message::from_iter([
+                ("role".into(), role.into()),
+                ("content".into(), content.into()),
+            ])
+        }));
+        merge_messages(&mut messages, false, false);
+        let roles = Vec::from_iter(messages.iter().map(|message| &message["role"]));
+        assert_eq!(roles, ["tool", "user"]);
+    }
 }
