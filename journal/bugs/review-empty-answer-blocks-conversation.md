@@ -6,8 +6,7 @@
 
 **Cause.** The answer's empty message became an assistant's turn, which these templates reject.
 
-**Fix.** The fallback for a rejected conversation omits an empty answer to a user's message. It keeps one after a tool's
-result, because a template may reject a user's message there. That case was not tested.
+**Fix.** The fallback for a rejected conversation omits an empty answer to a user's message.
 
 **Test.** `test_an_empty_answer_is_omitted_for_a_strict_template`.
 

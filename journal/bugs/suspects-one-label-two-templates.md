@@ -22,4 +22,5 @@ template, and then bound the label to that template again. It now discards a loa
 taking it from the workers would change the prompts of such clusters. Putting it in the deployment's id would separate the releases in a rolling upgrade. Refusing
 the later gateway would stop a rolling change of the template. None of these was built.
 
-A worker with another template now [fails `/health`](operator-crlf-template-refuses-model.md), for which the script waits, so it stops in its set-up.
+A worker with another template now fails `/health`, for which the script waits, so that stops in its set-up. A copy that omits this wait for
+those two workers holds, and still fails on 0.5.0.
