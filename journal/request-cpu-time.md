@@ -62,3 +62,8 @@ The larger advance grant saved 0 to 2% on real processes, and kept the capacity 
 fell to 1 or 2%, 13 admitted requests failed in eight simulations instead of 7, and `a_slow_link_causes_refusals_until_it_recovers_and_no_longer` failed.
 
 Not built: passing replies between a connection and the state machine without a task for each stream. Channels, task switches and their cancellation tokens are about 8% of the workers' time.
+
+## After the fixes of limits, deployments and lifetimes
+
+The same benchmark on 32 idle cores, alternating 5bd5350c and 2eb447a1, gave 18.1 and 17.8 ms, 17.9 and 21.2 ms, and 23.0 and 20.9 ms.
+The host withheld CPU time in the fourth and fifth runs, and the difference is within that noise. Every run was 100% good, with a p99 TTFT of 693 to 715 ms.

@@ -18,3 +18,6 @@ and so must the directory of the conversations once the gateway has seen it, sin
 
 **Cost.** One more request for each `HEAD` that misses, and two `stat` calls for each file operation. After an operator empties the store,
 its gateways need a restart. One that starts before the mount cannot tell that from a new store.
+
+**Open.** A later tester showed with `review-store-unmount-under-load-confirms-writes.py` that a write which has passed the check creates the root
+and `conversations` again, so every later check passes. A used store's writes must create neither. That has no fix and no test yet.
