@@ -61,7 +61,8 @@ workerDefaults:
   tolerations: []
   extraArgs: []
   envSecrets: []
-  # A scaled-away worker hands its blocks over and erases its disk within this time. Other stops take under a minute.
+  # A scaled-away worker hands its blocks over and erases its disk within this time. A stop late in a rollout can take
+  # as long, and any other takes under a minute.
   terminationGracePeriodSeconds: 3600
   vllm:
     # With a model, each worker gets a vLLM server. Otherwise its compute is simulated.
