@@ -5,6 +5,7 @@ benchmark's logs.
 """
 
 import atexit
+import itertools
 import json
 import os
 import re
@@ -17,6 +18,7 @@ import time
 import traceback
 import urllib.error
 import urllib.request
+import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from dataclasses import dataclass
@@ -50,6 +52,9 @@ START_TIMEOUT_SECONDS = 600
 # Engines that occupy every core can delay a node beyond the 50 ms in which it admits or refuses.
 STALL_CODE_PATTERN = re.compile(r"(gateway|scheduler)_overload")
 STALL_TIMEOUT_SECONDS = 5
+# Stalls are rare, so more refused requests in one process indicate a defect.
+MAX_STALLED_REQUESTS = 20
+stalled_request_numbers = itertools.count(1)
 
 
 def download_model(model: str = MODEL, files: Sequence[str] = MODEL_FILES) -> Path:
@@ -345,8 +350,12 @@ def send_request(request: urllib.request.Request) -> Any:
 
 
 def retry_after_stall(send: Callable[[], Any]) -> Any:
-    """Call `send` again only after the 429 of a stalled gateway or scheduler, from any client."""
+    """Call `send` again only after the 429 of a stalled gateway or scheduler, from any client.
+
+    Each such request gives a warning, and those beyond `MAX_STALLED_REQUESTS` are not repeated.
+    """
     deadline = time.monotonic() + STALL_TIMEOUT_SECONDS
+    is_counted = False
     while True:
         try:
             return send()
@@ -354,6 +363,12 @@ def retry_after_stall(send: Callable[[], Any]) -> Any:
             text = "".join(traceback.format_exception_only(error))
             if not STALL_CODE_PATTERN.search(text) or time.monotonic() > deadline:
                 raise
+            if not is_counted:
+                is_counted, number = True, next(stalled_request_numbers)
+                if number > MAX_STALLED_REQUESTS:
+                    error.add_note(f"{number} requests were refused after a stall")
+                    raise
+                warnings.warn(f"repeating refused request {number}", stacklevel=2)
         time.sleep(0.1)
 
 

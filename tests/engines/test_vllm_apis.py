@@ -37,15 +37,18 @@ class Forecast(pydantic.BaseModel):
 FORMAT = {"type": "json_schema", "schema": Forecast.model_json_schema()}
 
 
+CLUSTER_FLAGS = [
+    *("--prefill=1", "--decode=1", "--schedulers=1", "--dram-capacity=400MB"),
+    *("--set=requests.first_token_target=60s", "--set=requests.base_timeout=5m"),
+]
+
+
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("vllm")
     with start_vllm_cluster(
         directory,
-        *("--prefill=1", "--decode=1", "--schedulers=1", "--dram-capacity=400MB"),
-        *("--set=requests.first_token_target=60s", "--set=requests.base_timeout=5m"),
-        # The default follows the step time at the start, so slower steps would refuse concurrent choices.
-        "--set=requests.token_interval_target=10s",
+        *CLUSTER_FLAGS,
         "--gateways=4",
         cache_blocks=32,
         engine_flags=[
@@ -184,7 +187,7 @@ def test_a_thinking_budget_ends_the_reasoning(urls):
     ]
 
 
-def test_seeded_choices_equal_the_engines(urls):
+def test_seeded_choices_equal_the_engines(tmp_path):
     body = {
         "prompt": "The cat",
         "n": 3,
@@ -192,13 +195,22 @@ def test_seeded_choices_equal_the_engines(urls):
         "temperature": 1.5,
         "max_tokens": 4,
     }
-    actual, expected = (
-        [
-            choice["text"]
-            for choice in post_json(f"{url}/v1/completions", body)["choices"]
-        ]
-        for url in urls
-    )
+    with start_vllm_cluster(
+        tmp_path,
+        *CLUSTER_FLAGS,
+        # The default follows the step time at the start, so slower steps would refuse concurrent
+        # choices. This value empties the playout buffer, so the other tests do not share it.
+        "--set=requests.token_interval_target=10s",
+        cache_blocks=32,
+        engine_flags=["--max-model-len=1024"],
+    ) as cluster:
+        actual, expected = (
+            [
+                choice["text"]
+                for choice in post_json(f"{url}/v1/completions", body)["choices"]
+            ]
+            for url in (cluster.get_url(), get_plain_url(cluster))
+        )
     assert len(set(actual)) == 3
     assert actual == expected
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kvfleet_client::{PoolClient, PoolClientOptions, PoolError, PoolSalt};
+use nix::sys::signal::Signal;
 use serde_json::json;
 
 use crate::client::*;
@@ -131,7 +132,16 @@ fn idle_blocks_leave_the_disk() {
 
 #[test]
 fn decommissioned_worker_hands_over_every_block() {
-    let cluster = start_cluster("2", "3", "pool.stripe_blocks=8");
+    let mut flags = vec!["--prefill", "2", "--decode", "3", "--schedulers", "1"];
+    let settings = [
+        API_KEYS,
+        "pool.stripe_blocks=8",
+        "gateway.drain_delay=0s",
+        // Or the planner would find recomputing as quick as reading.
+        "hardware.ssd_read_rate=1TB",
+    ];
+    flags.extend(settings.iter().flat_map(|setting| ["--set", setting]));
+    let cluster = TestCluster::start(&flags);
     let (client, pool_client) = (create_client(&cluster, "a"), connect_pool_client(&cluster));
     (0..20).for_each(|seed| _ = complete_document(&client, seed, None));
     let create_value = |seed: u8| vec![seed; 300 + 5000 * usize::from(seed)];
@@ -141,7 +151,8 @@ fn decommissioned_worker_hands_over_every_block() {
             .unwrap()
     });
     wait_for_disk_blocks(&cluster, 20 * DOCUMENT_BLOCKS);
-    assert!(count_disk_blocks(cluster.get_process("decode-0")) > 0);
+    let moved_block_count = count_disk_blocks(cluster.get_process("decode-0"));
+    assert!(moved_block_count > 0);
 
     assert!(
         !run_command(&cluster, &["decommission", "decode-9"])
@@ -155,8 +166,38 @@ fn decommissioned_worker_hands_over_every_block() {
     );
     assert_eq!(count_disk_blocks(cluster.get_process("decode-0")), 0);
     kill_node(&cluster, "decode-0");
-    // No request has computed a block again. A plan may then do so, if a holder seems late.
     wait_for_disk_blocks(&cluster, 20 * DOCUMENT_BLOCKS);
+
+    // The workers that served the requests have surplus copies in DRAM, which would hide the adopted blocks.
+    let remaining_names = ["prefill-0", "prefill-1", "decode-1", "decode-2"];
+    for name in remaining_names {
+        cluster.send_signal(name, Signal::SIGTERM);
+        wait_for_exit(&cluster, name);
+    }
+    let _workers = remaining_names.map(|name| restart_node(&cluster, name));
+    wait_until("the index has every block and value", || {
+        let metrics = fetch_admin_page(&cluster, "scheduler-0", "/metrics");
+        let prefix = "kvfleet_scheduler_index_blocks ";
+        let count = metrics.lines().find_map(|line| line.strip_prefix(prefix))?;
+        (count.parse::<u64>().unwrap() >= 20 * DOCUMENT_BLOCKS + 30).then_some(())
+    });
+    wait_for_health(&client);
+    let hit_count: u64 = (0..20)
+        .map(|seed| complete_document(&client, seed, None))
+        .sum();
+    // A plan may compute the blocks of a holder that seems late, but no read may fail.
+    let computed_block_count = 20 * DOCUMENT_BLOCKS - hit_count;
+    assert!(
+        computed_block_count < moved_block_count,
+        "{computed_block_count} blocks were computed after {moved_block_count} had moved"
+    );
+    for name in remaining_names {
+        let metrics = fetch_admin_page(&cluster, name, "/metrics");
+        for counter in ["failed_fetches", "checksum_failures"] {
+            let expected = format!("kvfleet_{counter}_total 0");
+            assert!(metrics.lines().any(|line| line == expected), "{metrics}");
+        }
+    }
     (0..20).for_each(|seed| wait_for_hit(&client, seed));
     let pool_client = connect_pool_client(&cluster);
     for seed in 0..30 {
