@@ -210,6 +210,34 @@ fn a_session_keeps_its_version_although_the_versions_have_different_tokenizers()
 }
 
 #[test]
+fn choices_that_are_admitted_on_credit_for_two_versions_are_not_refused_later() {
+    let (cluster, client) = start_two_pairs();
+    let _workers = start_new_workers(&cluster, &["model.version=v2"]);
+    let get_credited_count = || {
+        let metrics = fetch_admin_page(&cluster, "gateway-0", "/metrics");
+        let mut lines = metrics.lines();
+        let line = lines.find(|line| line.starts_with("kvfleet_gateway_credited_requests"));
+        line.unwrap().to_owned()
+    };
+    let body = json!({"prompt": format_word(7), "max_tokens": 2, "n": 2}).to_string();
+    let send_request = || client.send("POST", COMPLETIONS, &body).unwrap();
+    // A busy host can make the gateway refuse a request before it uses credit.
+    wait_until(
+        "a request is admitted and fails without a scheduler",
+        || {
+            let model = client.get("/v1/models/kvfleet-sim").read_json(200);
+            (!model["kvfleet_versions"][1].is_null() && send_request().status == 200)
+                .then_some(())?;
+            let credited_count = get_credited_count();
+            cluster.send_signal("scheduler-0", Signal::SIGSTOP);
+            let status = send_request().status;
+            cluster.send_signal("scheduler-0", Signal::SIGCONT);
+            (status == 502 && get_credited_count() != credited_count).then_some(())
+        },
+    );
+}
+
+#[test]
 fn every_api_names_its_version_and_a_stored_conversation_outlives_it() {
     let (cluster, client) = start_two_pairs();
     let workers = start_new_workers(&cluster, &["model.version=v2"]);

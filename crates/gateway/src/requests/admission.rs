@@ -224,8 +224,10 @@ impl<C> RequestManager<C> {
         if request.credit_tokens == 0 {
             request.submission.select_version(deployment);
             let credit = self.credits.entry(deployment).or_default();
-            request.credit_tokens =
-                credit.charge_prompt(now, request.submission.count_prompt_tokens());
+            let prompt_tokens = request.submission.count_prompt_tokens();
+            for _ in 0..=request.submission.count_dependent_choices() {
+                request.credit_tokens += u64::from(credit.charge_prompt(now, prompt_tokens));
+            }
         }
     }
 

@@ -118,9 +118,9 @@ impl CreditAccount {
     }
 
     /// A request that was charged `token_count` has got its plan, or has ended.
-    pub fn settle_charge(&mut self, token_count: u32) {
-        self.unplanned_tokens -= u64::from(token_count);
-        self.planned_tokens += u64::from(token_count);
+    pub fn settle_charge(&mut self, token_count: u64) {
+        self.unplanned_tokens -= token_count;
+        self.planned_tokens += token_count;
     }
 }
 

@@ -82,6 +82,14 @@ impl Submission {
         self.lease.as_ref().is_some_and(LeaseTerms::is_background)
     }
 
+    /// Returns how many further choices wait for this one's version, and may be admitted by its admission.
+    pub(super) fn count_dependent_choices(&self) -> u32 {
+        match self.other_versions.is_empty() || self.service_tier.is_flex() {
+            true => 0,
+            false => self.choice_count.saturating_sub(1),
+        }
+    }
+
     pub(super) fn count_prompt_tokens(&self) -> u32 {
         self.prompt.get_token_count(self.block_tokens)
     }
@@ -101,7 +109,8 @@ pub struct CachedPrefix {
 pub enum Resumption {
     /// [`super::RequestManager::get_epoch_token`] at that attempt.
     WithToken(Option<u64>),
-    /// The same for a flex request that this gateway has admitted for a version that has stopped. It is never refused.
+    /// The same for a choice of a response that has been admitted, as for a version that has since stopped. It is
+    /// never refused.
     Resubmitted(Option<u64>),
     /// The attempt began `elapsed` ago.
     WithoutResponse { elapsed: Duration },

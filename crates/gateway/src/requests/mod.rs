@@ -73,6 +73,7 @@ pub use rate_limits::RateStatus;
 use readiness::Readiness;
 use request::{Phase, PromptState};
 use retry::RetryBudget;
+pub(crate) use round_trip::MAX_REFUSAL_CUTOFF;
 use round_trip::RoundTripEstimate;
 use schedulers::SchedulerSet;
 use summary::OutcomeSummary;

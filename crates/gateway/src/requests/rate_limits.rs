@@ -624,7 +624,8 @@ impl<C> RequestManager<C> {
             is_first_choice.into(),
             0,
             0,
-            state.add_output_margin(submission, output_tokens),
+            state.add_output_margin(submission, output_tokens)
+                + u64::from(submission.count_dependent_choices()) * output_tokens,
         ];
         if is_first_choice && let Some(refused) = state.find_refused_prompt(now, submission) {
             amounts[refused.kind as usize] =

@@ -105,7 +105,7 @@ pub(super) struct Request<C> {
     /// The version that a scheduler has chosen for a new flex request.
     pub flex_version: Option<DeploymentId>,
     /// The credit that it has taken, until it has a plan.
-    pub credit_tokens: u32,
+    pub credit_tokens: u64,
     pub prompt_state: PromptState,
     /// No attempt may start yet.
     pub is_held: bool,

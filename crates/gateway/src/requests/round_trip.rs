@@ -14,7 +14,7 @@ const MAX_UNSTEADY_REPLY_TIMEOUT: Duration = Duration::from_millis(25);
 /// The least time before the cutoff that a new attempt needs.
 pub(super) const MIN_PLACEMENT_TIME: Duration = Duration::from_millis(3);
 /// A round trip that leaves no plan time to arrive extends [`REFUSAL_CUTOFF`] up to this.
-pub(super) const MAX_REFUSAL_CUTOFF: Duration = Duration::from_millis(40);
+pub(crate) const MAX_REFUSAL_CUTOFF: Duration = Duration::from_millis(40);
 /// The least wait for a reply on behalf of an admitted request.
 const MIN_ADMITTED_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 /// The inverse of a new sample's weight.

@@ -27,7 +27,9 @@ use crate::http::meter::RequestMeter;
 use crate::models::ServedModel;
 use crate::parsing::RequestOptions;
 use crate::preparation::{Estimate, PreparedRequest};
-use crate::requests::{Failure, PromptVersion, Resumption, Submission, subtract_delivery_margin};
+use crate::requests::{
+    Failure, MAX_REFUSAL_CUTOFF, PromptVersion, Resumption, Submission, subtract_delivery_margin,
+};
 use crate::storage::{ResponseId, derive_stream_key};
 
 #[derive(Default)]
@@ -37,7 +39,7 @@ pub(super) struct Choices {
     pub model: Option<Arc<ServedModel>>,
     /// How they were submitted.
     mode: Option<SubmitMode>,
-    /// The admission time of the choices that these have replaced.
+    /// The time of the response's admission, if that preceded the submission of some of these.
     first_admitted_after: Option<Duration>,
     /// Their deadline, from the arrival.
     pub timeout: Duration,
@@ -445,8 +447,10 @@ impl ChoiceSubmitter<'_> {
         self.check_memory(candidates, choices)?;
         choices.requests.push(self.submit_choice(0, candidates));
         let mut index = 0;
+        let mut admitted_head = None;
         if candidates.len() > 1 {
             choices.wait_for_admission().await?;
+            admitted_head = self.admit_late_choices(candidates[0].options, choices);
             let deployment = choices.requests[0].read_progress(|progress| progress.deployment);
             index = (candidates.iter())
                 .position(|candidate| candidate.model.deployment == deployment)
@@ -458,10 +462,35 @@ impl ChoiceSubmitter<'_> {
         );
         choices.mode = Some(candidates[index].mode);
         choices.model = Some(candidates[index].model.clone());
+        let submitter = ChoiceSubmitter {
+            head: admitted_head.as_ref().unwrap_or(self.head),
+            ..*self
+        };
         let submit_choice =
-            |choice_index| self.submit_choice(choice_index, &candidates[index..=index]);
+            |choice_index| submitter.submit_choice(choice_index, &candidates[index..=index]);
         (choices.requests).extend((1..candidates[index].options.choice_count).map(submit_choice));
         Ok(index)
+    }
+
+    /// A first choice that is admitted on credit gets its version only with its plan. If that is too late for a
+    /// refusal, its admission covers the other choices, and this returns the head with which to submit them.
+    fn admit_late_choices(
+        &self,
+        options: &RequestOptions,
+        choices: &mut Choices,
+    ) -> Option<RequestHead> {
+        if options.choice_count == 1
+            || options.service_tier.is_flex()
+            || self.arrived_at.elapsed() <= MAX_REFUSAL_CUTOFF
+        {
+            return None;
+        }
+        choices.first_admitted_after = choices.get_admission_time();
+        let epoch_token = choices.requests[0].read_progress(|progress| progress.epoch_token);
+        Some(RequestHead {
+            resumption: Some(Resumption::Resubmitted(epoch_token)),
+            ..self.head.clone()
+        })
     }
 
     fn submit_choice(&self, choice_index: u32, candidates: &[Candidate<'_>]) -> OpenRequest {

@@ -6,6 +6,10 @@ use super::*;
 
 /// Submits `REQUEST` for the default version, for which the harness plans, and for another with all of the share and credit. Returns the other.
 fn submit_two_versions(harness: &mut Harness) -> DeploymentId {
+    submit_with_other_version(harness, harness.create_submission(REQUEST))
+}
+
+fn submit_with_other_version(harness: &mut Harness, mut submission: Submission) -> DeploymentId {
     let deployment = Deployment {
         version: Some("other".to_owned()),
         ..Deployment::default()
@@ -28,7 +32,6 @@ fn submit_two_versions(harness: &mut Harness) -> DeploymentId {
     };
     harness.receive(get_scheduler(0), Message::Deployments([state].into()));
     harness.receive(get_scheduler(0), Message::Credit(credit.into()));
-    let mut submission = harness.create_submission(REQUEST);
     submission.other_versions.push(PromptVersion {
         deployment: id,
         block_tokens: submission.block_tokens,
@@ -152,5 +155,25 @@ fn a_refusal_counts_against_the_version_that_should_have_served_it() {
             *harness.manager.get_refused_counts(),
             [(expected, 1)].into()
         );
+    }
+}
+
+#[test]
+fn the_first_choice_of_several_versions_needs_the_output_limit_and_credit_of_all() {
+    for (choice_count, is_refused) in [(3, false), (4, true)] {
+        let mut harness = rate_limits::create_gateway(1, [0, 0, 0, 300]);
+        let mut submission = rate_limits::create_upload(&harness, REQUEST.0, 1);
+        (submission.limits.max_tokens, submission.limits.ignore_eos) = (100, true);
+        submission.choice_count = choice_count;
+        submit_with_other_version(&mut harness, submission);
+        harness.advance_milliseconds(40);
+        if is_refused {
+            let refusal = rate_limits::create_refusal(RateKind::OutputTokens);
+            assert_eq!(harness.events, [refusal]);
+        } else {
+            let requests = &harness.manager.requests;
+            let credit_tokens = requests[requests.find_slot(REQUEST).unwrap()].credit_tokens;
+            assert_eq!(credit_tokens, u64::from(choice_count * PROMPT_TOKENS));
+        }
     }
 }
