@@ -774,6 +774,41 @@ fn a_version_leaves_by_a_drain_or_a_replacement_but_not_by_an_outage() {
     }
 }
 
+#[test]
+fn a_crashed_version_leaves_when_its_last_lost_worker_returns_with_another() {
+    let old_ports = [0, 1].map(|offset| get_first_port(OLD) + offset);
+    for (has_restarted, has_new_address) in [(false, false), (false, true), (true, false)] {
+        let Fleet {
+            mut harness, ids, ..
+        } = Fleet::new([1, 1]);
+        old_ports
+            .into_iter()
+            .for_each(|port| harness.disconnect(port));
+        harness.advance_time(2 * harness.config.scheduler.worker_removal_timeout);
+        if has_restarted {
+            let records = harness.scheduler.list_node_records(harness.now).unwrap();
+            let rules = harness.scheduler.get_traffic_rules().clone();
+            let model = harness.config.model.clone();
+            harness = Harness::new();
+            harness.config.model = model;
+            harness.scheduler.merge_traffic_rules(&rules);
+            harness.scheduler.restore_nodes(harness.now, records);
+        }
+        // An added worker replaces none.
+        harness.start_worker(300, Role::Decode);
+        for (port, role) in old_ports.into_iter().zip([Role::Prefill, Role::Decode]) {
+            assert!(harness.scheduler.get_traffic_rules().is_present(ids[OLD]));
+            let new_port = port + 10 * u16::from(has_new_address);
+            (harness.node_names).insert(new_port, format!("{}-{port}", role.as_str()));
+            harness.start_worker(new_port, role);
+        }
+        assert!(
+            !harness.scheduler.get_traffic_rules().is_present(ids[OLD]),
+            "has_restarted: {has_restarted}, has_new_address: {has_new_address}"
+        );
+    }
+}
+
 /// Known issue: workers keep only the counts from before a departure that a scheduler has seen.
 #[test]
 #[should_panic(expected = "the new worker is not held")]

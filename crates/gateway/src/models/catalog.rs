@@ -24,6 +24,8 @@ pub(super) struct UnreachableDeployment {
     pub label: String,
     /// As in the traffic rules.
     pub vocabulary_digest: Option<u64>,
+    /// Its aliases and adapters. They are recorded with `vocabulary_digest`, and may be incomplete without it.
+    pub other_names: Vec<String>,
 }
 
 /// A snapshot of the models. A request uses one snapshot from its first byte on.
@@ -141,9 +143,11 @@ impl ModelCatalog {
             }
             let mut models =
                 (self.models.iter().filter(|model| model.deployment == *id)).peekable();
-            if models.peek().is_none()
-                && is_label_of(&other.label, first.parent.as_ref().unwrap_or(first_name))
-            {
+            let may_have_name = match other.vocabulary_digest {
+                Some(_) => is_label_of(&other.label, name),
+                None => is_label_of(&other.label, first.parent.as_ref().unwrap_or(first_name)),
+            } || other.other_names.iter().any(|other| other == name);
+            if models.peek().is_none() && may_have_name {
                 return other.vocabulary_digest;
             }
             if let Some(model) = models.find(|model| model.config.model.has_served_name(name)) {

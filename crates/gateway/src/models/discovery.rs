@@ -416,10 +416,7 @@ impl ModelDiscovery {
         entry.state = match result {
             Ok(loaded) => {
                 tracing::info!(%deployment, "loaded a deployment");
-                let names = (loaded.models.iter())
-                    .flat_map(|model| model.config.model.iter_served_names())
-                    .filter(|&name| name != deployment.name);
-                let names = names.map(str::to_owned).collect();
+                let names = list_other_names(deployment, &loaded.models);
                 self.rules.set_other_names(&deployment.to_string(), names);
                 (entry.models, entry.prompt_format) = (loaded.models, Some(loaded.prompt_format));
                 for &worker in &entry.workers {
@@ -479,7 +476,24 @@ impl ModelDiscovery {
         }
     }
 
+    /// The deployment of `config` is never loaded from a worker, which records the names of the others. Gateways
+    /// can differ in its aliases, so each only adds names.
+    fn record_own_names(&mut self) {
+        let entry = &self.entries[0];
+        if self.rules.is_present(entry.id) {
+            let label = entry.deployment.to_string();
+            let mut names = self.rules.get_other_names(&label).to_vec();
+            for name in list_other_names(&entry.deployment, &entry.models) {
+                if !names.contains(&name) {
+                    names.push(name);
+                }
+            }
+            self.rules.set_other_names(&label, names);
+        }
+    }
+
     fn publish_catalog(&mut self) {
+        self.record_own_names();
         for entry in &self.entries {
             if let Some(model) = entry.models.first() {
                 (self.rules).record_vocabulary_digest(entry.id, model.vocabulary_digest);
@@ -511,6 +525,15 @@ impl ModelDiscovery {
         }
         self.catalog.send_replace(catalog.into());
     }
+}
+
+/// Returns the aliases and adapters of `deployment`.
+fn list_other_names(deployment: &Deployment, models: &[Arc<ServedModel>]) -> Vec<String> {
+    (models.iter())
+        .flat_map(|model| model.config.model.iter_served_names())
+        .filter(|&name| name != deployment.name)
+        .map(str::to_owned)
+        .collect()
 }
 
 /// Returns the deployments that have a worker connected to this gateway or to its scheduler.
@@ -556,6 +579,7 @@ fn build_catalog(
             .filter(|(id, _)| live_entries.iter().all(|entry| entry.id != *id))
             .map(|(id, label)| UnreachableDeployment {
                 vocabulary_digest: rules.get_vocabulary_digest(id),
+                other_names: rules.get_other_names(&label).to_vec(),
                 id,
                 label,
             })
@@ -704,6 +728,32 @@ mod tests {
             let rank = discovery.rules.get_version_rank(&old.to_string());
             assert_eq!((catalog.find_vocabulary(None, model), rank), expected);
         }
+    }
+
+    #[test]
+    fn a_version_without_workers_keeps_the_vocabulary_of_only_its_own_aliases() {
+        let [mut old, mut new] = [("v1", "old"), ("v2", "new")].map(|(version, alias)| {
+            let mut config = Config::default();
+            config.model.version = Some(version.to_owned());
+            config.model.aliases = vec![alias.to_owned(), "shared".to_owned()];
+            ModelDiscovery::new(&config).unwrap()
+        });
+        for (entry, time) in [(&old.entries[0], 1), (&new.entries[0], 2)] {
+            (old.rules).bind_label(&entry.deployment.to_string(), entry.id, time);
+        }
+        old.rules.set_presence(old.entries[0].id, true);
+        (old.rules).record_vocabulary_digest(old.entries[0].id, 7);
+        old.publish_catalog();
+        new.rules.merge_rules(old.get_rules());
+        let worker = SocketAddr::from(([127, 0, 0, 1], 1)).into();
+        new.entries[0].workers.push(worker);
+        new.publish_catalog();
+        let catalog = new.catalog.borrow();
+        let model = &catalog.resolve_name(None).unwrap()[0];
+        assert_eq!(
+            [None, Some("shared"), Some("new")].map(|name| catalog.find_vocabulary(name, model)),
+            [7, 7, model.vocabulary_digest].map(Some)
+        );
     }
 
     #[test]

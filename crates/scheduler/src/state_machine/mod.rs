@@ -479,13 +479,17 @@ impl Scheduler {
             tracing::warn!(%peer, error, "closing the connection of a peer with an invalid message");
             return self.outputs.push_back(NetworkCommand::Reset(*peer));
         }
+        let replaceable_versions = self.list_replaceable_versions(now, &event);
         self.telemetry.observe_connection(now, &event);
         self.deletions.handle_event(now, &event);
         if self.rule_replica.observe_connection(&event) {
             self.advance_rules();
         }
         match event {
-            NetworkEvent::Connected { peer, .. } => self.handle_connection(now, &peer),
+            NetworkEvent::Connected { peer, .. } => {
+                self.handle_connection(now, &peer);
+                self.record_replaced_versions(now, replaceable_versions);
+            }
             NetworkEvent::SchedulerRankChanged { .. } => {}
             NetworkEvent::Disconnected(peer) => self.handle_disconnection(peer),
             NetworkEvent::Received(peer, Message::Report(report)) => {

@@ -1,7 +1,7 @@
 //! Records in the traffic rules which versions have left. One that has only lost its workers keeps the
 //! vocabulary of its model's name, however long its outage lasts.
 
-use kvfleet_protocol::DeploymentId;
+use kvfleet_protocol::{DeploymentId, NetworkEvent, Timestamp};
 
 use super::Scheduler;
 use crate::WorkerIndex;
@@ -39,6 +39,53 @@ impl Scheduler {
         for (id, is_present) in changes {
             self.set_presence(id, is_present);
         }
+    }
+
+    /// Returns the present versions of which only lost workers remain, if `event` connects a worker of another
+    /// label. That worker may replace the last of them.
+    pub(super) fn list_replaceable_versions(
+        &self,
+        now: Timestamp,
+        event: &NetworkEvent,
+    ) -> Vec<(String, DeploymentId)> {
+        let peer_label = match event {
+            NetworkEvent::Connected { peer, .. } if peer.role.is_worker() => {
+                peer.deployment.to_string()
+            }
+            _ => return Vec::new(),
+        };
+        let (rules, deployments) = (&self.traffic_rules, self.fleet.get_deployments());
+        let has_workers = |id| {
+            (deployments.find_index(id)).is_some_and(|index| deployments[index].worker_count > 0)
+        };
+        (rules.iter_bound_labels())
+            .filter_map(|label| Some((label, rules.get_label_owner(label)?)))
+            .filter(|&(label, id)| {
+                *label != peer_label
+                    && rules.is_present(id)
+                    && !has_workers(id)
+                    && self.has_lost_worker_of(now, label)
+            })
+            .map(|(label, id)| (label.clone(), id))
+            .collect()
+    }
+
+    /// Takes the result of [`Self::list_replaceable_versions`] from before the connection.
+    pub(super) fn record_replaced_versions(
+        &mut self,
+        now: Timestamp,
+        versions: Vec<(String, DeploymentId)>,
+    ) {
+        for (label, id) in versions {
+            if !self.has_lost_worker_of(now, &label) {
+                self.set_presence(id, false);
+            }
+        }
+    }
+
+    fn has_lost_worker_of(&self, now: Timestamp, label: &str) -> bool {
+        self.telemetry.departures.has_lost_worker_of(now, label)
+            || self.telemetry.earlier_nodes.has_lost_worker_of(label)
     }
 
     /// Returns the deployment of `worker` if it has no other worker.

@@ -45,6 +45,14 @@ impl Departures {
         self.0.iter().any(|(status, _)| *status.name == *name)
     }
 
+    pub fn has_lost_worker_of(&self, now: Timestamp, label: &str) -> bool {
+        self.0.iter().any(|(status, removed_at)| {
+            status.deployment == label
+                && status.condition == WorkerCondition::Lost
+                && now - *removed_at < DEPARTURE_RETENTION
+        })
+    }
+
     /// A worker can return under its name at another address, or the other way round. At its previous
     /// address it replaces only that entry, because names need not be unique.
     pub fn record_connection(

@@ -146,6 +146,13 @@ impl EarlierNodes {
         })
     }
 
+    /// Also counts a worker that may be about to connect.
+    pub fn has_lost_worker_of(&self, label: &str) -> bool {
+        (self.records.iter()).any(|(record, has_returned)| {
+            record.deployment == label && !record.is_stopping && !has_returned
+        })
+    }
+
     fn has_lost_worker(&self, unix_time: Duration, location: &Location) -> bool {
         self.iter_absent(unix_time).any(|(record, _)| {
             record.role.is_worker() && !record.is_stopping && record.location.zone == location.zone
