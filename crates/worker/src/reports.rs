@@ -17,6 +17,19 @@ pub(crate) const ALL_STREAMS: u64 = 0;
 /// A scheduler's count of workers is passed on to the others for this long.
 const FLEET_SIZE_LIFETIME: Duration = Duration::from_secs(3);
 
+/// Half of what a control connection queues. A stream with more events restarts instead of sending them,
+/// because the scheduler paces a snapshot.
+const MAX_EVENT_BYTES: usize = 8 << 20;
+
+/// Returns an upper bound of the encoded size of `events`.
+fn estimate_event_bytes(events: &[ExtentEvent]) -> usize {
+    let sizes = events.iter().map(|event| match event {
+        ExtentEvent::Stored { fingerprints, .. } => 128 + size_of_val(&fingerprints[..]),
+        ExtentEvent::Truncated { .. } => 64,
+    });
+    sizes.sum()
+}
+
 struct ReportStream {
     scheduler: NodeId,
     next_sequence_number: u64,
@@ -38,6 +51,22 @@ struct ReportStream {
 }
 
 impl ReportStream {
+    fn new(scheduler: NodeId, ping: Option<(u64, Timestamp)>, ticks_per_report: u64) -> Self {
+        Self {
+            scheduler,
+            next_sequence_number: 0,
+            snapshot: Some(SnapshotCursor::default()),
+            snapshot_credit: INITIAL_SNAPSHOT_BLOCKS,
+            ping,
+            fleet_size: None,
+            ticks_per_report,
+            updates: Vec::new(),
+            events: Vec::new(),
+            fetches: Vec::new(),
+            path_deliveries: Vec::new(),
+        }
+    }
+
     /// A snapshot advances with each report, so its stream keeps the worker's own interval.
     fn is_due(&self, tick_index: u64) -> bool {
         self.snapshot.is_some() || tick_index.is_multiple_of(self.ticks_per_report)
@@ -101,19 +130,8 @@ impl Reporter {
         let previous = (self.streams.iter())
             .position(|stream| stream.scheduler == scheduler)
             .map(|index| self.streams.remove(index));
-        self.streams.push(ReportStream {
-            scheduler,
-            next_sequence_number: 0,
-            snapshot: Some(SnapshotCursor::default()),
-            snapshot_credit: INITIAL_SNAPSHOT_BLOCKS,
-            ping: previous.and_then(|stream| stream.ping),
-            fleet_size: None,
-            ticks_per_report: self.ticks_per_report,
-            updates: Vec::new(),
-            events: Vec::new(),
-            fetches: Vec::new(),
-            path_deliveries: Vec::new(),
-        });
+        let ping = previous.and_then(|stream| stream.ping);
+        (self.streams).push(ReportStream::new(scheduler, ping, self.ticks_per_report));
     }
 
     pub fn remove_stream(&mut self, scheduler: NodeId) {
@@ -170,6 +188,9 @@ impl Reporter {
             (stream.path_deliveries).extend_from_slice(&contents.path_deliveries);
             if !stream.is_due(tick_index) {
                 continue;
+            }
+            if estimate_event_bytes(&stream.events) > MAX_EVENT_BYTES {
+                *stream = ReportStream::new(stream.scheduler, stream.ping, self.ticks_per_report);
             }
             let mut report = Box::new(WorkerReport {
                 load: contents.load.clone(),

@@ -394,9 +394,7 @@ fn a_truncation_fails_only_the_puts_in_scopes_that_a_deletion_has_covered() {
     }
 }
 
-/// An open bug: journal/bugs/review-large-deletion-reports-zero.md.
 #[test]
-#[should_panic(expected = "a report exceeds the queue limit of a control connection")]
 fn a_large_deletion_fits_the_queue_of_a_control_connection() {
     let [log, deleted_log, _] = create_logs(SCOPE);
     let mut config = Config::default();
@@ -423,4 +421,10 @@ fn a_large_deletion_fits_the_queue_of_a_control_connection() {
             frame.len()
         );
     }
+    // The scheduler learns of the removal from an empty snapshot.
+    let mut reports = (cluster.nodes[0].reports.iter())
+        .skip_while(|report| report.sequence_number > 0)
+        .peekable();
+    assert!(reports.peek().unwrap().profile.is_some());
+    assert!(reports.all(|report| report.events.is_empty() && report.is_snapshot_complete));
 }
