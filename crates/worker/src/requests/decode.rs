@@ -202,7 +202,9 @@ impl DecodeRequests {
         let demand_tokens = (committed_tokens + prompt_tokens).saturating_sub(shared_tokens);
         let attended_tokens = demand_tokens.min(self.memory_tokens) + shared_tokens;
         let step_time = (estimator.get_decode_cost()).get_decode_time(1, attended_tokens);
-        if step_time > self.token_interval_target {
+        if step_time > self.token_interval_target
+            && !self.is_idle_and_slow(estimator, running_tokens, attempt)
+        {
             return Err(RejectionReason::WouldBeLate);
         }
         let step_count = (attempt.late_at - now).div_duration_f64(step_time);
@@ -218,6 +220,26 @@ impl DecodeRequests {
             return Err(RejectionReason::OutOfMemory);
         }
         Ok(())
+    }
+
+    /// Returns whether the worker has only other choices of the response of `attempt`, and misses the token
+    /// interval target even with one of them. A rejection would then protect no answer, and would recur for ever.
+    fn is_idle_and_slow(
+        &self,
+        estimator: &Estimator,
+        running_tokens: u64,
+        attempt: &Attempt,
+    ) -> bool {
+        let prompt = &attempt.reservation.prompt;
+        let is_sibling = |request: &DecodeRequest| {
+            let other = &request.attempt.reservation.prompt;
+            (&other.chain, &other.tail) == (&prompt.chain, &prompt.tail)
+        };
+        let cost = estimator.get_decode_cost();
+        running_tokens == 0
+            && cost.get_decode_time(1, attempt.prompt_tokens.into()) > self.token_interval_target
+            && (self.requests.values())
+                .all(|request| request.attempt.is_flex() || is_sibling(request))
     }
 
     pub fn reserve_request<E: Engine>(

@@ -25,6 +25,20 @@ fn admission_learns_that_the_engine_is_slow() {
 }
 
 #[test]
+fn an_idle_decode_worker_that_misses_the_interval_target_takes_the_choices_of_one_response() {
+    let mut config = Config::default();
+    config.requests.token_interval_target = std::time::Duration::from_millis(1);
+    let mut cluster = Cluster::new(config, 1, 1);
+    let attempts = [1, 1, 1, 2].map(|document| {
+        cluster.submit_request(Request::new(create_tokens(document, 1000), 0, &[], 1))
+    });
+    assert_eq!(
+        attempts.map(|attempt| cluster.wait_for_outcome(attempt).rejection),
+        [None, None, None, Some(RejectionReason::WouldBeLate)]
+    );
+}
+
+#[test]
 fn prefill_time_grows_with_the_context_and_reports_show_it() {
     let mut config = Config::default();
     config.hardware.prefill_context_tokens = 40_000;
