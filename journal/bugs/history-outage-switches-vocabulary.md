@@ -17,7 +17,7 @@ Marking outages alone would miss a power loss.
 **Tests.** `crates/scheduler/tests/versions.rs`: `a_version_leaves_by_a_drain_or_a_replacement_but_not_by_an_outage`.
 `crates/gateway/src/models/discovery.rs`: `a_version_keeps_the_vocabulary_of_its_name_until_it_has_left`.
 
-**Cost.** If a version's last workers are killed and not replaced within `scheduler.worker_removal_timeout`, and the vocabularies differ, token ids
+**Cost.** If a version's last workers are killed and not replaced, and the vocabularies differ, token ids
 get 503 until the label is released. The error names that command.
 
 ## Its review
@@ -26,5 +26,4 @@ An independent tester (a model) found two regressions.
 
 - `review-vocabulary-crashed-canary-blocks-later-rollout.py`: a canary that had crashed kept its rank, and got the name's vocabulary at the next rollout.
   A version without workers now keeps its rank only while no older one runs. The test is `a_canary_without_workers_ranks_after_a_later_version`.
-- `review-vocabulary-crashed-version-blocks-alias-and-replacement.py` is open, and has no test. A replacement is recognized only while the old worker's entry
-  exists, and a gateway without the old version's description takes every alias of the model for one of that version.
+- `review-vocabulary-crashed-version-blocks-alias-and-replacement.py` has [its own entry](review-crashed-version-blocks-alias-and-replacement.md).

@@ -24,3 +24,12 @@ the later gateway would stop a rolling change of the template. None of these was
 
 A worker with another template now fails `/health`, for which the script waits, so that stops in its set-up. A copy that omits this wait for
 those two workers holds, and still fails on 0.5.0.
+
+No sound rule lets the script run unchanged. It starts two workers with the other template under new names, restarts them, waits for their `/health`
+and stops the first workers. A rollout that adds pods before it removes the old ones does the same, so a rule that passes one passes the other.
+
+| Rule for a worker with another template | Why it fails |
+| --- | --- |
+| Fail only if its data directory has had the label's template | An added pod, or one without a volume, has an empty directory. |
+| Fail only in its first start | Kubernetes restarts a container whose startup probe fails. |
+| Fail only while fewer than two matching workers remain | The two roles roll at once, so the last two can stop together. |
