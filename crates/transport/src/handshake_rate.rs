@@ -91,6 +91,33 @@ mod tests {
         assert_eq!(delays.count(), 1025);
     }
 
+    /// Known issue: a handshake has no tenant yet, so only its address identifies it.
+    #[test]
+    #[should_panic(expected = "a valid client is refused")]
+    fn failed_handshakes_do_not_exclude_a_pool_client_at_their_address() {
+        let (mut limiter, now) = (HandshakeRateLimiter::default(), Instant::now());
+        let ip = IpAddr::from([192, 0, 2, 1]);
+        limiter.reserve_handshake(now, ip).unwrap();
+        limiter.release_reservation(ip);
+        (0..10_000).for_each(|_| _ = limiter.reserve_handshake(now, ip));
+        let delay = limiter.reserve_handshake(now, ip);
+        assert!(delay.is_some(), "a valid client is refused");
+    }
+
+    /// Known issue: no limit covers the sum of all addresses.
+    #[test]
+    #[should_panic(expected = "handshakes start at once")]
+    fn failed_handshakes_from_many_addresses_have_a_common_limit() {
+        let (mut limiter, now) = (HandshakeRateLimiter::default(), Instant::now());
+        let ips = (1..=200).flat_map(|host| [IpAddr::from([192, 0, 2, host]); 1000]);
+        let delays = ips.filter_map(|ip| limiter.reserve_handshake(now, ip));
+        let started_count = delays.filter(Duration::is_zero).count();
+        assert!(
+            started_count <= 100_000,
+            "{started_count} handshakes start at once"
+        );
+    }
+
     #[test]
     fn dialers_with_a_short_timeout_get_the_whole_rate_during_a_flood() {
         let (mut limiter, start) = (HandshakeRateLimiter::default(), Instant::now());

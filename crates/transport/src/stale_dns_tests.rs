@@ -126,6 +126,28 @@ async fn a_swap_of_two_addresses_changes_the_ranks_and_closes_no_connection() {
     assert_eq!(worker.list_schedulers(), expected);
 }
 
+/// Known issue: dialers exchange their names only if one lookup finds both records corrected.
+#[tokio::test]
+#[should_panic(expected = "a working connection was closed")]
+async fn a_swap_whose_records_are_corrected_at_different_times_closes_no_connection() {
+    let (first, _) = bind_node(Role::Scheduler, &[]).await;
+    let (second, _) = bind_node(Role::Scheduler, &[]).await;
+    let names = ["staggered-first:1", "staggered-second:1"];
+    set_record(names[0], &second);
+    set_record(names[1], &first);
+    let (mut worker, _) = bind_node(Role::Decode, &names).await;
+    wait_for_peers(&mut worker, &[&second, &first]).await;
+    set_record(names[0], &first);
+    // Lookups come 1, 3, 7 and 15 s after a connection's start.
+    let event = tokio::time::timeout(Duration::from_secs(30), worker.receive()).await;
+    assert!(
+        !matches!(event, Ok(NetworkEvent::Disconnected(_))),
+        "a working connection was closed"
+    );
+    set_record(names[1], &second);
+    wait_for_peers(&mut worker, &[&first, &second]).await;
+}
+
 #[tokio::test]
 async fn a_rotation_of_three_addresses_closes_no_connection() {
     let names = ["rotated-first:1", "rotated-second:1", "rotated-third:1"];

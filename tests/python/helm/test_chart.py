@@ -16,6 +16,7 @@ from pathlib import Path
 import httpx
 import pytest
 import yaml
+from known_issues import check_promise, expect_failure
 from local_pods import ADMIN_TOKEN, API_KEY, LocalPods
 from reserved_ports import reserve_port
 
@@ -161,6 +162,22 @@ def test_only_a_scaled_away_worker_leaves_the_roster(fleet):
         fleet.start_pod(pod, {ZONE_LABEL: "east", DOMAIN_LABEL: "rack-2"})
         fleet.wait_until_ready(pod)
         wait_until(lambda: pod.name in fleet.read_scheduler("/deletions")["roster"])
+
+
+@expect_failure
+def test_a_scaled_away_worker_that_cannot_read_its_replicas_leaves_the_roster(fleet):
+    pod = fleet.pods["kvfleet-decode-2"]
+    path = "/apis/apps/v1/namespaces/serving/statefulsets/kvfleet-decode"
+    stateful_set = fleet.objects["StatefulSet", "kvfleet-decode"]
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setitem(stateful_set["spec"], "replicas", 2)
+        patch.setitem(fleet.api.resources, path, None)
+        fleet.stop_pod(pod)
+    roster = fleet.read_scheduler("/deletions")["roster"]
+    fleet.start_pod(pod, {ZONE_LABEL: "east", DOMAIN_LABEL: "rack-2"})
+    fleet.wait_until_ready(pod)
+    wait_until(lambda: pod.name in fleet.read_scheduler("/deletions")["roster"])
+    check_promise(pod.name not in roster, "deletions wait for the removed worker")
 
 
 def test_the_hook_of_a_pod_of_0_5_0_runs_the_upgraded_script(fleet):

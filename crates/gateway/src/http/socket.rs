@@ -306,6 +306,24 @@ mod tests {
         }
     }
 
+    /// Known issue: the input behind a body that waits for its tenant's turn can be another tenant's.
+    #[tokio::test]
+    #[should_panic(expected = "a waiting body blocks the connection's input")]
+    async fn an_http2_connection_reads_other_requests_while_a_body_waits() {
+        let (mut client, mut stream, activity) = connect_stream().await;
+        tokio::spawn(async move { client.write_all(&vec![0; 2 * HTTP2_TURN_BYTES]).await });
+        let mut buffer = vec![0; HTTP2_TURN_BYTES];
+        activity.start_http2_turn();
+        stream.read_exact(&mut buffer).await.unwrap();
+        let _waiting_body = activity.decoding_bodies.create_guard();
+        activity.start_http2_turn();
+        assert!(
+            !activity.is_turn_over(),
+            "a waiting body blocks the connection's input"
+        );
+        stream.read_exact(&mut buffer).await.unwrap();
+    }
+
     #[test]
     fn an_earlier_wait_fades() {
         for (milliseconds, expected) in [([30, 0, 0], 30), ([0, 30, 10], 20), ([0, 30, 99], 0)] {

@@ -7,6 +7,7 @@ mod disk;
 mod drives;
 mod flex;
 mod interleavings;
+mod known_issues;
 mod learned_order;
 mod lifetimes;
 mod model;

@@ -389,3 +389,67 @@ impl<P: Payload> Storage<P> {
         self.commands.pop_front()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kvfleet_protocol::{BlockOwner, PlaceholderBlock, Retention};
+    use kvfleet_store::{Insertion, MemoryDisk, ReservedBytes, StoreOptions};
+
+    use super::*;
+
+    /// Returns the reported read rate of two drives with blocks, after 5 s without a finished read of `hung_drive`.
+    fn measure_read_rate(hung_drive: Option<DriveIndex>) -> f64 {
+        let mut config = Config::default();
+        config.hardware.ssd_count = 2;
+        let options = StoreOptions::new(&config.hardware.scale_to(&config.model), &config);
+        let disks = [(); 2].map(|()| MemoryDisk::<PlaceholderBlock>::default().recover());
+        let (mut store, mut now) = (Store::with_drives(options, disks.into()), Timestamp::ZERO);
+        store.mark_verified();
+        let chain = Vec::from_iter((0..200).map(kvfleet_model::mix).map(|hash| {
+            BlockKey::from_bits(u128::from(kvfleet_model::mix(hash)) << 64 | u128::from(hash))
+        }));
+        let insertion = Insertion {
+            chain: &chain,
+            first_index: 0,
+            payloads: &[PlaceholderBlock; 200],
+            owner: Some(BlockOwner::default()),
+            retention: Retention::Home,
+        };
+        (store.insert(now, insertion, &mut ReservedBytes::default())).unwrap();
+        while let Some(job) = store.begin_erasure(now) {
+            store.finish_erasure(now, job, true);
+        }
+        while let Some(job) = store.begin_demotion(now, 10, true) {
+            store.finish_demotion(now, job, true);
+        }
+        assert!((0..2).all(|drive| store.get_drive_used_bytes(drive) > 0));
+        let mut storage = Storage::new(&config, options.block_bytes, store);
+        // Ticks start a probe on each drive that is unmeasured.
+        for _ in 0..1000 {
+            storage.run_tick(now);
+            storage.start_reads(now);
+            now += Duration::from_millis(5);
+            while let Some(command) = storage.poll_command() {
+                if let BlockCommand::ReadSsd(job) = command
+                    && Some(job.read.get_drive()) != hung_drive
+                {
+                    let blocks = vec![Some(PlaceholderBlock); job.read.get_blocks().len()];
+                    storage.finish_read(now, job, blocks);
+                }
+            }
+        }
+        assert_eq!(storage.has_stalled_drive(), hung_drive.is_some());
+        storage.get_read_rate()
+    }
+
+    /// Known issue: a worker reports one rate, that of its slowest drive, and plans use it for all its blocks.
+    #[test]
+    #[should_panic(expected = "of its read rate beside a hung drive")]
+    fn a_hung_drive_leaves_the_read_rate_of_the_others() {
+        let share = measure_read_rate(Some(0)) / measure_read_rate(None);
+        assert!(
+            share > 0.25,
+            "the worker reports {share} of its read rate beside a hung drive"
+        );
+    }
+}

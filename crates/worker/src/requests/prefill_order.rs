@@ -99,3 +99,35 @@ impl PrefillOrder {
         limit.map_or(earliest, |limit| earliest.min(limit))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// Known issue: each admission sums the whole queue, so a worker's CPU time grows with the square of its rate of
+    /// tiny jobs. The count stands for that time.
+    #[test]
+    #[should_panic(expected = "an admission has visited")]
+    fn an_admission_visits_few_of_the_queued_requests() {
+        let (now, target) = (Timestamp::ZERO, Duration::from_secs(2));
+        let (mut order, priority) = (PrefillOrder::default(), Priority::new(now, Some(target)));
+        let mut ids = slotmap::SlotMap::with_key();
+        (0..8000).for_each(|_| order.insert(priority, ids.insert(())));
+        let demand = Demand {
+            duration: Duration::from_micros(100),
+            late_at: now + target,
+        };
+        let visit_count = Cell::new(0);
+        assert!(order.can_admit(now, priority, demand, &[], |_| {
+            visit_count.update(|count| count + 1);
+            demand
+        }));
+        let visit_count = visit_count.get();
+        assert!(
+            visit_count < 1000,
+            "an admission has visited {visit_count} requests"
+        );
+    }
+}

@@ -179,6 +179,15 @@ fn a_drain_of_a_very_slow_drive_ends_in_a_clean_stop() {
     assert!(store.is_disk_consistent(), "the next start must scrub");
 }
 
+/// Known issue: a write cannot be interrupted, and a drain waits only 2 s for the last one.
+#[test]
+#[should_panic(expected = "the next start must scrub")]
+fn a_drain_of_a_nearly_stalled_drive_ends_in_a_clean_stop() {
+    let cluster = drain_after_long_prompts("2MB");
+    let store = cluster.nodes[0].worker.get_store();
+    assert!(store.is_disk_consistent(), "the next start must scrub");
+}
+
 #[test]
 fn a_longer_report_interval_loses_no_update() {
     let collect_reports = |interval| {

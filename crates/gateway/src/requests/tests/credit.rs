@@ -190,6 +190,25 @@ fn a_credited_request_fails_within_a_second_if_every_scheduler_has_died() {
     }
 }
 
+/// Known issue: credit outlasts its scheduler, because a gateway cannot tell its death from a stall.
+#[test]
+#[should_panic(expected = "an admitted request has failed")]
+fn a_request_that_follows_the_death_of_every_scheduler_is_refused_or_waits() {
+    let mut harness = Harness::new();
+    grant_credit(&mut harness, 0, 1, &[]);
+    harness.advance_milliseconds(300);
+    harness.submit(REQUEST);
+    harness.advance_milliseconds(2000);
+    assert!(
+        matches!(
+            harness.events[..],
+            [Observed::Admitted | Observed::Refused(_)]
+        ),
+        "an admitted request has failed: {:?}",
+        harness.events
+    );
+}
+
 #[test]
 fn a_credited_request_outlasts_the_longest_stall_that_credit_covers() {
     let mut harness = Harness::new();

@@ -250,6 +250,28 @@ fn stopped_choices_divide_the_remainder_at_a_gateway_that_has_measured_no_answer
     }
 }
 
+/// Known issue: each stream is charged only what the earlier ones have left, so every one fits.
+#[test]
+#[should_panic(expected = "the resumed streams can generate")]
+fn many_stopped_streams_stay_within_the_limit_at_a_gateway_that_has_measured_no_answer() {
+    let mut harness = create_gateway(1, [0, 0, 0, 15_000]);
+    let is_admitted = |&id: &u64| {
+        let submission = Submission {
+            choice_index: id as u32 % 2,
+            choice_count: 2,
+            ..create_request(&harness, id, 8000, false)
+        };
+        let terms = (LeaseKind::ResumableChoice, id / 2);
+        attach_answer(&mut harness, submission, terms, (AnswerState::Stopped, 10))
+            == Observed::Admitted
+    };
+    let token_count = (2..22).filter(is_admitted).count() * 8000;
+    assert!(
+        token_count <= 30_000,
+        "the resumed streams can generate {token_count} tokens"
+    );
+}
+
 #[test]
 fn a_background_response_that_an_attachment_restarts_is_charged() {
     let mut harness = create_gateway(1, [0, 0, 0, 1000]);
