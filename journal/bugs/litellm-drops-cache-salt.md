@@ -9,6 +9,6 @@ every form. `responses` with an `openai/` model drops it as a keyword, and keeps
 
 **Fix.** None is possible here: the request arrives without any trace of the salt. The manual says which calls to use.
 
-**Test.** None.
+**Test.** `test_a_deletion_by_salt_covers_the_requests_of_litellm`, which is expected to fail.
 
 **Cost.** None.

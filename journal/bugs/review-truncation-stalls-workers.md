@@ -10,4 +10,5 @@
 
 **Tests.** `crates/store/tests/store/truncation.rs` covers the epochs. No test fails without this fix, because only the duration differs.
 
-**Still open.** The step is still linear in the tenant's values, once for each issuer that truncates. It has no expected failure, for the same reason.
+**Still open.** The step is still linear in the tenant's values, once for each issuer that truncates. The expected failure
+`a_truncation_updates_a_bounded_number_of_values_in_one_step` counts the values.

@@ -15,6 +15,7 @@ when its salt changes.
 **Tests.** `test_a_deletion_covers_a_request_that_only_the_api_server_has` and `test_a_deletion_covers_a_streaming_session` in
 `tests/engines/test_sglang_end_to_end.py` fail on 0.5.0.
 
-**Limit.** A server that attaches the back end after its start has no patch in its API server.
+**Limit.** A server that attaches the back end after its start has no patch in its API server. The expected failure is in
+`tests/engines/test_sglang_late_attachment.py`.
 
 **Cost.** Three more patches of SGLang.
