@@ -120,6 +120,9 @@ impl FileDisk {
         let mut written_slots = Vec::new();
         for slot_bytes in slot_sizes {
             let files = SlotFiles::open(directory, slot_bytes, &options)?;
+            if !was_closed {
+                files.drop_clean_pages()?;
+            }
             let slots = 0..files.recover_records(&mut records)?;
             written_slots.push(SizedSlots { slot_bytes, slots });
             files_by_slot_bytes.insert(slot_bytes, Arc::new(files));

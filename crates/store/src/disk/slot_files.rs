@@ -13,7 +13,7 @@ use bytes::Bytes;
 use kvfleet_protocol::{Block, BlockOwner};
 use nix::libc;
 use nix::sys::uio::pwritev;
-use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, fstatvfs};
 use rustix::io::{ReadWriteFlags, preadv2};
 
 use super::format::{
@@ -54,6 +54,7 @@ pub(super) struct SlotFiles {
     record_lock: RwLock<()>,
     renewal_interval: Duration,
     written_record_bytes: AtomicU64,
+    has_sync_failed: AtomicBool,
 }
 
 impl SlotFiles {
@@ -78,6 +79,7 @@ impl SlotFiles {
             ),
             record_lock: RwLock::default(),
             written_record_bytes: 0.into(),
+            has_sync_failed: false.into(),
             record_file,
             data_file,
             direct_file,
@@ -307,9 +309,23 @@ impl SlotFiles {
         self.written_record_bytes.swap(0, Ordering::Relaxed)
     }
 
+    /// Makes the earlier writes and erasures durable. No write may run meanwhile.
+    ///
+    /// Linux reports a failed writeback once and then treats its pages as clean, so any slot may still
+    /// have earlier bytes on the device. The call after a failed one therefore erases all slots.
     pub fn sync(&self) -> io::Result<()> {
-        self.record_file.sync_all()?;
-        self.data_file.sync_all()
+        if self.has_sync_failed.load(Ordering::Relaxed) {
+            self.erase(&(0..FILE_END_SLOT))?;
+        }
+        let result = (self.record_file.sync_all()).and_then(|()| self.data_file.sync_all());
+        (self.has_sync_failed).store(result.is_err(), Ordering::Relaxed);
+        result
+    }
+
+    /// Makes later reads see the device, whose bytes differ from the cached ones after a failed writeback.
+    pub fn drop_clean_pages(&self) -> io::Result<()> {
+        fadvise(&self.record_file, 0, None, Advice::DontNeed)?;
+        Ok(fadvise(&self.data_file, 0, None, Advice::DontNeed)?)
     }
 
     fn update_records(
@@ -415,5 +431,37 @@ impl SlotFiles {
         direct_file
             .filter(|_| buffers.iter().all(|buffer| is_aligned(buffer)))
             .unwrap_or(&self.data_file)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kvfleet_config::Config;
+
+    use super::*;
+
+    #[test]
+    fn a_sync_after_a_failed_one_leaves_no_overwritten_bytes() {
+        let (directory, config) = (tempfile::tempdir().unwrap(), Config::default());
+        let options = StoreOptions::new(&config.hardware.scale_to(&config.model), &config);
+        let mut files = SlotFiles::open(directory.path(), 4096, &options).unwrap();
+        let read_data = || std::fs::read(directory.path().join(format_data_file_name(4096)));
+        files.data_file.write_all_at(&[1; 4096], 0).unwrap();
+        files.sync().unwrap();
+        files.sync().unwrap();
+        assert_eq!(read_data().unwrap(), [1; 4096]);
+
+        // Like a failed writeback, this file discards a write and fails its sync.
+        let failing_file = File::options().write(true).open("/dev/null").unwrap();
+        let data_file = std::mem::replace(&mut files.data_file, failing_file);
+        files.data_file.write_all_at(&[2; 4096], 0).unwrap();
+        files.sync().unwrap_err();
+        files.data_file = data_file;
+        files.sync().unwrap();
+        assert!(!read_data().unwrap().contains(&1));
+
+        files.data_file.write_all_at(&[3; 4096], 0).unwrap();
+        files.sync().unwrap();
+        assert_eq!(read_data().unwrap(), [3; 4096]);
     }
 }
