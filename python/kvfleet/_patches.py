@@ -261,6 +261,11 @@ class Patch(enum.Enum):
         "sglang.srt.managers.io_struct.TokenizedGenerateReqInput.wrap_pickle_fields",
         "sglang.srt.managers.io_struct.TokenizedEmbeddingReqInput.wrap_pickle_fields",
     )
+    SGLANG_SAMPLE_ARRIVALS = (
+        _SGLANG,
+        "Parallel samples are created after their prompt's prefill, but must have their request's arrival.",
+        "sglang.srt.managers.io_struct.GenerateReqInput.normalize_batch_and_arguments",
+    )
     SGLANG_SESSIONS = (
         _SGLANG,
         "A streaming session reuses its pages under any salt, and so after a deletion.",

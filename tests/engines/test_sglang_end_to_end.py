@@ -157,24 +157,28 @@ def test_a_deletion_covers_a_streaming_session(pool: Cluster, servers) -> None:
     open_request(f"{servers[0]}/close_session", {"session_id": session_id}).close()
 
 
+@pytest.mark.parametrize("sample_count", [1, 2])
 def test_a_deletion_covers_a_request_that_only_the_api_server_has(
-    pool: Cluster, servers
+    pool: Cluster, servers, sample_count: int
 ) -> None:
     writer, reader = servers[:2]
+    salt = f"received-{sample_count}"
+    parameters = {"max_new_tokens": 8, "n": sample_count}
+    body = {"input_ids": PROMPT, "cache_salt": salt, "sampling_params": parameters}
     port = writer.rpartition(":")[2]
     (server,) = (
         child for child in psutil.Process().children() if port in child.cmdline()
     )
     with ThreadPoolExecutor() as executor:
         with pause_processes([child.pid for child in server.children()]):
-            answer = executor.submit(generate_answer, writer, "received")
+            answer = executor.submit(post_json, f"{writer}/generate", body)
             time.sleep(3)
-            delete_salt(pool, "received")
+            delete_salt(pool, salt)
             wait_for_deletion(pool)
         answer.result()
     with wait_for_saves(pool, PAGE_COUNT):
-        generate_answer(writer, "later")
-    assert generate_answer(reader, "received")[0] == 0
+        generate_answer(writer, f"later-{sample_count}")
+    assert generate_answer(reader, salt)[0] == 0
 
 
 def test_a_deletion_covers_the_radix_cache_after_a_detachment(

@@ -186,7 +186,13 @@ def observe_arrivals() -> None:
             _set_arrival_time(request, time.monotonic() - age)
         wrap_fields(request)
 
+    def record_arrival(normalize_request: Any, request: Any) -> None:
+        # Only some routes set it. Each sample inherits it as its `created_time`.
+        request.received_time = request.received_time or time.perf_counter()
+        normalize_request(request)
+
     Patch.SGLANG_ARRIVALS.install(send_arrival)
+    Patch.SGLANG_SAMPLE_ARRIVALS.install(record_arrival)
 
 
 def observe_messages() -> None:
