@@ -249,6 +249,31 @@ def test_a_gateway_starts_on_a_volume_without_a_free_inode(tmp_path):
         subprocess.call(["umount", "--lazy", volume])
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a directory")
+def test_records_wait_while_their_volume_is_detached(tmp_path):
+    volume, mount_point = tmp_path / "volume", tmp_path / "mount"
+    volume.mkdir()
+    mount_point.mkdir()
+    mount_argv = ["mount", "--bind", volume, mount_point]
+    subprocess.check_call(mount_argv)
+    try:
+        setting = f"--set=gateway.usage_log={mount_point}/usage"
+        with start_cluster(tmp_path, setting) as cluster:
+            subprocess.check_call(["umount", "--lazy", mount_point])
+            client = cluster.client.with_options(max_retries=20)
+            client.completions.create(model=MODEL, prompt="a", max_tokens=1)
+            assert not any(mount_point.iterdir())
+            subprocess.check_call(mount_argv)
+            wait_until(
+                lambda: any(
+                    row["outcome"] == "completed"
+                    for row in read_usage(volume / "usage")
+                )
+            )
+    finally:
+        subprocess.call(["umount", "--lazy", mount_point])
+
+
 def test_the_memory_of_usage_totals_does_not_grow_with_the_answers(tmp_path):
     directory = tmp_path / "usage"
     with start_cluster(tmp_path, f"--set=gateway.usage_log={directory}") as cluster:

@@ -13,6 +13,8 @@ use crate::requests::{Failure, Refusal};
 const MAX_MESSAGE_BYTES: usize = 400;
 const UNKNOWN_OUTCOME_MESSAGE: &str = "the response store did not confirm an outcome in time, so it is \
                                        unknown; `GET /v1/responses/ID` returns it";
+pub(crate) const ABSENT_VOLUME_CAUSE: &str = "gateway.response_store has lost its subdirectory `conversations`; \
+     mount its volume, or create that subdirectory as the gateways' user to start an empty store";
 const DAMAGE_MESSAGE: &str = "the response store failed: the response or an earlier turn is damaged, and \
                               cannot be read until it is restored from a backup";
 pub(crate) const CONTEXT_LENGTH_CODE: &str = "context_length_exceeded";
@@ -136,6 +138,13 @@ impl ApiError {
     pub fn report_damaged_response() -> Self {
         Self {
             message: DAMAGE_MESSAGE.into(),
+            ..Failure::StoreFailed.into()
+        }
+    }
+
+    pub fn report_absent_volume() -> Self {
+        Self {
+            message: format!("the response store failed: {ABSENT_VOLUME_CAUSE}").into(),
             ..Failure::StoreFailed.into()
         }
     }

@@ -84,6 +84,7 @@ pub async fn run_gateway(
         usage_log,
         tracer,
     });
+    driver.store_directory = store.as_ref().and_then(|store| store.get_directory());
     let lease_tasks = driver.subscribe_lease_tasks();
     let driver = tokio::spawn(driver.run());
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);

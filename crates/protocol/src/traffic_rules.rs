@@ -1,7 +1,7 @@
 //! What the schedulers keep of each label across restarts. They exchange it, and gateways relay it among them.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +88,9 @@ pub struct TrafficRules {
     other_names: BTreeMap<String, (u64, Vec<String>)>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     presences: BTreeMap<DeploymentId, Presence>,
+    /// The directories of `gateway.response_store` that have had a write. An empty one of these lacks its volume.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    used_stores: BTreeSet<String>,
 }
 
 /// Returns whether `target` has changed.
@@ -201,6 +204,15 @@ impl TrafficRules {
         }
     }
 
+    pub fn has_used_store(&self, path: &str) -> bool {
+        self.used_stores.contains(path)
+    }
+
+    /// Returns whether `path` is new.
+    pub fn record_used_store(&mut self, path: &str) -> bool {
+        !self.has_used_store(path) && self.used_stores.insert(path.to_owned())
+    }
+
     /// The binding is provisional. Has no effect on a label that has an owner.
     pub fn bind_label(&mut self, label: &str, id: DeploymentId, unix_milliseconds: u64) {
         let binding = self.bindings.entry(label.to_owned()).or_default();
@@ -285,5 +297,7 @@ impl TrafficRules {
             | merge_registers(&mut self.min_ranks, &other.min_ranks)
             | merge_registers(&mut self.other_names, &other.other_names)
             | merge_registers(&mut self.presences, &other.presences)
+            | (other.used_stores.iter())
+                .fold(false, |is_new, path| self.record_used_store(path) | is_new)
     }
 }

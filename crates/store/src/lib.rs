@@ -29,8 +29,8 @@ mod wear;
 
 pub use accounting::StoreCounters;
 pub use disk::{
-    DiskError, FileDisk, MemoryDisk, RecoveredDisk, TornWrite, is_drive_failure, list_starts,
-    lock_directory,
+    DiskError, FileDisk, MemoryDisk, RecoveredDisk, TornWrite, check_locked_directory,
+    is_drive_failure, list_starts, lock_directory,
 };
 pub use drives::{DriveIndex, DriveStatus};
 pub use events::SnapshotCursor;

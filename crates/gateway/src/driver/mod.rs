@@ -28,6 +28,7 @@ use crate::monitoring::{AttemptSpans, GatewayStatus, REPORT_INTERVAL, Reporter};
 use crate::requests::{
     DeletedScopes, DeletionOutcome, LeaseTask, Output, ProbeResult, RequestEvent, RequestManager,
 };
+use crate::storage::StoreDirectory;
 
 /// The most inputs of one kind that are handled before the other kinds get a turn.
 const BATCH_SIZE: usize = 256;
@@ -58,6 +59,7 @@ pub(crate) struct Driver {
     lease_tasks: Option<mpsc::UnboundedSender<LeaseTask>>,
     probes: BTreeMap<RequestId, oneshot::Sender<ProbeResult>>,
     models: ModelDiscovery,
+    pub store_directory: Option<Arc<StoreDirectory>>,
 }
 
 impl Driver {
@@ -90,6 +92,7 @@ impl Driver {
                 lease_tasks: None,
                 probes: BTreeMap::new(),
                 models,
+                store_directory: None,
             },
             Submitter {
                 commands: sender,
@@ -133,6 +136,7 @@ impl Driver {
                     self.end_report_interval();
                     self.models.handle_tick(self.clock.now(), &mut self.endpoint);
                     self.manager.relay_traffic_rules(self.models.get_rules());
+                    self.report_store_use();
                 }
             }
             for command in commands.drain(..) {
@@ -183,6 +187,16 @@ impl Driver {
         (self.reporter).end_interval(self.clock.now(), unreachable_count, &mut self.endpoint);
     }
 
+    /// A scheduler that gets any rule takes it that it has the label bindings, so this one is never sent alone.
+    fn report_store_use(&mut self) {
+        if self.models.get_rules().iter_bound_labels().next().is_some()
+            && let Some(rules) =
+                (self.store_directory.as_ref()).and_then(|store| store.create_rules())
+        {
+            self.manager.relay_traffic_rules(&rules);
+        }
+    }
+
     fn handle_network_event(&mut self, now: Timestamp, mut event: NetworkEvent) {
         if let NetworkEvent::Received(_, Message::AnswerDeltas(message)) = event {
             let context = self.manager.find_context(message.attempt);
@@ -200,6 +214,9 @@ impl Driver {
         }
         if let NetworkEvent::Received(peer, message) = &event {
             self.spans.observe_received(*peer, message);
+            if let Some(directory) = &self.store_directory {
+                directory.observe_message(message);
+            }
         }
         self.reporter.observe_event(now, &event, &mut self.endpoint);
         self.models.observe_event(now, &event, &mut self.endpoint);

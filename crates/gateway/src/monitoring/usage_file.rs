@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
 
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+
 /// The longest time from a write to the start of its sync, unless an earlier sync still runs.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -24,21 +26,61 @@ fn format_current_hour() -> String {
     jiff::Timestamp::now().strftime("%Y-%m-%dT%H").to_string()
 }
 
-impl UsageFile {
+/// `gateway.usage_log`, and the volume on which its last file was.
+pub(super) struct UsageDirectory {
+    path: PathBuf,
+    /// The directory without links, and its mount point.
+    volume: Option<(PathBuf, PathBuf)>,
+}
+
+fn is_mount_point(path: &Path) -> bool {
+    statx(CWD, path, AtFlags::empty(), StatxFlags::empty())
+        .is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+}
+
+impl UsageDirectory {
+    pub fn new(path: PathBuf) -> Self {
+        Self { path, volume: None }
+    }
+
     /// The name has a random part, so that nothing is appended to an unfinished line, and no collected
     /// file is replaced.
-    pub fn create(directory: &Path) -> io::Result<Arc<Self>> {
+    pub fn create_file(&mut self) -> io::Result<Arc<UsageFile>> {
         let hour = format_current_hour();
-        let path = directory.join(format!("{hour}-{:016x}.jsonl", rand::random::<u64>()));
-        fs::create_dir_all(directory)?;
-        Ok(Arc::new(Self {
+        let path = (self.path).join(format!("{hour}-{:016x}.jsonl", rand::random::<u64>()));
+        self.check_volume()?;
+        fs::create_dir_all(&self.path)?;
+        let file = File::options().create_new(true).append(true).open(&path)?;
+        let directory = self.path.canonicalize()?;
+        let mount_point = directory.ancestors().find(|path| is_mount_point(path));
+        let volume = mount_point.map(|mount_point| (directory.clone(), mount_point.to_owned()));
+        // The volume may have been detached since the first check.
+        self.check_volume()?;
+        self.volume = volume;
+        Ok(Arc::new(UsageFile {
             hour,
-            file: File::options().create_new(true).append(true).open(&path)?,
+            file,
             path,
             is_sync_pending: false.into(),
         }))
     }
 
+    /// The return of a detached volume would hide a file in its mount point. A changed link may lead elsewhere.
+    fn check_volume(&self) -> io::Result<()> {
+        match &self.volume {
+            Some((directory, mount_point))
+                if !is_mount_point(mount_point)
+                    && !(self.path.canonicalize()).is_ok_and(|path| path != *directory) =>
+            {
+                let message = format!("its volume is absent from {}", mount_point.display());
+                Err(io::Error::other(message))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl UsageFile {
     /// Returns false once the operator may collect the file, or has done so.
     pub fn is_current(&self) -> bool {
         self.hour == format_current_hour() && self.is_in_place()

@@ -2,7 +2,6 @@
 //! See `journal/usage-and-traces.md`.
 
 use std::io::{self, ErrorKind};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
@@ -14,7 +13,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
 
-use super::usage_file::{UsageFile, sync_files};
+use super::usage_file::{UsageDirectory, UsageFile, sync_files};
 
 const MAX_QUEUED_RECORDS: usize = 1 << 16;
 const MAX_BATCH_RECORDS: usize = 256;
@@ -52,8 +51,12 @@ impl UsageLog {
         gateway_name: &str,
         dropped_records: Counter,
     ) -> anyhow::Result<Self> {
-        let directory = (location != "-").then(|| PathBuf::from(location));
-        let file = match directory.as_deref().map(UsageFile::create).transpose() {
+        let mut directory = (location != "-").then(|| UsageDirectory::new(location.into()));
+        let file = match directory
+            .as_mut()
+            .map(UsageDirectory::create_file)
+            .transpose()
+        {
             // Unlike a wrong path, this can pass, and records wait for that.
             Err(error)
                 if matches!(
@@ -126,7 +129,7 @@ impl UsageLog {
 
 struct Output {
     /// `None` for standard output.
-    directory: Option<PathBuf>,
+    directory: Option<UsageDirectory>,
     file: Option<Arc<UsageFile>>,
     syncs: Sender<Arc<UsageFile>>,
     state: Arc<WriterState>,
@@ -136,7 +139,7 @@ impl Output {
     /// Writes a part of `lines` from `offset` on, and advances that. A line that is unfinished in one file
     /// starts again in the next, and readers skip the unfinished one.
     fn write_part(&mut self, lines: &[u8], offset: &mut usize) -> io::Result<()> {
-        let Some(directory) = &self.directory else {
+        let Some(directory) = &mut self.directory else {
             *offset += rustix::io::write(io::stdout(), &lines[*offset..])?;
             return Ok(());
         };
@@ -146,7 +149,7 @@ impl Output {
         }
         let file = match &self.file {
             Some(file) => file,
-            None => self.file.insert(UsageFile::create(directory)?),
+            None => self.file.insert(directory.create_file()?),
         };
         let byte_count = file.write_bytes(&lines[*offset..], &self.syncs)?;
         // A file that was collected during a stalled write may lack these bytes. A repeated record is harmless.
@@ -220,7 +223,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let list_files = || Vec::from_iter(directory.path().read_dir().unwrap().flatten());
         let mut output = Output {
-            directory: Some(directory.path().into()),
+            directory: Some(UsageDirectory::new(directory.path().into())),
             file: None,
             syncs: mpsc::channel().0,
             state: Arc::default(),

@@ -24,13 +24,22 @@ pub(super) fn ignore_not_found<T>(result: Result<T>) -> Result<Option<T>> {
     }
 }
 
-/// Creates the missing levels of `path` durably, for their owner only.
-pub(super) fn create_directory(path: &Path) -> Result<()> {
+/// Creates the missing levels of `path` durably, for their owner only. It fails instead if `required_directory`
+/// is absent, and never creates that or one of its ancestors.
+pub(super) fn create_directory(path: &Path, required_directory: &Path) -> Result<()> {
     if path.is_dir() {
         return Ok(());
     }
-    create_directory(get_parent(path))?;
-    (DirBuilder::new().recursive(true).mode(DIRECTORY_MODE)).create(path)?;
+    if required_directory.starts_with(path) {
+        return Err(ErrorKind::NotFound.into());
+    }
+    create_directory(get_parent(path), required_directory)?;
+    required_directory.metadata()?;
+    match DirBuilder::new().mode(DIRECTORY_MODE).create(path) {
+        // Another gateway has created it, and may even have removed it again.
+        Err(error) if error.kind() == ErrorKind::AlreadyExists && !path.is_file() => {}
+        result => result?,
+    }
     sync_parent(path)
 }
 
@@ -83,11 +92,19 @@ pub(super) fn list_files(directory: &Path) -> Result<Vec<(String, Metadata)>> {
 }
 
 /// Writes `path` atomically. Returns false if `mode` is `Create` and `path` exists. It is durable either way.
-pub(super) fn write_file(path: &Path, payload: &PutPayload, mode: &PutMode) -> Result<bool> {
+/// See [`create_directory`] for `required_directory`.
+pub(super) fn write_file(
+    path: &Path,
+    required_directory: &Path,
+    payload: &PutPayload,
+    mode: &PutMode,
+) -> Result<bool> {
     let is_exclusive = *mode == PutMode::Create;
-    let result = write_in_directory(get_parent(path), || match payload.content_length() {
-        0 => write_empty_file(path, is_exclusive),
-        _ => write_and_rename(path, payload, is_exclusive),
+    let result = write_in_directory(get_parent(path), required_directory, || {
+        match payload.content_length() {
+            0 => write_empty_file(path, is_exclusive),
+            _ => write_and_rename(path, payload, is_exclusive),
+        }
     });
     let is_written = match result {
         Err(error)
@@ -107,15 +124,16 @@ pub(super) fn write_file(path: &Path, payload: &PutPayload, mode: &PutMode) -> R
 /// Creates `directory` and calls `write`. Other gateways remove an empty directory, even in between.
 pub(super) fn write_in_directory(
     directory: &Path,
+    required_directory: &Path,
     mut write: impl FnMut() -> Result<()>,
 ) -> Result<()> {
     for _ in 0..MAX_DIRECTORY_REMOVALS {
-        match create_directory(directory).and_then(|()| write()) {
+        match create_directory(directory, required_directory).and_then(|()| write()) {
             Err(error) if error.kind() == ErrorKind::NotFound && !directory.exists() => {}
             result => return result,
         }
     }
-    create_directory(directory).and_then(|()| write())
+    create_directory(directory, required_directory).and_then(|()| write())
 }
 
 /// Truncating needs no free space, so a deletion succeeds on a full volume.

@@ -5,6 +5,7 @@ mod background;
 mod checksum;
 mod claims;
 mod commit;
+mod directory;
 mod events;
 mod expiry;
 mod files;
@@ -32,6 +33,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub(crate) use self::background::ResponseState;
 pub(crate) use self::claims::ClaimHolder;
 pub(crate) use self::commit::CommitGuard;
+pub(crate) use self::directory::StoreDirectory;
 use self::id::compose_secret;
 pub(crate) use self::id::{ResponseId, derive_stream_key};
 use self::objects::Objects;
@@ -97,6 +99,11 @@ impl ResponseStore {
             runtime: handle,
             _stop_guard: stop_guard,
         }))
+    }
+
+    /// Returns `None` for a bucket.
+    pub fn get_directory(&self) -> Option<Arc<StoreDirectory>> {
+        self.records.objects.directory.clone()
     }
 
     /// `byte_count` is [`ResponseId::byte_count`] without the ancestors' turns.
@@ -313,9 +320,12 @@ impl ResponseStore {
             let result: anyhow::Result<T> = async { timeout(max_wait, task).await?? }.await;
             result.map_err(|error| {
                 tracing::warn!("the response store failed: {error:#}");
-                match error.is::<checksum::DamagedObject>() {
-                    true => ApiError::report_damaged_response(),
-                    false => Failure::StoreFailed.into(),
+                if error.is::<checksum::DamagedObject>() {
+                    ApiError::report_damaged_response()
+                } else if error.is::<directory::AbsentVolume>() {
+                    ApiError::report_absent_volume()
+                } else {
+                    Failure::StoreFailed.into()
                 }
             })
         }

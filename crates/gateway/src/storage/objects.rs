@@ -1,9 +1,7 @@
 //! The operations on a bucket or a directory, which tenants share in turns.
 
 use std::collections::{HashMap, HashSet};
-use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -19,7 +17,7 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload}
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
 
-use super::records::CONVERSATION_DIRECTORY;
+use super::directory::StoreDirectory;
 use super::{STALL_THRESHOLD, files};
 
 /// Bounds the connections or files that are open for the store.
@@ -39,9 +37,7 @@ pub(super) struct ObjectPath {
 pub(super) struct Objects {
     pub store: Box<dyn ObjectStore>,
     /// The root of `store`, if its objects are local files.
-    directory: Option<PathBuf>,
-    /// See [`check_volume`].
-    was_directory_used: Arc<AtomicBool>,
+    pub directory: Option<Arc<StoreDirectory>>,
     permits: Arc<Semaphore>,
     /// Only the holder of a tenant's lock waits for `permits`, so tenants get them in round-robin order.
     queue_locks: parking_lot::Mutex<HashMap<Option<TenantId>, Arc<Mutex<()>>>>,
@@ -59,7 +55,7 @@ impl Objects {
             return Ok(Self::new(Box::new(PrefixStore::new(bucket, prefix))));
         }
         let directory = std::path::absolute(location)?;
-        files::create_directory(&directory)?;
+        files::create_directory(&directory, "/".as_ref())?;
         let directory = files::resolve_parent_components(&directory)?;
         for prefix in private_prefixes {
             files::restrict_directory(&directory.join(prefix))
@@ -71,7 +67,7 @@ impl Objects {
             Path::from_absolute_path(&directory)?,
         ));
         Ok(Self {
-            directory: Some(directory),
+            directory: Some(Arc::new(StoreDirectory::new(directory))),
             ..Self::new(store)
         })
     }
@@ -80,7 +76,6 @@ impl Objects {
         Self {
             store,
             directory: None,
-            was_directory_used: Arc::default(),
             permits: Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)),
             queue_locks: Default::default(),
             timely_read: Notify::new(),
@@ -99,23 +94,32 @@ impl Objects {
         path: &ObjectPath,
         operation: impl FnOnce(&std::path::Path) -> std::io::Result<T> + Send + 'static,
     ) -> Result<Option<T>> {
+        self.run_on_volume(path, |path, _| operation(path)).await
+    }
+
+    /// Like [`Self::run_on_file`], but `operation` also gets the result of [`StoreDirectory::check_volume`].
+    async fn run_on_volume<T: Send + 'static>(
+        &self,
+        path: &ObjectPath,
+        operation: impl FnOnce(&std::path::Path, &std::path::Path) -> std::io::Result<T>
+        + Send
+        + 'static,
+    ) -> Result<Option<T>> {
         let Some(directory) = &self.directory else {
             return Ok(None);
         };
-        let (root, was_used, file_path, permit) = (
+        let (directory, file_path, permit) = (
             directory.clone(),
-            self.was_directory_used.clone(),
-            directory.join(path.path.as_ref()),
+            directory.root.join(path.path.as_ref()),
             self.acquire_permit(path).await?,
         );
         // The thread outlives a call that times out, and keeps its permit.
         let task = spawn_blocking(move || {
             let _permit = permit;
             // While the volume is absent, a miss is false, and a write would be hidden by its return.
-            let check_root = || check_volume(&root, &was_used);
-            check_root()?;
-            let result = operation(&file_path).with_context(|| file_path.display().to_string());
-            check_root().and(result)
+            let result = operation(&file_path, directory.check_volume()?);
+            directory.check_volume()?;
+            result.with_context(|| file_path.display().to_string())
         });
         task.await?.map(Some)
     }
@@ -150,7 +154,11 @@ impl Objects {
             return try_join_all(paths.iter().map(|path| self.read_content(path))).await;
         };
         let tasks = paths.chunks(FILES_PER_TASK).map(|paths| {
-            let files = Vec::from_iter(paths.iter().map(|path| directory.join(path.path.as_ref())));
+            let files = Vec::from_iter(
+                paths
+                    .iter()
+                    .map(|path| directory.root.join(path.path.as_ref())),
+            );
             self.run_on_file(&paths[0], move |_| {
                 std::io::Result::<Vec<_>>::from_iter(
                     files.iter().map(|path| files::read_file(path)),
@@ -215,9 +223,10 @@ impl Objects {
         mode: PutMode,
     ) -> Result<bool> {
         let (content, file_mode) = (payload.clone(), mode.clone());
-        let write_file =
-            move |path: &std::path::Path| files::write_file(path, &content, &file_mode);
-        if let Some(is_written) = self.run_on_file(path, write_file).await? {
+        let writing = self.run_on_volume(path, move |path, required_directory| {
+            files::write_file(path, required_directory, &content, &file_mode)
+        });
+        if let Some(is_written) = writing.await? {
             return Ok(is_written);
         }
         let _permit = self.acquire_permit(path).await?;
@@ -271,18 +280,6 @@ impl Objects {
     pub async fn send_probe(&self) -> Result<()> {
         ignore_not_found(self.store.head(&"probe".into()).await).map(drop)
     }
-}
-
-/// Fails if `root` is absent, or has lost the directory of the conversations, which no gateway removes.
-/// A mount point exists without its volume too.
-fn check_volume(root: &std::path::Path, was_used: &AtomicBool) -> Result<()> {
-    // Read first, since another thread may create the directory meanwhile.
-    let is_expected = was_used.load(Ordering::Acquire);
-    let result = match root.join(CONVERSATION_DIRECTORY).metadata() {
-        Err(_) if !is_expected => root.metadata().map(drop),
-        result => result.map(|_| was_used.store(true, Ordering::Release)),
-    };
-    result.with_context(|| format!("the store's volume is absent from {}", root.display()))
 }
 
 fn ignore_not_found<T>(result: object_store::Result<T>) -> Result<Option<T>> {

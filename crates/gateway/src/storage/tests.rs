@@ -1,6 +1,7 @@
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
+use kvfleet_protocol::{Message, TrafficRules};
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStoreExt, PutPayload};
@@ -21,9 +22,20 @@ const CANCELLED: &str = r#"{"status":"cancelled"}"#;
 
 fn create_records() -> (Records, tempfile::TempDir) {
     let directory = tempfile::tempdir().unwrap();
-    let records =
-        open_records(directory.path().to_str().unwrap(), Duration::from_secs(DAY)).unwrap();
+    let records = open_directory(&directory);
+    receive_rules(&records, TrafficRules::default());
     (records, directory)
+}
+
+fn open_directory(directory: &tempfile::TempDir) -> Records {
+    open_records(directory.path().to_str().unwrap(), Duration::from_secs(DAY)).unwrap()
+}
+
+/// Passes the first messages of a scheduler that has `rules`.
+fn receive_rules(records: &Records, rules: TrafficRules) {
+    let directory = records.objects.directory.as_ref().unwrap();
+    directory.observe_message(&Message::TrafficRules(rules.into()));
+    directory.observe_message(&Message::SchedulerHeartbeat(Default::default()));
 }
 
 /// Each request to this bucket takes `latency`.
@@ -103,6 +115,7 @@ async fn a_timely_read_ends_a_stall_although_its_probe_has_no_answer() {
         ..GatewayConfig::default()
     };
     let store = ResponseStore::open(&config).unwrap().unwrap();
+    receive_rules(&store.records, TrafficRules::default());
     let stall_and_recover = async {
         while !store.probe_for_stall() {
             sleep(STALL_THRESHOLD / 10).await;
@@ -122,6 +135,7 @@ async fn a_save_is_overdue_while_the_store_rejects_heartbeats() {
         ..GatewayConfig::default()
     };
     let mut store = ResponseStore::open(&config).unwrap().unwrap();
+    receive_rules(&store.records, TrafficRules::default());
     // The periodic task keeps the former value, so only this test writes these heartbeats.
     store.owners = owners::Owners::new();
     let (owner, other) = (store.get_owner_id(), owners::OwnerId(1));
@@ -178,15 +192,69 @@ async fn an_empty_mount_point_is_no_empty_store() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the response is lost")]
-async fn known_issue_a_gateway_that_starts_before_the_mount_loses_no_response() {
+async fn a_gateway_that_starts_before_the_mount_confirms_nothing() {
     let (records, directory) = create_records();
     let id = append_turn(&records, History::default(), 0).await.unwrap();
-    let hidden = tempfile::tempdir().unwrap();
-    std::fs::rename(directory.path(), hidden.path()).unwrap();
-    std::fs::create_dir_all(directory.path().join(CONVERSATION_DIRECTORY)).unwrap();
-    let history = read_history(&records, id, 0).await;
-    assert!(history.is_some(), "the response is lost");
+    let rules = records.objects.directory.unwrap().create_rules().unwrap();
+    let volume = tempfile::tempdir().unwrap();
+    std::fs::rename(directory.path(), volume.path()).unwrap();
+    let records = open_directory(&directory);
+    for _ in ["before the first scheduler's messages", "after them"] {
+        assert!(records.read_outcome("tenant", id, 0).await.is_err());
+        assert!(records.delete_response("tenant", id, 0).await.is_err());
+        assert!(append_turn(&records, History::default(), 0).await.is_err());
+        receive_rules(&records, rules.clone());
+    }
+    // This fails unless the mount point is still empty.
+    std::fs::rename(volume.path(), directory.path()).unwrap();
+    assert!(read_history(&records, id, 0).await.is_some());
+}
+
+#[tokio::test]
+#[should_panic(expected = "the write is confirmed")]
+async fn known_issue_a_store_that_no_scheduler_knows_waits_for_its_volume() {
+    let (records, directory) = create_records();
+    append_turn(&records, History::default(), 0).await.unwrap();
+    let volume = tempfile::tempdir().unwrap();
+    std::fs::rename(directory.path(), volume.path()).unwrap();
+    let records = open_directory(&directory);
+    receive_rules(&records, TrafficRules::default());
+    let result = append_turn(&records, History::default(), 0).await;
+    assert!(result.is_err(), "the write is confirmed");
+}
+
+#[tokio::test]
+async fn the_error_of_an_emptied_store_names_the_directory_that_starts_a_new_one() {
+    let (records, directory) = create_records();
+    append_turn(&records, History::default(), 0).await.unwrap();
+    std::fs::remove_dir_all(directory.path()).unwrap();
+    let error = (append_turn(&records, History::default(), 0).await).unwrap_err();
+    let conversations = directory.path().join(CONVERSATION_DIRECTORY);
+    assert!(error.is::<directory::AbsentVolume>(), "{error:#}");
+    assert!(format!("{error:#}").contains(conversations.to_str().unwrap()));
+    std::fs::create_dir_all(conversations).unwrap();
+    append_turn(&records, History::default(), 0).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_write_that_is_open_at_a_detachment_creates_nothing() {
+    for parent in [CONVERSATION_DIRECTORY, OWNER_DIRECTORY] {
+        for is_mount_point in [true, false] {
+            let (records, directory) = create_records();
+            append_turn(&records, History::default(), 0).await.unwrap();
+            let store = records.objects.directory.unwrap();
+            let required_directory = store.check_volume().unwrap();
+            std::fs::remove_dir_all(directory.path()).unwrap();
+            if is_mount_point {
+                std::fs::create_dir(directory.path()).unwrap();
+            }
+            let path = directory.path().join(parent).join("name/object");
+            let mode = object_store::PutMode::Create;
+            files::write_file(&path, required_directory, &"a".into(), &mode).unwrap_err();
+            let entry_count = directory.path().read_dir().map(Iterator::count);
+            assert_eq!(entry_count.ok(), is_mount_point.then_some(0));
+        }
+    }
 }
 
 #[test]
@@ -200,7 +268,7 @@ fn a_write_is_repeated_if_its_empty_directory_is_removed() {
         }
         std::fs::write(directory.join("entry"), "a")
     };
-    files::write_in_directory(&directory, write).unwrap();
+    files::write_in_directory(&directory, root.path(), write).unwrap();
     assert!(directory.join("entry").exists());
 }
 
@@ -725,6 +793,7 @@ async fn every_operation_follows_a_link_that_is_switched_to_a_copy() {
     std::os::unix::fs::symlink(&old, &link).unwrap();
     let location = old.join("..").join(link.file_name().unwrap());
     let records = open_records(location.to_str().unwrap(), Duration::from_secs(DAY)).unwrap();
+    receive_rules(&records, TrafficRules::default());
     let id = append_turn(&records, History::default(), 0).await.unwrap();
     std::fs::rename(&old, &new).unwrap();
     std::fs::remove_file(&link).unwrap();

@@ -5,7 +5,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use kvfleet_protocol::SchedulerNames;
-use kvfleet_store::{DiskError, LogFile, LogWrite, SavedLog, lock_directory};
+use kvfleet_store::{
+    DiskError, LogFile, LogWrite, SavedLog, check_locked_directory, lock_directory,
+};
 
 use super::storage::{SchedulerMetadata, compute_loss_key};
 
@@ -13,20 +15,25 @@ const FILE_NAME: &str = "kvfleet-v3.log";
 
 pub struct LogDirectory {
     file: LogFile<SchedulerMetadata>,
-    _lock: File,
+    path: PathBuf,
+    lock: File,
 }
 
 impl LogDirectory {
     /// Creates and locks `directory`, and returns the log in it, which may be an old one.
     pub fn open(directory: &Path) -> Result<(Self, SavedLog<SchedulerMetadata>), DiskError> {
-        let _lock = lock_directory(directory)?;
+        let lock = lock_directory(directory)?;
         let (file, saved) = LogFile::open(directory.join(FILE_NAME))
             .map_err(|source| DiskError::from_io(directory, source))?;
-        Ok((Self { file, _lock }, saved))
+        let path = directory.to_owned();
+        Ok((Self { file, path, lock }, saved))
     }
 
     pub fn save_write(&mut self, write: &LogWrite<SchedulerMetadata>) -> io::Result<()> {
-        self.file.append(write)
+        // The return of a detached volume would hide a write to its mount point.
+        check_locked_directory(&self.lock, &self.path)?;
+        self.file.append(write)?;
+        check_locked_directory(&self.lock, &self.path)
     }
 }
 
@@ -70,4 +77,21 @@ pub fn merge_log_directories(
         std::fs::remove_file(path.join(FILE_NAME))
             .map_err(|source| DiskError::from_io(path, source))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_fails_while_the_volume_is_detached() {
+        let [mount_point, volume] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (mut directory, saved) = LogDirectory::open(mount_point.path()).unwrap();
+        let write = saved.into_write();
+        std::fs::rename(&mount_point, &volume).unwrap();
+        std::fs::create_dir(&mount_point).unwrap();
+        directory.save_write(&write).unwrap_err();
+        std::fs::rename(&volume, &mount_point).unwrap();
+        directory.save_write(&write).unwrap();
+    }
 }

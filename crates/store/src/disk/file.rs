@@ -69,6 +69,17 @@ pub fn lock_directory(directory: &Path) -> Result<File, DiskError> {
     Ok(file)
 }
 
+/// Fails if `directory` was removed, unmounted or replaced since [`lock_directory`] returned `lock`.
+pub fn check_locked_directory(lock: &File, directory: &Path) -> io::Result<()> {
+    let (locked, named) = (lock.metadata()?, directory.metadata()?);
+    match (locked.dev(), locked.ino()) == (named.dev(), named.ino()) {
+        true => Ok(()),
+        false => Err(io::Error::other(
+            "--data-dir names another directory than at the start",
+        )),
+    }
+}
+
 /// Executes SSD jobs with blocking I/O, from any number of threads. It touches only its own files
 /// in its directory.
 pub struct FileDisk {
@@ -272,13 +283,7 @@ impl FileDisk {
 
     /// Fails if the directory was removed, unmounted or replaced.
     pub fn check_directory(&self) -> io::Result<()> {
-        let (locked, named) = (self.directory_lock.metadata()?, self.directory.metadata()?);
-        match (locked.dev(), locked.ino()) == (named.dev(), named.ino()) {
-            true => Ok(()),
-            false => Err(io::Error::other(
-                "--data-dir names another directory than at the start",
-            )),
-        }
+        check_locked_directory(&self.directory_lock, &self.directory)
     }
 
     /// Returns the bytes other than payloads and their first records that were written since the last call. A hole and an

@@ -12,7 +12,7 @@ mod slot_files;
 mod starts;
 mod wear_file;
 
-pub use file::{DiskError, FileDisk, is_drive_failure, lock_directory};
+pub use file::{DiskError, FileDisk, check_locked_directory, is_drive_failure, lock_directory};
 pub use memory::{MemoryDisk, TornWrite};
 pub use recovery::RecoveredDisk;
 pub(crate) use recovery::{RecoveredExtent, merge_logs, rebuild_extents};
