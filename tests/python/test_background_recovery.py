@@ -444,16 +444,18 @@ def test_a_fast_wall_clock_does_not_fail_a_response(
 
 def test_a_failed_response_is_replayed_with_its_events(tmp_path: Path) -> None:
     with start_gateways(tmp_path) as (clients, signal_node):
-        streaming = clients[0].with_streaming_response
+        streaming, started_at = clients[0].with_streaming_response, time.monotonic()
         with create_response(streaming, 100, 4000, stream=True) as response:
             metric = "kvfleet_generated_tokens_total"
             wait_until(lambda: read_metric(tmp_path, "decode-0", metric) > 20)
             signal_node("decode-0", signal.SIGKILL)
             events = read_raw_events(response)
         assert [event["type"] for event in events[-2:]] == ["error", "response.failed"]
-        # An error that precedes the stored outcome repeats the last number.
-        assert events[-2]["sequence_number"] in (len(events) - 3, len(events) - 2)
-        events[-2]["sequence_number"] = len(events) - 2
+        # Only an error that precedes the stored outcome, at the deadline, repeats the last number.
+        is_late = time.monotonic() - started_at > 3.9
+        if is_late and events[-2]["sequence_number"] == len(events) - 3:
+            events[-2]["sequence_number"] += 1
+        assert events[-2]["sequence_number"] == len(events) - 2
         response_id = events[0]["response"]["id"]
         for number in (0, 4, len(events) - 2, len(events) - 1):
             replayed = replay_raw_events(clients[1], response_id, number)
@@ -461,6 +463,58 @@ def test_a_failed_response_is_replayed_with_its_events(tmp_path: Path) -> None:
         # A client can be this far in an answer that was then restarted.
         (error,) = replay_raw_events(clients[1], response_id, len(events) + 10)
         assert error["code"] == "response_failed"
+
+
+def test_a_stalled_stream_stores_its_failure_before_the_deadline(
+    tmp_path: Path,
+) -> None:
+    def ends_early(directory: Path) -> bool:
+        with start_gateways(directory) as (clients, signal_node):
+            streaming, started_at = clients[0].with_streaming_response, time.monotonic()
+            with create_response(streaming, 100, 4000, stream=True) as response:
+                lines = response.iter_lines()
+                stream = (json.loads(line[5:]) for line in lines if line[:5] == "data:")
+                events = list(itertools.islice(stream, 5))
+                signal_node("decode-0", signal.SIGKILL)
+                events += stream
+            is_early = time.monotonic() - started_at < 3.9
+            if not is_early or events[-1]["type"] != "response.failed":
+                return False
+            numbers = [event["sequence_number"] for event in events]
+            assert numbers == list(range(len(events)))
+            response_id = events[0]["response"]["id"]
+            assert replay_raw_events(clients[1], response_id, 0) == events[1:]
+            return True
+
+    # A busy host can delay one attempt. A save that starts at the deadline is late in all.
+    assert any(ends_early(tmp_path / str(index)) for index in range(10))
+
+
+def test_a_resumed_stream_ends_at_the_deadline_while_the_store_is_stalled(
+    tmp_path: Path,
+) -> None:
+    def ends_with_error(directory: Path) -> bool:
+        with start_gateways(directory) as (clients, signal_node):
+            response_id = create_response(clients[0], 100, 4000).id
+            streaming = clients[1].with_streaming_response
+            with streaming.retrieve(response_id, stream=True) as response:
+                lines = response.iter_lines()
+                stream = (json.loads(line[5:]) for line in lines if line[:5] == "data:")
+                list(itertools.islice(stream, 5))
+                # A link to itself fails every probe.
+                (directory / "responses/probe").symlink_to("probe")
+                path = get_object_path(directory, response_id, "input").parent
+                with break_store(path):
+                    signal_node("decode-0", signal.SIGKILL)
+                    codes = (event["code"] for event in stream if "code" in event)
+                    code = next(codes, None)
+                # A stream that still waits for the store now gets `response.failed`.
+                later_events = list(stream)
+            wait_for_outcome(clients[2], response_id)
+            return code == "deadline_exceeded" and not later_events
+
+    # A busy host can delay the probe in one attempt.
+    assert any(ends_with_error(tmp_path / str(index)) for index in range(5))
 
 
 def test_the_error_at_the_deadline_does_not_wait_for_the_store(tmp_path: Path) -> None:

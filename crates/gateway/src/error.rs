@@ -144,7 +144,7 @@ impl ApiError {
 
     pub fn report_absent_volume() -> Self {
         Self {
-            message: format!("the response store failed: {ABSENT_VOLUME_CAUSE}").into(),
+            message: format!("the response store failed: {ABSENT_VOLUME_CAUSE}"),
             ..Failure::StoreFailed.into()
         }
     }

@@ -379,6 +379,7 @@ impl Driver {
                     cached_tokens,
                     lifetime,
                     rate_statuses,
+                    failure_time,
                 } => {
                     if (rate_statuses.is_some() || cached_tokens.is_some())
                         && let Destination::Progress(progress) = &context.destination
@@ -387,6 +388,7 @@ impl Driver {
                         progress.rate_statuses = rate_statuses.or(progress.rate_statuses.take());
                         if let RequestEvent::Admitted { .. } = event {
                             progress.planned_cached_tokens = cached_tokens;
+                            progress.failure_time = Some(failure_time);
                         } else if !received_tokens.is_empty()
                             || matches!(event, RequestEvent::Completed { .. })
                         {

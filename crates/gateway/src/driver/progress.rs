@@ -24,6 +24,8 @@ pub(crate) struct Progress {
     pub claimed_token: u32,
     /// The tenant's limits at the admission or the refusal.
     pub rate_statuses: Option<Box<[RateStatus]>>,
+    /// The deadline without the delivery margin, as of the admission.
+    pub failure_time: Option<Timestamp>,
     pub first_token_at: Option<Timestamp>,
     /// Present from the first token or the completion on.
     pub cached_tokens: Option<u32>,

@@ -258,6 +258,8 @@ pub enum Output<'a, C> {
         lifetime: Option<GrantedLifetime>,
         /// Present with an admission or a refusal, if the tenant has limits.
         rate_statuses: Option<Box<[RateStatus]>>,
+        /// The deadline without the delivery margin. An attached request has that of its lease.
+        failure_time: Timestamp,
     },
 }
 

@@ -196,6 +196,7 @@ impl<C> RequestTable<C> {
                 .then(|| request.get_granted_lifetime())
                 .flatten(),
             rate_statuses,
+            failure_time: request.get_failure_time(),
             context: &mut request.context,
             event,
         })

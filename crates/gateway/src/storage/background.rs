@@ -132,12 +132,13 @@ impl Records {
 
     /// Stores the failed or cancelled `response` unless there is an outcome. Returns the one outcome, or
     /// `None` after a deletion. `events` is empty unless the caller has those of a failed response.
+    /// If `response` becomes the outcome, the call of `on_commit` precedes the removal of the other objects.
     pub async fn abort_response(
         &self,
         tenant: &str,
         id: ResponseId,
-        response: Bytes,
-        events: Bytes,
+        (response, events): (Bytes, Bytes),
+        on_commit: impl FnOnce(),
     ) -> Result<Option<Bytes>> {
         let events_path = get_path(tenant, id, EVENTS);
         let has_events = !events.is_empty()
@@ -152,7 +153,7 @@ impl Records {
         {
             Some(other) if other.is_empty() => return Ok(None),
             Some(other) => return Ok(Some(VerifiedObject::decode(id, other)?.content)),
-            None => {}
+            None => on_commit(),
         }
         // A gateway that has completed the answer writes these first.
         let clean_up = async {

@@ -296,11 +296,13 @@ impl ResponseStore {
         &self,
         tenant: String,
         id: ResponseId,
-        response: Bytes,
-        events: Bytes,
+        content: (Bytes, Bytes),
+        on_commit: impl FnOnce() + Send + 'static,
     ) -> Result<Option<Bytes>, ApiError> {
         self.run_task(STORE_TIMEOUT, move |records| async move {
-            records.abort_response(&tenant, id, response, events).await
+            records
+                .abort_response(&tenant, id, content, on_commit)
+                .await
         })
         .await
     }

@@ -499,7 +499,7 @@ async fn a_completion_that_races_a_cancellation_has_a_turn_only_if_it_wins() {
         let cancel_response = async {
             sleep(Duration::from_millis(delay_ms)).await;
             records
-                .abort_response("tenant", id, CANCELLED.into(), Bytes::new())
+                .abort_response("tenant", id, (CANCELLED.into(), Bytes::new()), || {})
                 .await
         };
         let completing = records.write_response("tenant", id, &input, output, 0);

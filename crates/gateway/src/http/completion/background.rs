@@ -1,7 +1,7 @@
 //! Runs a background response in a task of its own, until the response has an outcome or another gateway has it.
 
 use std::convert::Infallible;
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use http_body_util::Either;
 use kvfleet_protocol::{Backoff, OutputLimits, Prompt};
 use tokio::sync::{SemaphorePermit, watch};
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use super::choices::Choices;
 use super::pending::{PendingResponse, SavedPrompt};
@@ -39,6 +39,12 @@ const STORE_BACKOFF: Backoff = Backoff {
 };
 /// How long an error may wait for the store beyond the failure time. It is half of the least delivery margin.
 pub(super) const NOTICE_MARGIN: Duration = Duration::from_millis(12);
+/// A stalled stream fails this long before the failure time, so that the store can save its `error` event in time.
+const FAILURE_LEAD: Duration = Duration::from_millis(500);
+/// The interval of the checks for a stalled stream or store near the deadline.
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A stream is stalled after this many checks without a token. A pause of the gateway counts as one.
+const MIN_STALLED_CHECK_COUNT: u32 = 20;
 /// The time that a gateway has to commit an outcome that it has begun to write.
 const COMMIT_WAIT: Duration = Duration::from_secs(2);
 /// A response without progress looks for another outcome at this interval while it has a reader.
@@ -90,6 +96,7 @@ impl BackgroundTask {
             tokens: Vec::new(),
             completion: None,
             failure: None,
+            is_failure_stored: false,
             end: None,
         });
         let charge = Arc::new(charge);
@@ -108,6 +115,7 @@ impl BackgroundTask {
                 () = saver.wait_for_other_outcome() => Some(Failure::Revoked.into()),
                 // Its entry becomes an orphan, whose recovery restarts the response on that version.
                 () = saver.wait_for_other_version() => Some(Failure::Superseded.into()),
+                () = saver.wait_for_stall_near_deadline() => Some(Failure::DeadlineExceeded.into()),
                 never = saver.count_while_waiting() => match never {},
             };
             let fencing_token = get_claimed_token(&choices);
@@ -232,6 +240,42 @@ impl AnswerSaver {
         self.log.borrow().tokens.len() == token_count
     }
 
+    /// Returns within [`FAILURE_LEAD`] of the deadline, if the response has a reader and is stalled. A prefill
+    /// is no stall.
+    async fn wait_for_stall_near_deadline(&self) {
+        let (deadline, mut idle_count) = (self.unsaved.deadline, 0);
+        let stall_duration = STALL_CHECK_INTERVAL * MIN_STALLED_CHECK_COUNT;
+        sleep((deadline - Instant::now()).saturating_sub(FAILURE_LEAD + stall_duration)).await;
+        while Instant::now() < deadline {
+            let token_count = self.log.borrow().tokens.len();
+            sleep(STALL_CHECK_INTERVAL).await;
+            let is_idle = self.log.borrow().tokens.len() == token_count
+                && (token_count > 0 || !self.is_version_ready());
+            idle_count = (idle_count + 1) * u32::from(is_idle);
+            if Instant::now() + FAILURE_LEAD >= deadline && self.log.receiver_count() > 0 {
+                // A probe that starts now shows by the deadline whether the store is stalled.
+                self.unsaved.store.probe_for_stall();
+                if idle_count >= MIN_STALLED_CHECK_COUNT {
+                    return;
+                }
+            }
+        }
+        pending().await
+    }
+
+    /// Returns at `notice_at` or later, once the store is stalled.
+    async fn wait_for_store_stall(&self, notice_at: Instant) {
+        sleep((notice_at - Instant::now()).saturating_sub(FAILURE_LEAD)).await;
+        while !self.unsaved.store.probe_for_stall() || Instant::now() < notice_at {
+            let (now, next_check_at) = (Instant::now(), Instant::now() + STALL_CHECK_INTERVAL);
+            let wake_at = match now < notice_at {
+                true => next_check_at.min(notice_at),
+                false => next_check_at,
+            };
+            sleep_until(wake_at.into()).await;
+        }
+    }
+
     fn is_version_ready(&self) -> bool {
         (self.handler).is_version_ready(self.get_template().model.deployment)
     }
@@ -345,17 +389,26 @@ impl AnswerSaver {
         let mut saving = pin!(self.save_outcome(failure.as_ref(), fencing_token));
         // The reader gets an error by the deadline, even while the store keeps the outcome waiting.
         let notice_at = self.get_notice_time(failure.as_ref());
-        let mut result = timeout_at(notice_at.into(), &mut saving).await;
-        let _announcement = (result.is_err()).then(|| self.unsaved.store.announce_overdue_save());
-        if result.is_err()
+        let mut result = tokio::select! {
+            biased;
+            result = timeout_at(notice_at.into(), &mut saving) => result.ok(),
+            () = self.wait_for_store_stall(notice_at) => None,
+        };
+        let _announcement = (result.is_none()).then(|| self.unsaved.store.announce_overdue_save());
+        if result.is_none()
             && let Some(error) = failure.as_ref().filter(|error| !leaves_outcome_open(error))
         {
             (self.log).send_modify(|log| log.failure = Some(error.clone()));
-            result = timeout(COMMIT_WAIT, &mut saving).await;
+            // `response.failed` may follow the deadline, but the stream does not wait for a stalled store.
+            result = tokio::select! {
+                biased;
+                result = timeout(COMMIT_WAIT, &mut saving) => result.ok(),
+                () = self.wait_for_store_stall(notice_at) => None,
+            };
         }
         let result = match result {
-            Ok(result) => result,
-            Err(_) => {
+            Some(result) => result,
+            None => {
                 // `Revoked` stands for any other outcome, until the store has said which.
                 let error = (failure
                     .clone()
@@ -374,7 +427,7 @@ impl AnswerSaver {
         self.log.send_modify(|log| {
             if log.end.is_none() {
                 if let Ok((_, Err(error))) = &result {
-                    log.failure = Some(error.clone());
+                    (log.failure, log.is_failure_stored) = (Some(error.clone()), true);
                 }
                 log.end = Some(result.map(|(outcome, _)| outcome));
             }
@@ -382,7 +435,7 @@ impl AnswerSaver {
         is_stored
     }
 
-    /// A deadline that has passed without a failure is from another gateway's wall clock.
+    /// A deadline that has passed without a failure precedes the attachment, or a pause of this gateway.
     fn get_notice_time(&self, failure: Option<&ApiError>) -> Instant {
         let (now, deadline) = (Instant::now(), self.unsaved.deadline);
         let is_late = failure.is_some_and(|error| error.is_failure(Failure::DeadlineExceeded));
@@ -481,7 +534,16 @@ impl AnswerSaver {
         let (mut writer, mut events, _permit) = self.write_events().await;
         writer.write_failure(error, &mut events);
         let response = writer.build_failed_response(error);
-        let aborting = store.abort_response(tenant.clone(), *id, response.clone(), events.into());
+        let (log, failure) = (self.log.clone(), Some(error.clone()));
+        let on_commit = move || {
+            log.send_modify(|log| {
+                if log.end.is_none() {
+                    (log.failure, log.is_failure_stored) = (failure, true);
+                }
+            })
+        };
+        let content = (response.clone(), events.into());
+        let aborting = store.abort_response(tenant.clone(), *id, content, on_commit);
         match aborting.await? == Some(response.clone()) {
             true => Ok((response, ResponseStatus::Failed)),
             false => Err(self.explain_other_outcome().await),

@@ -29,6 +29,8 @@ pub(super) struct AnswerLog {
     pub completion: Option<Completion>,
     /// The error that ends the answer.
     pub failure: Option<ApiError>,
+    /// `failure` is the stored outcome, so no other event can have its number.
+    pub is_failure_stored: bool,
     /// The stored response with its status, or why this gateway's reader does not get it.
     pub end: Option<Result<(Bytes, ResponseStatus), ApiError>>,
 }
@@ -169,7 +171,7 @@ impl EventSender {
                 } else if let Some(error) = log.failure.as_ref().filter(|_| !has_failed) {
                     writer.write_failure(error, &mut events);
                     // Until the failure is stored, another gateway may give `number` to a token.
-                    if !matches!(log.end, Some(Ok(_))) {
+                    if !log.is_failure_stored {
                         events.clear();
                         self.write_open_error(error, next_number, &mut events);
                     }

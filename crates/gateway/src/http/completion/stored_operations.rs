@@ -371,7 +371,12 @@ impl StoredResponse<'_> {
             .ok_or(Failure::StoreFailed)?;
         let outcome = self
             .store
-            .abort_response(self.tenant.clone(), self.id, response, Bytes::new())
+            .abort_response(
+                self.tenant.clone(),
+                self.id,
+                (response, Bytes::new()),
+                || {},
+            )
             .await?;
         if error.is_none() {
             self.revoke_lease(pending.get_max_queue_time());

@@ -58,9 +58,14 @@ impl StoredResponse<'_> {
             pending.get_remaining_time(),
         );
         request.wait_for_admission().await?;
+        let failure_time = request.read_progress(|progress| progress.failure_time);
         let answer = (model, prepared, request.into());
-        self.create_task(&pending, answer, ownership, &mut record)
-            .spawn(reader.take(), record);
+        let mut task = self.create_task(&pending, answer, ownership, &mut record);
+        // Unlike the record's deadline, the lease's does not depend on this gateway's wall clock.
+        if let Some(time) = failure_time {
+            task.unsaved.deadline = self.handler.submitter.clock.to_instant(time);
+        }
+        task.spawn(reader.take(), record);
         Ok(())
     }
 
