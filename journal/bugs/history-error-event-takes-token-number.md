@@ -10,7 +10,7 @@ number, and a resumption after that number skipped a token.
 **Fix.** Until the failure is stored, the error repeats the last number. The script and its control exit 0.
 
 **Test.** `test_the_error_at_the_deadline_does_not_wait_for_the_store`. `test_a_failed_response_is_replayed_with_its_events` now accepts either number
-for the live error, since that depends on the latency of the store.
+for the live error, since that depends on the latency of the store. A [later fix](store-failure-saved-too-late.md) narrows that.
 
 **Cost.** If the failure is then stored, the live stream skips one number before `response.failed`. The first stream still reports a failure of a
 response that completed.

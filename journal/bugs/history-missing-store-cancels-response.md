@@ -16,8 +16,7 @@ and so must the directory of the conversations once the gateway has seen it, sin
 `an_absent_directory_gives_errors_instead_of_misses_and_takes_no_write` and
 `only_the_404_of_a_missing_key_is_a_miss_in_a_bucket`.
 
-**Cost.** One more request for each `HEAD` that misses, and two `stat` calls for each file operation. After an operator empties the store,
-its gateways need a restart. One that starts before the mount cannot tell that from a new store.
+**Cost.** One more request for each `HEAD` that misses, and two `stat` calls for each file operation.
 
-**Open.** A later tester showed with `review-store-unmount-under-load-confirms-writes.py` that a write which has passed the check creates the root
-and `conversations` again, so every later check passes. A used store's writes must create neither. That has no fix and no test yet.
+Later fixes cover [a write that is open at the detachment](review-store-unmount-under-load-confirms-writes.md) and
+[a start before the mount](store-gateway-starts-before-mount.md).
