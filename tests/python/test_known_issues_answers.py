@@ -8,7 +8,7 @@ import socket
 import subprocess
 import time
 import unicodedata
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, suppress
 from http.client import IncompleteRead
 from pathlib import Path
@@ -92,10 +92,15 @@ def test_a_404_is_final_at_a_gateway_whose_clock_is_past_the_deadline(
             return reply.status_code if is_known else None
 
         wait_until(lambda: read_status() == 502)
-        # The writer now waits for 10 s for another worker, which could complete the response.
-        os.kill(cluster.process_ids["decode-0"], signal.SIGKILL)
-        wait_until(lambda: has_exited(find_node(tmp_path, "decode-0")))
-        status = wait_until(read_status)
+        node = find_node(tmp_path, "decode-0")
+        os.kill(node["pid"], signal.SIGKILL)
+        wait_until(lambda: has_exited(node))
+        with ThreadPoolExecutor() as executor:
+            reading = executor.submit(wait_until, read_status)
+            # A correct read waits for the outcome, and the response fails after 10 s without a worker.
+            wait([reading], timeout=8)
+            stack.callback(stack.enter_context(subprocess.Popen(node["argv"])).kill)
+        status = reading.result()
         check_promise(status != 404, "GET gave 404 for a response in progress")
 
 
