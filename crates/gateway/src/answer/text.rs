@@ -11,11 +11,42 @@ pub(crate) enum StopReason {
     TokenId(u32),
 }
 
+/// The ends of a stop string. They rule out most matches without a cache miss on the string itself.
+struct StopFingerprint {
+    first_bytes: PackedBytes,
+    /// In reverse order.
+    last_bytes: PackedBytes,
+}
+
+/// Up to four bytes.
+#[derive(Clone, Copy, Default)]
+struct PackedBytes {
+    value: u32,
+    /// Covers the bytes that are present.
+    mask: u32,
+}
+
+impl PackedBytes {
+    fn new<'a>(bytes: impl Iterator<Item = &'a u8>) -> Self {
+        let shifts = (0..u32::BITS).step_by(8);
+        (shifts.zip(bytes)).fold(Self::default(), |packed, (shift, &byte)| Self {
+            value: packed.value | u32::from(byte) << shift,
+            mask: packed.mask | 0xff << shift,
+        })
+    }
+
+    fn starts_with(self, prefix: Self) -> bool {
+        self.value & prefix.mask == prefix.value && self.mask >= prefix.mask
+    }
+}
+
 /// Decodes one answer. The result does not depend on how its tokens are divided among calls, so it
 /// is the same for every stream interval and after a migration.
 pub(crate) struct AnswerText {
     tokenizer: Arc<Tokenizer>,
     options: Arc<TextOptions>,
+    /// One for each of `options.stop_strings`.
+    stop_fingerprints: Box<[StopFingerprint]>,
     decoder_state: DecoderState,
     /// Decoded and not yet taken.
     text: String,
@@ -40,6 +71,12 @@ impl AnswerText {
                 true => options.last_prompt_ids.len(),
                 false => 0,
             },
+            stop_fingerprints: Box::from_iter(options.stop_strings.iter().map(|stop| {
+                StopFingerprint {
+                    first_bytes: PackedBytes::new(stop.as_bytes().iter()),
+                    last_bytes: PackedBytes::new(stop.as_bytes().iter().rev()),
+                }
+            })),
             decoder_state,
             tokenizer,
             options,
@@ -111,10 +148,13 @@ impl AnswerText {
         if can_stop && !options.stop_strings.is_empty() {
             // The string that ends first wins, and of those the first in the list.
             for end in old_length + 1..=self.text.len() {
-                let is_suffix = |stop: &&String| {
-                    self.text.as_bytes()[self.stop_prefix_start..end].ends_with(stop.as_bytes())
-                };
-                if let Some(stop) = options.stop_strings.iter().find(is_suffix) {
+                let held_text = &self.text.as_bytes()[self.stop_prefix_start..end];
+                let last_bytes = PackedBytes::new(held_text.iter().rev());
+                let mut stops = self.stop_fingerprints.iter().zip(&options.stop_strings);
+                if let Some((_, stop)) = stops.find(|(fingerprint, stop)| {
+                    last_bytes.starts_with(fingerprint.last_bytes)
+                        && held_text.ends_with(stop.as_bytes())
+                }) {
                     self.text.truncate(
                         end - if options.includes_stop_text {
                             0
@@ -162,10 +202,18 @@ impl AnswerText {
 
     fn advance_stop_prefix(&mut self) {
         let (bytes, stop_strings) = (self.text.as_bytes(), &self.options.stop_strings);
+        if stop_strings.is_empty() {
+            self.stop_prefix_start = bytes.len();
+            return;
+        }
         let is_stop_prefix = |&start: &usize| {
             let rest = &bytes[start..];
-            (stop_strings.iter())
-                .any(|stop| stop.len() > rest.len() && stop.as_bytes().starts_with(rest))
+            let first_bytes = PackedBytes::new(rest.iter());
+            (self.stop_fingerprints.iter().zip(stop_strings)).any(|(fingerprint, stop)| {
+                fingerprint.first_bytes.starts_with(first_bytes)
+                    && stop.len() > rest.len()
+                    && stop.as_bytes().starts_with(rest)
+            })
         };
         self.stop_prefix_start = (self.stop_prefix_start..bytes.len())
             .find(is_stop_prefix)
@@ -229,6 +277,23 @@ mod tests {
                 (expected_text.into(), expected_count),
                 "{stop_strings:?}"
             );
+        }
+    }
+
+    #[test]
+    fn packed_bytes_compare_like_the_first_four_bytes() {
+        let texts = Vec::from_iter((0..=5).flat_map(|length| {
+            (0..1 << length).map(move |bits: u8| {
+                Vec::from_iter((0..length).map(|index| (bits >> index & 1) * 255))
+            })
+        }));
+        for text in &texts {
+            for prefix in &texts {
+                assert_eq!(
+                    PackedBytes::new(text.iter()).starts_with(PackedBytes::new(prefix.iter())),
+                    text.starts_with(&prefix[..prefix.len().min(4)])
+                );
+            }
         }
     }
 
