@@ -8,6 +8,7 @@ mod commit;
 mod directory;
 mod events;
 mod expiry;
+mod file_threads;
 mod files;
 mod id;
 mod objects;
