@@ -32,6 +32,8 @@ pub(super) type EncodedBody = Either<Incoming, Http2Body>;
 pub(super) struct RequestBody {
     encoded: EncodedBody,
     connection: Arc<ConnectionState>,
+    /// Counts the body in its connection's `open_bodies`.
+    _open_guard: CountGuard,
     /// Present until a gzip body ends.
     gzip: Option<Box<GzipDecoder>>,
     /// The further compressed bytes that the client may send. They can decompress to nothing.
@@ -52,6 +54,7 @@ impl RequestBody {
         Self {
             arrived_at: now - connection.socket.get_wait(now),
             encoded,
+            _open_guard: connection.open_bodies.create_guard(),
             connection,
             gzip: None,
             remaining_gzip_bytes: 0,

@@ -24,6 +24,8 @@ pub(super) struct ConnectionState {
     has_new_request: AtomicBool,
     /// Requests between their headers and the end of their response.
     open_requests: GuardCount,
+    /// The request bodies that may still be read.
+    pub open_bodies: GuardCount,
     /// Uploads that go on after their response.
     pub discarded_bodies: GuardCount,
 }
@@ -39,6 +41,7 @@ impl ConnectionState {
             has_request: AtomicBool::new(false),
             has_new_request: AtomicBool::new(false),
             open_requests: GuardCount::default(),
+            open_bodies: GuardCount::default(),
             discarded_bodies: GuardCount::default(),
         }
     }

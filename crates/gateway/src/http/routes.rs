@@ -136,13 +136,13 @@ impl Router {
                 respond(Err(ApiError::reject(status, "headers_too_large", message)))
             }
             Ok(Route::Prompt(_, Operation::Generate)) => {
-                self.serve_completion(id, api, head.headers, incoming, connection)
+                self.serve_completion(id, api, extract_headers(head), incoming, connection)
                     .await
             }
             Ok(Route::Prompt(_, operation)) => {
                 let serving = self.serve_tokenizer_request(
                     (api, operation),
-                    head.headers,
+                    extract_headers(head),
                     incoming,
                     connection,
                 );
@@ -395,6 +395,11 @@ impl Router {
                 ApiError::reject(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
             })
     }
+}
+
+/// Drops the URI, which would keep a read buffer allocated for as long as the request is open.
+fn extract_headers(head: Parts) -> HeaderMap {
+    head.headers
 }
 
 fn require_full_access(access: KeyAccess, action: &str) -> Result<(), ApiError> {

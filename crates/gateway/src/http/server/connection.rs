@@ -24,6 +24,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::head_errors::{HeadErrorFilter, format_head_error};
 use super::http2::serve_http2;
+use super::read_buffer::BufferReleaser;
 use crate::http::connection_state::ConnectionState;
 use crate::http::pace::discard_input;
 use crate::http::routes::Router;
@@ -42,6 +43,8 @@ const HTTP2_PREFIX: &[u8] = b"PRI ";
 const PEEK_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// The time that a connection accepted at the end of a drain has to send its request.
 const CLOSE_DELAY: Duration = Duration::from_millis(100);
+/// Up to this many connections keep their read buffers resident, which spares their page faults.
+const MAX_RESIDENT_BUFFER_COUNT: usize = 1024;
 
 pub(super) struct Connection {
     pub router: Arc<Router>,
@@ -187,13 +190,20 @@ impl Connection {
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
     ) -> hyper::Result<()> {
-        let handler = service_fn(|request: Request<Incoming>| async {
-            let response = self
-                .router
-                .handle_request(request.map(Either::Left), &self.state)
-                .await;
-            self.state.socket.start_http1_response();
-            Ok::<_, Infallible>(response)
+        let stream = BufferReleaser::new(stream, || {
+            self.state.open_bodies.get_count() == 0
+                && self.router.status.connections.get_count() > MAX_RESIDENT_BUFFER_COUNT
+        });
+        // Boxed, since hyper keeps the memory of this future for the connection's life.
+        let handler = service_fn(|request: Request<Incoming>| {
+            Box::pin(async {
+                let response = self
+                    .router
+                    .handle_request(request.map(Either::Left), &self.state)
+                    .await;
+                self.state.socket.start_http1_response();
+                Ok::<_, Infallible>(response)
+            })
         });
         let mut connection = pin!(
             http1::Builder::new()

@@ -5,6 +5,7 @@ mod excess;
 mod head_errors;
 mod http2;
 mod http2_streams;
+mod read_buffer;
 #[cfg(test)]
 mod tests;
 mod threads;

@@ -9,6 +9,7 @@ use flate2::write::GzEncoder;
 use h2::SendStream;
 use h2::client::{ResponseFuture, SendRequest};
 use http::{Method, Request, Response, header};
+use http_body_util::Either;
 use kvfleet_config::{ApiKey, Config, NodeOptions};
 use kvfleet_protocol::{Role, TenantId};
 use kvfleet_transport::Endpoint;
@@ -21,6 +22,7 @@ use super::http2::serve_http2;
 use crate::cpu_pool::{CpuPool, Job};
 use crate::credentials::watch_credentials;
 use crate::driver::Driver;
+use crate::http::body::Http2Body;
 use crate::http::connection_state::ConnectionState;
 use crate::http::socket::SocketActivity;
 use crate::http::{CompletionHandler, Router};
@@ -50,6 +52,20 @@ async fn start_server_with_models(
     models: ModelDiscovery,
 ) -> DuplexStream {
     let config = Arc::new(config);
+    let router = create_router(cpu_pool, config.clone(), models).await;
+    let mut state = ConnectionState::new(Arc::new(Semaphore::new(1)), Default::default());
+    state.socket = socket;
+    let state = Arc::new(state);
+    let (client, server) = tokio::io::duplex(1 << 16);
+    tokio::spawn(async move { serve_http2(server, &router, &config, &state, pending()).await });
+    client
+}
+
+async fn create_router(
+    cpu_pool: CpuPool,
+    config: Arc<Config>,
+    models: ModelDiscovery,
+) -> Arc<Router> {
     let options = NodeOptions {
         reloader: Default::default(),
         name: None,
@@ -78,19 +94,7 @@ async fn start_server_with_models(
     let completions =
         CompletionHandler::new(config.clone(), cpu_pool, submitter, None, metrics.clone());
     let credentials = watch_credentials(&config.security, &options.reloader).unwrap();
-    let router = Arc::new(Router::new(
-        config.clone(),
-        credentials,
-        status,
-        completions,
-        sinks,
-    ));
-    let mut state = ConnectionState::new(Arc::new(Semaphore::new(1)), Default::default());
-    state.socket = socket;
-    let state = Arc::new(state);
-    let (client, server) = tokio::io::duplex(1 << 16);
-    tokio::spawn(async move { serve_http2(server, &router, &config, &state, pending()).await });
-    client
+    Arc::new(Router::new(config, credentials, status, completions, sinks))
 }
 
 async fn connect_client(cpu_pool: CpuPool) -> SendRequest<Bytes> {
@@ -222,6 +226,33 @@ async fn a_body_of_many_elements_is_judged_on_an_estimate_while_the_cores_are_sl
     barrier.wait();
     // The state machine gives 503, since it has no scheduler.
     assert_eq!(response.status(), 503, "{}", response.body());
+}
+
+#[tokio::test]
+async fn an_open_request_keeps_no_reference_to_its_read_buffer() {
+    let config = Arc::new(Config::default());
+    let models = ModelDiscovery::new(&config).unwrap();
+    let router = create_router(start_pool(), config, models).await;
+    let state = ConnectionState::new(Arc::new(Semaphore::new(1)), Default::default()).into();
+    let (client, server) = tokio::io::duplex(1 << 16);
+    let (mut client, connection) = h2::client::handshake(client).await.unwrap();
+    tokio::spawn(connection);
+    let mut server = h2::server::handshake(server).await.unwrap();
+    for path in ["/v1/completions", "/tokenize"] {
+        let request = Request::post("http://gateway/").body(()).unwrap();
+        client = client.ready().await.unwrap();
+        let _upload = client.send_request(request, false).unwrap();
+        let (request, _responder) = server.accept().await.unwrap().unwrap();
+        let mut request =
+            request.map(|stream| Either::Right(Http2Body::new(stream, &Default::default())));
+        let buffer = Bytes::from(path.to_owned());
+        *request.uri_mut() = http::Uri::from_maybe_shared(buffer.clone()).unwrap();
+        let value = http::HeaderValue::from_maybe_shared(buffer.clone()).unwrap();
+        request.headers_mut().insert("x-padding", value);
+        let mut handling = Box::pin(router.handle_request(request, &state));
+        assert!(futures::poll!(&mut handling).is_pending());
+        assert!(buffer.is_unique(), "{path}");
+    }
 }
 
 #[tokio::test]
