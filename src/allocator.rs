@@ -83,6 +83,23 @@ pub fn keep_freed_memory() {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
 }
 
+/// Like [`keep_freed_memory`], but [`purge_freed_memory`] still has an effect.
+pub fn keep_freed_memory_until_purge() {
+    // Only with a delay does mimalloc record the freed ranges. These are 24 days and 2 TiB.
+    for option in [
+        mimalloc::sys::mi_option_purge_delay,
+        mimalloc::sys::mi_option_arena_purge_immediate_size,
+    ] {
+        mimalloc::option_set(option, i32::MAX.into());
+    }
+}
+
+/// Returns the free ranges of the process to the kernel, but not the pages that a thread still owns.
+pub fn purge_freed_memory() {
+    // SAFETY: any thread may call it at any time.
+    unsafe { mimalloc::sys::mi_arenas_purge() }
+}
+
 /// The unused part of an arena that is committed in advance would count against `RLIMIT_DATA`.
 pub fn commit_arenas_on_demand() {
     mimalloc::option_set(mimalloc::sys::mi_option_arena_eager_commit, 0);

@@ -6,6 +6,7 @@ mod cluster;
 mod commands;
 mod log_output;
 mod process;
+mod purge;
 mod reload;
 mod usage_error;
 

@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 
 use kvfleet_config::{ConfigArgs, NodeOptions};
 
-use crate::allocator::{commit_arenas_on_demand, keep_freed_memory};
+use crate::allocator::commit_arenas_on_demand;
 use crate::process::watch_shutdown_signals;
+use crate::purge::start_purge_thread;
 use crate::reload::reload_on_hangup;
 
 #[derive(clap::Args)]
@@ -21,7 +22,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.load_config()?;
-    keep_freed_memory();
+    start_purge_thread();
     commit_arenas_on_demand();
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()

@@ -19,6 +19,7 @@ mod http2;
 mod limits;
 mod prompts;
 mod reload;
+mod resident_memory;
 mod resumption;
 mod retention;
 mod security;
