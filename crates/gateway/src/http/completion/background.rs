@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http_body_util::Either;
-use kvfleet_protocol::{Backoff, OutputLimits, Prompt};
+use kvfleet_protocol::{Backoff, LEASE_DURATION, OutputLimits, Prompt};
 use tokio::sync::{SemaphorePermit, watch};
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
@@ -47,6 +47,8 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_STALLED_CHECK_COUNT: u32 = 20;
 /// The time that a gateway has to commit an outcome that it has begun to write.
 const COMMIT_WAIT: Duration = Duration::from_secs(2);
+/// How long the error of a first save waits for the fence of its response.
+const FENCE_WAIT: Duration = Duration::from_secs(1);
 /// A response without progress looks for another outcome at this interval while it has a reader.
 const OUTCOME_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Without a reader, it does so after this many intervals.
@@ -644,7 +646,8 @@ impl CompletionHandler {
                 serialize_prompt(&choices, &unsaved.options, prompt)
             ),
             unsaved.store.save_ownership(&ownership, unsaved.deadline)
-        ) {
+        ) && !self.withdraw_response(&unsaved).await
+        {
             return record
                 .respond_with_error(Api::Responses, &error)
                 .map(Either::Left);
@@ -673,6 +676,20 @@ impl CompletionHandler {
         }
         .spawn(reader, record);
         response
+    }
+
+    /// Follows a first save that has failed. Its record may still exist, and the worker offers the answer to every
+    /// gateway. Returns true if one has already stored and billed the outcome, so that the client needs the id.
+    async fn withdraw_response(self: &Arc<Self>, unsaved: &UnsavedResponse) -> bool {
+        let (store, tenant, id) = (unsaved.store.clone(), unsaved.tenant.clone(), unsaved.id);
+        (self.submitter).revoke_stream(id.derive_stream_key(&tenant), LEASE_DURATION);
+        // The fence outlives the wait.
+        let fencing = tokio::spawn(async move {
+            store.abandon_response(tenant.clone(), id, false).await?;
+            store.has_final_response(tenant, id).await
+        });
+        let max_wait = FENCE_WAIT.min(unsaved.deadline - Instant::now());
+        matches!(timeout(max_wait, fencing).await, Ok(Ok(Ok(true))))
     }
 
     /// It cannot fail, since the response has been accepted.

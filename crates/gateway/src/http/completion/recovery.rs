@@ -77,10 +77,18 @@ impl StoredResponse<'_> {
             store.abandon_response(tenant.clone(), id, true).await?;
             return store.delete_input(tenant.clone(), id).await.map(|()| true);
         }
-        let pending = match store.load_state(tenant.clone(), id).await? {
-            ResponseState::Pending(record) if !entry.is_unpublished => {
-                PendingResponse::parse(&record)?
-            }
+        let state = store.load_state(tenant.clone(), id).await?;
+        // No client could delete what an adoption has written.
+        if entry.is_unpublished
+            && (state != ResponseState::Absent || store.has_outcome(tenant.clone(), id).await?)
+        {
+            return store
+                .delete_response(tenant.clone(), id)
+                .await
+                .map(|_| true);
+        }
+        let pending = match state {
+            ResponseState::Pending(record) => PendingResponse::parse(&record)?,
             ResponseState::Absent
                 if !entry.is_unpublished && !store.has_outcome(tenant.clone(), id).await? =>
             {

@@ -1,0 +1,55 @@
+"""Open bugs of background streams that fail at their deadlines."""
+
+import itertools
+import json
+import signal
+import time
+from pathlib import Path
+from typing import Any
+
+from known_issues import check_promise, expect_failure
+from test_background_recovery import break_store, get_object_path, replay_raw_events
+from test_background_responses import create_response, start_gateways, wait_for_outcome
+
+pytestmark = expect_failure
+
+TIMEOUT_SECONDS = 4
+
+
+def fail_stream(directory: Path) -> tuple[Any, Any, float]:
+    """Returns the live error and the stored one, and the duration of the stream.
+
+    The store answers probes, but saves the failure only after the stream has ended.
+    """
+    with start_gateways(directory) as (clients, signal_node):
+        client = clients[0]._client.with_options(max_retries=20).responses
+        timeout_ms, started_at = TIMEOUT_SECONDS * 1000, time.monotonic()
+        streaming = client.with_streaming_response
+        with create_response(streaming, 100, timeout_ms, stream=True) as response:
+            lines = response.iter_lines()
+            events = (json.loads(line[5:]) for line in lines if line[:5] == "data:")
+            created, *_ = itertools.islice(events, 5)
+            response_id = created["response"]["id"]
+            with break_store(get_object_path(directory, response_id, "input").parent):
+                signal_node("decode-0", signal.SIGKILL)
+                *_, error = events
+                duration = time.monotonic() - started_at
+        wait_for_outcome(client, response_id)
+        return error, replay_raw_events(client, response_id, 0)[-2], duration
+
+
+def test_an_error_that_precedes_its_save_has_the_number_of_its_replay(
+    tmp_path: Path,
+) -> None:
+    error, stored_error, _ = fail_stream(tmp_path)
+    is_equal = error["sequence_number"] == stored_error["sequence_number"]
+    check_promise(is_equal, "the live error repeats the last number")
+
+
+def test_a_stream_ends_by_its_deadline_while_its_failure_is_unsaved(
+    tmp_path: Path,
+) -> None:
+    # On a busy host, the store can count as stalled in one attempt.
+    for index in range(3):
+        *_, duration = fail_stream(tmp_path / str(index))
+        check_promise(duration < TIMEOUT_SECONDS + 1, "it waits for `response.failed`")
