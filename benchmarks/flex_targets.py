@@ -39,6 +39,7 @@ def run_case(arguments: argparse.Namespace, name: str, seed: int) -> str:
             return f"{name} {seed}: {result.stderr[-300:]}"
         report = json.loads(path.read_text())
     line = f"{name} {seed}: violations {report['check']['violations']}"
+    line += "".join(f", {message}" for message in report.get("failed_checks", []))
     if "weights" in name:
         heavy, light = (
             tenant["good_input_tokens"] for tenant in report["by_tenant"][:2]

@@ -33,7 +33,7 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A scripted fault with its names resolved to process indices.
 pub struct ResolvedFault {
     script: ScriptedFault,
-    start: Duration,
+    pub start: Duration,
     nodes: Vec<usize>,
     peers: Vec<usize>,
     /// Present if the fault is the drain of a worker that restarts with another version.

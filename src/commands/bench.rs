@@ -120,7 +120,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         ensure!(!reports.is_empty(), "the files of --plot hold no report");
         return args.report.write_sweep(&reports);
     }
-    let report = if !args.saved.check.is_empty() {
+    let mut report = if !args.saved.check.is_empty() {
         check_saved_run(&args.saved)?
     } else if args.target.urls.is_empty() && args.target.attach.is_none() {
         let config = args.config.load_config()?;
@@ -133,13 +133,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     } else {
         run_until_signal(measure_running_cluster(&args))?
     };
-    args.report.write_report(&report)?;
-    report.require_no_violations()?;
     // Such a history may have faults, which only `--check --faults` knows.
-    match !args.target.urls.is_empty() && args.generator.history.is_some() {
+    let latency_result = match !args.target.urls.is_empty() && args.generator.history.is_some() {
         true => Ok(()),
         false => report.require_first_token_latency(),
-    }
+    };
+    let result = report.record_checks([report.require_no_violations(), latency_result]);
+    args.report.write_report(&report)?;
+    result
 }
 
 /// Reads the `--json` file of one run or of several.
@@ -158,14 +159,15 @@ pub fn run_local(
     workload: &WorkloadOptions,
     options: &ReportOptions,
 ) -> anyhow::Result<()> {
-    let report = run_until_signal(measure_local_cluster(
+    let mut report = run_until_signal(measure_local_cluster(
         cluster,
         config,
         workload,
         &GeneratorArgs::default(),
     ))?;
+    let result = report.record_checks([report.require_no_violations()]);
     options.write_report(&report)?;
-    report.require_no_violations()
+    result
 }
 
 #[tokio::main(flavor = "current_thread")]

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use kvfleet_bench::{
-    HistoryWriter, LoadJob, Recorder, Report, ReportOptions, WorkloadOptions, read_audit_log,
-    read_usage_records, run_load,
+    HistoryWriter, LoadJob, Recorder, RecoveryReport, Report, ReportOptions, WorkloadOptions,
+    read_audit_log, read_usage_records, run_load,
 };
 use kvfleet_config::ConfigArgs;
 use kvfleet_model::duration::parse_duration;
@@ -15,7 +15,7 @@ use kvfleet_protocol::Role;
 use kvfleet_sim::ScriptedFault;
 
 use super::bench::{create_client_options, create_monitor, prepare_config};
-use crate::chaos::{Injector, generate_faults};
+use crate::chaos::{Injector, generate_faults, run_resuming_clients};
 use crate::cluster::{ClusterArgs, LayoutOptions, LocalCluster, get_audit_log_path};
 use crate::log_output::write_log_line;
 use crate::process::watch_shutdown_signals;
@@ -42,6 +42,9 @@ pub struct Args {
     /// Partition with nftables, which needs root, instead of with proxies
     #[arg(long)]
     packet_filter: bool,
+    /// Add this many clients that leave a stream with 16 choices before a fault, and resume it during the fault
+    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with_all = ["models", "rollout"])]
+    resuming_clients: u16,
     /// Write what the clients sent and received as JSONL
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -65,20 +68,17 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     args.workload.short_run = true;
     args.cluster.distinct_addresses = true;
     let shutdown = watch_shutdown_signals()?;
-    let report = shutdown
+    let mut report = shutdown
         .run_until_cancelled(record_run(&args))
         .await
         .context("interrupted")??;
+    let recovery = report.recovery.as_ref().context("the run had no fault");
+    let result = report.record_checks([
+        report.require_no_violations(),
+        recovery.and_then(RecoveryReport::require_targets),
+    ]);
     args.report.write_report(&report)?;
-    report.require_no_violations()?;
-    ensure!(
-        report
-            .recovery
-            .context("the run had no fault")?
-            .meets_targets(),
-        "fewer than 95% of requests completed, or fewer than 99% were good from 10 s after healing"
-    );
-    Ok(())
+    result
 }
 
 fn get_fault_period(job: &LoadJob) -> Range<Duration> {
@@ -139,9 +139,10 @@ async fn record_run(args: &Args) -> anyhow::Result<Report> {
         job.plan.scored_time.end
     ));
     let mut records = Vec::new();
+    let fault_times = faults.iter().map(|fault| fault.start).collect();
     // The report of `daily` needs the workers' SSD writes.
     let monitor = job.plan.day.map(|_| monitor);
-    let (mut observations, mut faults, ()) = tokio::try_join!(
+    let (mut observations, mut faults, (), resumptions) = tokio::try_join!(
         run_load(&job, monitor.as_ref(), |record| records.push(record)),
         injector.inject_faults(
             &faults,
@@ -149,6 +150,7 @@ async fn record_run(args: &Args) -> anyhow::Result<Report> {
             get_fault_period(&job).end
         ),
         injector.roll_back(deployments.rollback, job.get_origin()?.into()),
+        run_resuming_clients(&job, fault_times, args.resuming_clients),
     )?;
     let _proxies = injector.into_proxies();
     // A killed process loses its last counts, which these figures cannot tolerate.
@@ -195,7 +197,10 @@ async fn record_run(args: &Args) -> anyhow::Result<Report> {
         .for_each(|record| recorder.add_record(record));
     let (mut report, mut usage_records) = (recorder.create_report(observations), Vec::new());
     read_usage_records(usage_directory.path(), &mut |record| {
-        usage_records.push(record);
+        // The history has no request of the resuming clients, which alone have several choices.
+        if record.choice_count.is_none_or(|count| count == 1) {
+            usage_records.push(record);
+        }
         Ok(())
     })?;
     // A drain that is cut short ends with SIGKILL. A pause loses no record.
@@ -205,5 +210,8 @@ async fn record_run(args: &Args) -> anyhow::Result<Report> {
             .any(|kind| fault.description.starts_with(kind))
     });
     report.check.check_usage(&records, &faults, &usage_records);
+    if args.resuming_clients > 0 {
+        resumptions.add_to_report(&mut report);
+    }
     Ok(report)
 }

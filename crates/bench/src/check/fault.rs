@@ -127,11 +127,28 @@ pub struct RecoveryReport {
 }
 
 impl RecoveryReport {
-    /// Returns whether 95% of the offered requests completed and 99% were good after healing.
-    /// A run with no arrival after healing shows no recovery.
-    pub fn meets_targets(&self) -> bool {
-        self.completed_share >= MIN_COMPLETED_SHARE
-            && self.healed.good_share >= MIN_HEALED_GOOD_SHARE
+    /// Returns an error that names each missed target: 95% of the offered requests complete, and 99% are
+    /// good after healing. A run with no arrival after healing shows no recovery.
+    pub fn require_targets(&self) -> anyhow::Result<()> {
+        let targets = [
+            ("completed", self.completed_share, MIN_COMPLETED_SHARE),
+            (
+                "from 10 s after healing were good",
+                self.healed.good_share,
+                MIN_HEALED_GOOD_SHARE,
+            ),
+        ];
+        let mut misses = Vec::new();
+        for (name, share, min_share) in targets {
+            if share.is_nan() || share < min_share {
+                let (percent, min_percent) = (share * 100.0, min_share * 100.0);
+                misses.push(format!(
+                    "{percent:.2}% of the requests {name}, against a target of {min_percent:.0}%"
+                ));
+            }
+        }
+        anyhow::ensure!(misses.is_empty(), misses.join("; "));
+        Ok(())
     }
 }
 

@@ -84,6 +84,15 @@ impl Violations {
         }
     }
 
+    pub fn extend(&mut self, other: Self) {
+        for (kind, other) in other.0 {
+            let summary = self.0.entry(kind).or_default();
+            summary.count += other.count;
+            summary.examples.extend(other.examples);
+            summary.examples.truncate(MAX_EXAMPLE_COUNT);
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -69,6 +69,9 @@ pub struct Report {
     pub plan: RunPlan,
     /// Absent in a report of version 0.1.
     pub is_simulated: Option<bool>,
+    /// Why `bench` or `chaos` exited with an error: one message for each check that failed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub failed_checks: Vec<String>,
     pub total: GroupReport,
     /// The arrivals of the whole scored time, if the other figures cover only the peak hour's.
     pub whole_day: Option<GroupReport>,
@@ -160,6 +163,17 @@ impl Report {
             .values()
             .map(|summary| summary.count)
             .sum()
+    }
+
+    /// Sets `failed_checks` to the errors in `results`, and returns them as one.
+    pub fn record_checks(
+        &mut self,
+        results: impl IntoIterator<Item = anyhow::Result<()>>,
+    ) -> anyhow::Result<()> {
+        let errors = results.into_iter().filter_map(Result::err);
+        self.failed_checks = errors.map(|error| format!("{error:#}")).collect();
+        anyhow::ensure!(self.failed_checks.is_empty(), self.failed_checks.join("; "));
+        Ok(())
     }
 
     /// Returns an error if an answer was wrong or a promise was broken.

@@ -248,6 +248,7 @@ impl Recorder {
         let wear = (observations.usage.as_ref()).and_then(|usage| usage.drive_writes_per_day);
         Report {
             is_simulated: Some(false),
+            failed_checks: Vec::new(),
             search: None,
             total: self.total.create_report(),
             flex: (self.flex.as_ref()).map(|flex| flex.create_report(&self.plan, seconds)),

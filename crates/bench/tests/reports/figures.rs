@@ -210,7 +210,25 @@ fn report_gives_shares_percentiles_the_ceiling_and_fault_windows() {
         (1700..1900).contains(&fault.affected.counts.offered)
             && is_near(fault.stall.max.unwrap(), 0.5)
     );
-    assert!(recovery.meets_targets());
+    recovery.require_targets().unwrap();
+}
+
+#[test]
+fn the_error_and_the_json_name_every_failed_check() {
+    let late_refusal = create_refused_record(&create_workload().next().unwrap(), 60);
+    let faults = vec![Fault::default()];
+    let mut report = create_report([late_refusal], faults, FleetObservations::default());
+    let mut recovery = report.recovery.clone().unwrap();
+    (recovery.completed_share, recovery.healed.good_share) = (0.96, 0.985);
+    let results = [report.require_no_violations(), recovery.require_targets()];
+    let error = report.record_checks(results).unwrap_err();
+    let expected = [
+        "the run has violations: 1 late refusal (P3)",
+        "98.50% of the requests from 10 s after healing were good, against a target of 99%",
+    ];
+    assert_eq!(error.to_string(), expected.join("; "));
+    let json = serde_json::to_value(&report).unwrap();
+    assert_eq!(json["failed_checks"], serde_json::json!(expected));
 }
 
 #[test]
