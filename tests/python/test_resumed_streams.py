@@ -89,6 +89,20 @@ def test_the_prompts_token_ids_are_not_repeated(url: str) -> None:
     assert choices and not any("prompt_token_ids" in choice for choice in choices)
 
 
+def test_the_running_usage_counts_every_token_of_the_client(url: str) -> None:
+    options = {"include_usage": True, "continuous_usage_stats": True}
+    stream = EventStream(prompt="a", max_tokens=8, n=4, stream_options=options)
+    stream.connect(url).read_chunks()
+    # The client lacks only choice 0, which is decoded again before the others.
+    origin, _, *positions = stream.last_id.split(".")
+    stream.last_id, stream.chunks = ".".join([origin, "A" * 16, *positions]), []
+    token_count = 3 * 8
+    for chunk in stream.regenerate_answer(url).read_chunks().chunks:
+        token_count += sum(len(choice["token_ids"]) for choice in chunk["choices"])
+        assert chunk["usage"]["completion_tokens"] == token_count
+    assert token_count == 4 * 8
+
+
 def test_a_position_with_another_hash_does_not_restart_its_choice(url: str) -> None:
     stream = EventStream(prompt="a", max_tokens=3, n=2).connect(url).read_chunks()
     origin, _, position = stream.last_id.split(".")

@@ -73,7 +73,14 @@ impl ChoicesFormat {
         }
         output.extend_from_slice(&self.envelope);
         self.write_choice(event, output);
-        self.end_choices(self.options.has_continuous_usage.then_some(usage), output);
+        // The client of a resumed stream also has tokens of choices that have not been decoded again yet.
+        let usage = self.options.has_continuous_usage.then(|| {
+            let sent_count = (self.event_ids.as_ref()).map_or(0, EventIdWriter::count_sent_tokens);
+            let mut usage = *usage;
+            usage.completion_tokens = usage.completion_tokens.max(sent_count);
+            usage
+        });
+        self.end_choices(usage.as_ref(), output);
         end_event(output);
     }
 
@@ -244,7 +251,7 @@ fn write_usage(usage: &Usage, output: &mut Vec<u8>) {
         (r#","completion_tokens":"#, usage.completion_tokens),
         (
             r#","total_tokens":"#,
-            usage.prompt_tokens + usage.completion_tokens,
+            usage.prompt_tokens.saturating_add(usage.completion_tokens),
         ),
     ] {
         output.extend_from_slice(key.as_bytes());

@@ -139,6 +139,11 @@ impl EventIdWriter {
         }
     }
 
+    /// Returns the client's tokens over all choices. A forged id can have any counts.
+    pub fn count_sent_tokens(&self) -> u32 {
+        (self.choices.iter()).fold(0, |sum, (_, sent)| sum.saturating_add(sent.token_count))
+    }
+
     /// Returns how many of the choice's next tokens the client has.
     pub fn count_replayed_tokens(&self, choice_index: usize) -> usize {
         let (decoded, sent) = self.choices[choice_index];
