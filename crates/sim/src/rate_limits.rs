@@ -141,7 +141,7 @@ fn find_peak(completions: &[(Duration, RateAmounts)], kind: RateKind) -> u64 {
     peak
 }
 
-/// Returns the times in which gateways may not hear of each other, and the last time at which every copy
+/// Returns the times in which gateways may have no scheduler in common, and the last time at which every copy
 /// of an entry may have been lost. The end of one process, or of processes of one role, is neither.
 fn find_exemptions(scenario: &Scenario) -> (Vec<Range<Duration>>, Duration) {
     let topology = scenario.topology;
@@ -167,8 +167,32 @@ fn find_exemptions(scenario: &Scenario) -> (Vec<Range<Duration>>, Duration) {
             FaultKind::Kill | FaultKind::Drain | FaultKind::PowerLoss => {
                 lost_before = lost_before.max(time.end)
             }
-            _ => unsynchronized_times.push(time.clone()),
+            _ if kind.is_partition() => unsynchronized_times.push(time.clone()),
+            // Gateways whose receipts are only late divide the remainder.
+            _ => {}
         }
     }
     (unsynchronized_times, lost_before)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_partition_exempts_the_requests_of_its_time() {
+        let mut scenario = crate::generate_scenario(0);
+        for (kind, expected_count) in [
+            ("partition", 1),
+            ("pause", 0),
+            ("stalls", 0),
+            ("slow-link", 0),
+            ("packet-loss", 0),
+            ("reset", 0),
+        ] {
+            scenario.faults = vec![format!("1s:{kind}:scheduler-0:1s").parse().unwrap()];
+            let (times, lost_before) = find_exemptions(&scenario);
+            assert_eq!((times.len(), lost_before), (expected_count, Duration::ZERO));
+        }
+    }
 }

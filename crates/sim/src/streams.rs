@@ -18,7 +18,8 @@ struct BackgroundStream {
     claims: Vec<Claim>,
     /// The requests that its client has left, which continue.
     detached_requests: Vec<RequestId>,
-    /// That of each request's last claim. The first request starts with 0.
+    /// That of each request's last claim of an attachment. The first request has 0. A restart leaves it
+    /// unchanged, because the store grants one for any fencing token that the request names.
     fencing_tokens: FxHashMap<RequestId, u32>,
     /// The highest fencing token of a request that has attached.
     attached_token: u32,
@@ -121,7 +122,9 @@ impl Streams {
             return Err(Failure::Superseded);
         }
         claims.push(claim);
-        state.fencing_tokens.insert(id, claims.len() as u32);
+        if matches!(claim, Claim::Attach { .. }) {
+            state.fencing_tokens.insert(id, claims.len() as u32);
+        }
         Ok(claims.len() as u32)
     }
 }
@@ -145,5 +148,8 @@ mod tests {
             ids.map(|id| streams.is_superseded(stream, id)),
             [true, true, false]
         );
+        // The store cannot tell that this is the fencing token of another request.
+        (streams.write_claim(stream, ids[1], Claim::Restart { fencing_token: 2 })).unwrap();
+        assert!(streams.is_superseded(stream, ids[1]));
     }
 }

@@ -50,6 +50,15 @@ fn no_request_is_refused_below_its_rate_limit() {
     }
 }
 
+/// A known issue: see README.md.
+#[test]
+#[should_panic(expected = "was refused after only 29 others")]
+fn one_of_two_requests_that_are_planned_again_gets_the_rest_of_a_rate_limit() {
+    let report = run_scenario(&generate_scenario(62_003_615));
+    let violations = report.check.violations;
+    assert!(violations.is_empty(), "{violations:?}");
+}
+
 #[test]
 fn a_rate_limit_holds_on_saturated_zone_links() {
     check_seed(21_004_208);

@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{CheckReport, Fault, ViolationKind};
 use crate::{MergedUsage, RequestRecord};
 
-/// The record of a request that ends this long before its gateway is killed must have been written.
+/// The record of an unfinished request that ends this long before its gateway is killed must have been written.
 const MAX_WRITE_SECONDS: f64 = 0.1;
 
 /// Completed requests, their tokens, and their cached tokens. A client that continues an answer by token ids
@@ -22,7 +22,7 @@ impl Totals {
 }
 
 impl CheckReport {
-    /// `faults` may have cost their gateway its open requests.
+    /// `faults` may have cost their gateway the records of its open requests.
     pub fn check_usage(
         &mut self,
         requests: &[RequestRecord],
@@ -43,7 +43,7 @@ impl CheckReport {
                 report_violation(format!("request {} has two records", record.request_id));
             }
         }
-        let (mut seen, mut lost_count) = (Totals::default(), 0);
+        let mut seen = Totals::default();
         // The answers that a client has seen complete, each with that client's prompt, and those that it has left.
         let (mut completed_answers, mut abandoned_answers) =
             (FxHashMap::default(), FxHashSet::default());
@@ -58,15 +58,17 @@ impl CheckReport {
                 };
                 let Some(record) = records_by_id.get(&id.to_string()) else {
                     let ended_at = next.map_or(request.ended_at, |next| next.started_at);
-                    if !(faults.iter())
-                        .any(|fault| fault.exempts_attempt(attempt, ended_at + MAX_WRITE_SECONDS))
+                    // An answer ends only after its record is written.
+                    if is_completed
+                        || !(faults.iter()).any(|fault| {
+                            fault.exempts_attempt(attempt, ended_at + MAX_WRITE_SECONDS)
+                        })
                     {
                         report_violation(format!(
                             "request {id} to gateway {} at {:.3} s has no record",
                             attempt.gateway_index, attempt.started_at
                         ));
                     }
-                    lost_count += u64::from(is_completed);
                     continue;
                 };
                 if (record.outcome == "refused") != attempt.is_refused
@@ -90,8 +92,7 @@ impl CheckReport {
             match completed_answers.get(&record.answer_id) {
                 Some(&prompt_tokens) => recorded.add_request(
                     record.prompt_tokens + record.output_tokens,
-                    // The client saw this request's own count, which merging can lower.
-                    (records_by_id[&record.request_id].cached_tokens).min(prompt_tokens),
+                    record.cached_tokens.min(prompt_tokens),
                 ),
                 None => {
                     unseen_count += 1;
@@ -113,8 +114,8 @@ impl CheckReport {
         }
         let [request_count, token_count, _] = seen.0;
         self.accounting_note = format!(
-            "ok, {request_count} completed requests with {token_count} tokens; {lost_count} lost with \
-             their gateway, {unseen_count} completed after their client had left"
+            "ok, {request_count} completed requests with {token_count} tokens; {unseen_count} \
+             completed after their client had left"
         );
     }
 }

@@ -7,7 +7,7 @@ use super::*;
 
 #[test]
 fn a_missing_repeated_or_wrong_usage_record_is_a_violation() {
-    let request = modify_good_record(|_| {});
+    let request = modify_good_record(|record| record.cached_tokens = 1);
     let id = RequestId(request.index).to_string();
     let usage = UsageRecord {
         answer_id: id.clone(),
@@ -36,8 +36,18 @@ fn a_missing_repeated_or_wrong_usage_record_is_a_violation() {
     };
     let resumption = modify_usage(|record| record.request_id = "other".into());
     assert!(is_accepted(&[], &[usage.clone(), resumption.clone()]));
-    assert!(is_accepted(&[create_kill(0.05)], &[]));
-    assert!(!is_accepted(&[create_kill(0.2)], &[]));
+    assert!(!is_accepted(&[create_kill(0.0)], &[]));
+    let failure = modify_good_record(|record| record.outcome = Some(Outcome::Failed));
+    for (delay, is_exempt) in [(0.05, true), (0.2, false)] {
+        let mut report = CheckReport::default();
+        report.check_usage(std::slice::from_ref(&failure), &[create_kill(delay)], &[]);
+        assert_eq!(report.violations.is_empty(), is_exempt);
+    }
+    let first_request = modify_usage(|record| {
+        (record.request_id, record.outcome) = ("other".into(), "cancelled".into());
+        record.cached_tokens -= 1;
+    });
+    assert!(!is_accepted(&[], &[usage.clone(), first_request]));
     let other_answer = UsageRecord {
         answer_id: "other".into(),
         ..resumption
