@@ -53,6 +53,7 @@ constants of their mechanism at one commit. Single bugs are in [bugs/](bugs).
 - [noisy-hosts](noisy-hosts.md): A request with credit can wait out a scheduler's stall, and in a mild overload a late plan should not be a refusal.
 - [request-state-machine](request-state-machine.md): One state machine gives each request one outcome, whichever node fails.
 - [seeded-faults](seeded-faults.md): The check of recovery found more bugs than the checks of safety.
+- [history-checks](history-checks.md): Bugs of the HTTP layer need checks on real processes, with clients that lose chunks and resume during a fault.
 - [rate-limits](rate-limits.md): A replicated ledger lets each gateway refuse alone, and output needs a prediction that follows the answer.
 - [recovery-backlog](recovery-backlog.md): Requests that lost their workers need a limited share of prefill, or new ones are refused long after a fault.
 - [recovery-under-partitions](recovery-under-partitions.md): An admitted request should wait for a partition to heal instead of failing or joining a long queue.

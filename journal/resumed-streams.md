@@ -31,8 +31,8 @@ second a count for each sample in the usage records. Neither was built. `test_an
 
 ## Limits
 
-- `chaos` and the simulator have no clients with `n` above 1, and the simulator does not run the HTTP layer. The seeded faults for that case are in
-  `test_no_choice_takes_a_late_token_of_an_earlier_attempt`.
+- The simulator has no clients with `n` above 1, and does not run the HTTP layer. [`chaos --resuming-clients`](history-checks.md) and
+  `test_no_choice_takes_a_late_token_of_an_earlier_attempt` cover that case.
 - The fault seeds do not detect late tokens of an earlier attempt either: with the check of the attempt's number removed from `handle_token_run`, seeds 0 to 599
   all pass. A likely reason is that a consecutive late token equals the right one, since the simulated engine does not sample.
 - A probe's reply waits behind large deltas on its connection. On a slow link it can miss `requests.worker_timeout`, and the lease then counts as absent.

@@ -11,5 +11,6 @@ numbers repeated. The cancelled attempt's first token then counted as the answer
 **Fix.** Every submission of a choice gets a new id, and no choice is attached before all are looked up ([the design](../resumed-streams.md)). The script and its control exit 0.
 
 **Test.** `test_no_choice_takes_a_late_token_of_an_earlier_attempt` has seeded rounds of both faults. With 10 rounds it failed on 0.5.0 in 3 of 4 runs, and it now has 14.
+`no_resumed_choice_takes_a_late_token_of_an_earlier_attempt` shows it with [`kvfleet chaos`](../history-checks.md).
 
 **Cost.** None measured.
