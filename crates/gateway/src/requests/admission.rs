@@ -24,10 +24,11 @@ impl<C> RequestManager<C> {
     pub(super) fn open_request(
         &mut self,
         now: Timestamp,
-        submission: Submission,
+        mut submission: Submission,
         prompt_state: PromptState,
         context: C,
     ) {
+        submission.assign_choice_seed();
         let arrived_at = submission.arrived_at;
         let scheduler_cutoff = self.schedulers.find_refusal_cutoff(now).unwrap_or_default();
         let admission = Admission::Pending {

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    AnswerState, AttachCondition, Attachment, AttemptId, Lease, LeaseMessage, LeaseQuery,
-    LeaseTerms, Message, NodeId, REVOKED_FENCING_TOKEN, RequestId, StreamFence, StreamKey,
-    StreamPosition, Timestamp,
+    AnswerState, AttachCondition, Attachment, AttemptId, Lease, LeaseKind, LeaseMessage,
+    LeaseQuery, LeaseTerms, Message, NodeId, REVOKED_FENCING_TOKEN, RequestId, StreamFence,
+    StreamKey, StreamPosition, Timestamp,
 };
 
 use super::attempt::Participant;
@@ -73,6 +73,24 @@ pub(super) struct LeaseState {
     pub reservation_round_trip: Duration,
     /// Of an attaching request: the time from its arrival to the first request's deadline, by a wall clock.
     expected_timeout: Duration,
+}
+
+impl Submission {
+    /// A resumption restarts a choice of which its client claims to have no token, under the same bill. A seed
+    /// from the stream's key makes that the same sample. Call it whenever the prompt is replaced.
+    pub(super) fn assign_choice_seed(&mut self) {
+        let terms = (self.lease.as_ref()).filter(|terms| terms.kind == LeaseKind::ResumableChoice);
+        let Some(StreamKey(key)) = terms.map(|terms| terms.stream) else {
+            return;
+        };
+        // It is not negative, because -1 means no seed to vLLM.
+        let seed = u128::from_le_bytes(key) as i64 & i64::MAX;
+        for (prompt, _) in self.iter_prompts_mut() {
+            if let Some(input) = &mut Arc::make_mut(prompt).engine_input {
+                input.sampling.seed.get_or_insert(seed);
+            }
+        }
+    }
 }
 
 impl<C> Request<C> {
@@ -491,7 +509,10 @@ impl<C> RequestManager<C> {
         match lease.prompt {
             Some(prompt) => request.submission.prompt = prompt,
             // The repeated request has the same prompt, since the lease has its digest.
-            None if state == AnswerState::Stopped => self.assign_epoch(slot),
+            None if state == AnswerState::Stopped => {
+                request.submission.assign_choice_seed();
+                self.assign_epoch(slot);
+            }
             None => {}
         }
         let request = &mut self.requests[slot];

@@ -293,6 +293,7 @@ impl<C> RequestManager<C> {
                 estimate_chain: Some(estimate.chain.clone()),
             };
             request.submission.prompt = prompt;
+            request.submission.assign_choice_seed();
             request.submission.limits = limits;
             request.submission.timeout = timeout;
             if request.is_admitted() {

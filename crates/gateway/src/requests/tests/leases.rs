@@ -223,3 +223,48 @@ fn a_background_response_without_a_plan_saves_the_cached_tokens_of_its_first_att
         assert_eq!(harness.manager.poll_lease_task(), expected);
     }
 }
+
+#[test]
+fn a_choice_without_a_seed_is_sampled_alike_by_each_request_of_its_stream() {
+    let find_seed = |stream, kind, seed, is_estimate| {
+        let mut harness = Harness::new();
+        let mut submission = harness.create_submission(REQUEST);
+        let mut input = kvfleet_protocol::EngineInput::default();
+        input.sampling.seed = seed;
+        let mut prompt = submission.prompt.clone();
+        Arc::make_mut(&mut prompt).engine_input = Some(input.into());
+        submission.lease = Some(LeaseTerms {
+            stream,
+            kind,
+            request_digest: None,
+        });
+        let (manager, now) = (&mut harness.manager, harness.now);
+        if is_estimate {
+            let (limits, timeout) = (submission.limits, submission.timeout);
+            manager.submit_follow_up(now, submission, PROMPT_TOKENS, None, ());
+            manager.provide_prompt(now, REQUEST, prompt, limits, timeout);
+        } else {
+            let replacement = Replacement {
+                fencing_token: 1,
+                max_cached_tokens: None,
+            };
+            let submission = Submission {
+                prompt,
+                ..submission
+            };
+            manager.submit_replacement(now, submission, replacement, ());
+        }
+        let request = &manager.requests[manager.requests.find_slot(REQUEST).unwrap()];
+        let input = request.submission.prompt.engine_input.as_ref();
+        input.unwrap().sampling.seed
+    };
+    let find_choice_seed = |stream, seed, is_estimate| {
+        find_seed(stream, LeaseKind::ResumableChoice, seed, is_estimate)
+    };
+    let seed = find_choice_seed(STREAM, None, true);
+    assert!(seed.is_some(), "the choice has no seed");
+    assert_eq!(find_choice_seed(STREAM, None, false), seed);
+    assert_ne!(find_choice_seed(StreamKey([2; 16]), None, false), seed);
+    assert_eq!(find_choice_seed(STREAM, Some(7), false), Some(7));
+    assert_eq!(find_seed(STREAM, LeaseKind::Resumable, None, false), None);
+}
