@@ -27,7 +27,8 @@ What remains is a lease that was lost with its worker or to the tenant's memory 
 
 Signing the ids would not help, since the client can send a genuine early one. No node can tell that from an honest client whose connection lost the later chunks.
 So a fix must either refuse that honest client or bill it for tokens that it never got. The first needs each choice's start at its siblings' workers, and the
-second a count for each sample in the usage records. Neither was built. `test_an_early_position_does_not_restart_a_choice_that_has_lost_its_lease` is expected to fail.
+second a count for each sample in the usage records. Neither was built. Instead, [a choice keeps its seed](bugs/forged-event-id-samples-choice-again.md).
+`test_an_early_position_does_not_restart_a_choice_that_has_lost_its_lease` is expected to fail.
 
 ## Limits
 

@@ -22,6 +22,11 @@ template, and then bound the label to that template again. It now discards a loa
 taking it from the workers would change the prompts of such clusters. Putting it in the deployment's id would separate the releases in a rolling upgrade. Refusing
 the later gateway would stop a rolling change of the template. None of these was built.
 
+While gateways with two templates run, a chat has one prompt only if some of them refuse it or use a template that is not in their config. Every rolling
+change passes through that state. Refusing at the old gateways would put all chats on the first new one. Passing the newest template through the schedulers would let one
+gateway that restarts with a stale file change every prompt of the cluster, and would reach neither a gateway that is cut off nor one of 0.5.0.
+`known_issue_gateways_with_one_simulated_label_in_their_configs_share_its_template` is expected to fail.
+
 A worker with another template now fails `/health`, for which the script waits, so that stops in its set-up. A copy that omits this wait for
 those two workers holds, and still fails on 0.5.0.
 
