@@ -8,7 +8,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::jsonl::read_jsonl;
+use crate::jsonl::{parse_row, read_jsonl, read_lines};
 use crate::{Fault, FleetObservations, LoadJob, Recorder, Report, RequestRecord, RunPlan, Shard};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -191,16 +191,16 @@ pub fn check_histories(
     let (mut completed_count, mut has_audited_request) = (0, false);
     for path in paths {
         let mut file = None;
-        read_jsonl(path, |line: Box<serde_json::value::RawValue>, _| {
+        read_lines(path, |line, _| {
             if let (Some(run), Some(file)) = (&mut run, &mut file) {
-                let record: RequestRecord = serde_json::from_str(line.get())?;
+                let record: RequestRecord = parse_row(line)?;
                 completed_count += u64::from(record.is_completed());
                 has_audited_request |= (record.attempts.iter())
                     .filter_map(|attempt| attempt.request_id)
                     .any(|id| observations.prefilled_requests.contains(&id));
                 return run.add_record(file, record);
             }
-            let header: HistoryHeader = serde_json::from_str(line.get())?;
+            let header: HistoryHeader = parse_row(line)?;
             let start_run =
                 || MergedRun::new(header.clone(), std::mem::take(&mut faults), is_audited);
             file = Some(run.get_or_insert_with(start_run).add_header(&header)?);

@@ -4,9 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use axum::Json;
 use axum::routing::get;
-use kvfleet_admin::AdminServer;
+use kvfleet_admin::{AdminServer, Json};
 use kvfleet_config::{Config, NodeOptions, SecurityConfig};
 use kvfleet_protocol::Role;
 use kvfleet_transport::{Endpoint, bind_listener, enable_receive_timestamps};

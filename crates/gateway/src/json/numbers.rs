@@ -74,6 +74,16 @@ pub(crate) fn serialize_with_literals(value: &Value) -> String {
 mod tests {
     use super::*;
 
+    /// Fails if any crate enables the feature `raw_value` or `arbitrary_precision` of `serde_json`.
+    #[test]
+    fn no_key_makes_the_parser_read_a_string_as_json() {
+        for name in ["RawValue", "Number"] {
+            let expected = serde_json::json!({format!("$serde_json::private::{name}"): "1"});
+            let actual: Value = parse_with_literals(expected.to_string().as_bytes()).unwrap();
+            assert_eq!(actual, expected);
+        }
+    }
+
     #[test]
     fn numbers_without_separators_are_not_wrapped() {
         let json = format!("[{}]", "-0 ".repeat(1000));

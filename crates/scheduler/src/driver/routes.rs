@@ -1,10 +1,11 @@
 //! The scheduler's routes on the admin port.
 
+use axum::Router;
 use axum::extract::{Path, State};
 use axum::http::{Method, StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::{MethodRouter, get, post};
-use axum::{Json, Router};
+use kvfleet_admin::Json;
 use kvfleet_protocol::RequestId;
 
 use super::inspector::{ErrorResponse, Inspector};

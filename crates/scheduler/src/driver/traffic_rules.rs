@@ -5,11 +5,11 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
+use axum::Router;
 use axum::extract::{self, Extension, State};
 use axum::http::StatusCode;
 use axum::routing::{delete, put};
-use axum::{Json, Router};
-use kvfleet_admin::ClientSocket;
+use kvfleet_admin::{ClientSocket, Json};
 use kvfleet_protocol::{RuleChange, TrafficRules};
 use kvfleet_transport::measure_request_age;
 use tokio::time::{Instant, sleep};

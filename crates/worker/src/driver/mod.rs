@@ -30,8 +30,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use axum::{Json, Router, routing::get};
-use kvfleet_admin::AdminServer;
+use axum::{Router, routing::get};
+use kvfleet_admin::{AdminServer, Json};
 use kvfleet_config::{Config, NodeOptions};
 use kvfleet_model::HardwareProfile;
 use kvfleet_protocol::Role;
