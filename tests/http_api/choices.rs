@@ -105,6 +105,14 @@ fn choices_that_exceed_the_decode_memory_of_the_fleet_are_an_invalid_request() {
 }
 
 #[test]
+fn choices_that_fit_only_with_a_shared_prompt_are_served() {
+    let (_cluster, client) = start_cluster(&["hardware.decode_memory_tokens=80000"]);
+    let request = json!({"prompt": vec![7; 40 * 512 + 1], "n": 8, "max_tokens": 2});
+    let answer = client.post(COMPLETIONS, &request).read_json(200);
+    assert_eq!(answer["choices"].as_array().unwrap().len(), 8);
+}
+
+#[test]
 fn choices_of_a_cached_prompt_are_admitted_as_cached() {
     let (_cluster, mut client) = start_cluster(&["hardware.prefill_tokens_per_second=2000"]);
     let mut request = json!({"prompt": vec![7; 16 * 512 + 1], "max_tokens": 1});

@@ -148,12 +148,21 @@ impl<'a> Candidate<'a> {
                 .max(limits.min_tokens)
                 .min(limits.max_tokens),
         };
-        let token_count = u64::from(self.count_prompt_tokens() + output_tokens);
+        let prompt_tokens = self.count_prompt_tokens();
+        let token_count = u64::from(prompt_tokens + output_tokens);
+        // The choices on one worker hold the prompt's whole blocks once.
+        let shared_tokens = u64::from(match self.model.config.hardware.decode_prefix_sharing {
+            true => prompt_tokens - prompt_tokens % model.block_tokens,
+            false => 0,
+        });
+        let own_tokens = (token_count - shared_tokens).max(1);
         let state = deployments
             .iter()
             .find(|state| state.deployment.get_id() == self.model.deployment);
         let memories = state.map_or(&[][..], |state| &state.decode_memories);
-        let max_count: u64 = memories.iter().map(|memory| memory / token_count).sum();
+        let max_count: u64 = (memories.iter())
+            .map(|memory| memory.saturating_sub(shared_tokens) / own_tokens)
+            .sum();
         if memories.is_empty() || u64::from(options.choice_count) <= max_count {
             return Ok(());
         }
