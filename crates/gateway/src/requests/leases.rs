@@ -282,7 +282,11 @@ impl<C> RequestManager<C> {
             fencing_token: request.lease.fencing_token,
             prompt: (!request.output.is_empty()).then(|| request.submission.prompt.clone()),
             limits: request.submission.limits,
-            cached_tokens: request.predict_cached_tokens(),
+            // Every prefill worker has reported by the activation, and may have computed less than planned.
+            cached_tokens: match is_activation {
+                true => request.get_cached_tokens(),
+                false => request.predict_cached_tokens(),
+            },
             granted_lifetime: request.history.granted_lifetime,
             engine_failure_score: request.history.engine_failure_score,
             max_deadline_error: request.lease.reservation_round_trip,

@@ -71,6 +71,36 @@ fn the_last_prompt_token_is_never_cached() {
 }
 
 #[test]
+fn a_lease_has_the_hits_that_its_plan_did_not_expect() {
+    let mut harness = Harness::new();
+    let submission = Submission {
+        lease: Some(LeaseTerms {
+            stream: StreamKey([1; 16]),
+            kind: LeaseKind::Resumable,
+            request_digest: None,
+        }),
+        ..harness.create_submission(REQUEST)
+    };
+    harness.manager.submit(harness.now, submission, ());
+    harness.collect_outputs();
+    harness.accept_attempt(get_attempt(1), 0);
+    let message = Message::PrefillFinished {
+        attempt: get_attempt(1),
+        computed_tokens: PROMPT_TOKENS - 512,
+    };
+    harness.receive(get_prefill(0), message);
+    let find_cached_tokens = |command: &NetworkCommand| match command {
+        NetworkCommand::Send(_, Message::Lease(message)) => match &**message {
+            LeaseMessage::Open(_, lease) => Some(lease.cached_tokens),
+            _ => None,
+        },
+        _ => None,
+    };
+    let cached_tokens = harness.commands.iter().find_map(find_cached_tokens);
+    assert_eq!(cached_tokens, Some(512));
+}
+
+#[test]
 fn a_released_prefill_counts_only_until_it_has_stopped() {
     for (worker_index, expected) in [(0, 412), (1, 0)] {
         let mut harness = Harness::new();
