@@ -50,7 +50,9 @@ impl<C> RequestManager<C> {
         let slot = self.requests.insert(request);
         self.assign_epoch(slot);
         self.retry_budget.record_new_request();
-        if let Some(Resumption::Resubmitted(_)) = self.requests[slot].submission.resumption {
+        if let Some(Resumption::Resubmitted(_) | Resumption::Restarted(_)) =
+            self.requests[slot].submission.resumption
+        {
             let deployment = self.select_default_version(slot);
             self.requests[slot].submission.select_version(deployment);
             self.admit_request(now, slot);

@@ -30,9 +30,11 @@ impl<C> RequestManager<C> {
         let token = view.get_epoch_token(scope);
         let is_covered = match submission.resumption {
             None => false,
-            Some(Resumption::WithToken(first_token) | Resumption::Resubmitted(first_token)) => {
-                first_token != Some(token)
-            }
+            Some(
+                Resumption::WithToken(first_token)
+                | Resumption::Resubmitted(first_token)
+                | Resumption::Restarted(first_token),
+            ) => first_token != Some(token),
             Some(Resumption::WithoutResponse { elapsed }) => {
                 let start = &view.log.get_bounds().start;
                 // Half of the retention time allows for the time that `elapsed` was in transit.

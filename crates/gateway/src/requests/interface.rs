@@ -112,6 +112,8 @@ pub enum Resumption {
     /// The same for a choice of a response that has been admitted, as for a version that has since stopped. It is
     /// never refused.
     Resubmitted(Option<u64>),
+    /// Like `Resubmitted`, for a background response whose first gateway has charged its request and its prompt.
+    Restarted(Option<u64>),
     /// The attempt began `elapsed` ago.
     WithoutResponse { elapsed: Duration },
 }

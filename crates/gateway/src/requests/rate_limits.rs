@@ -24,7 +24,7 @@ use super::output_exposure::{AnswerExposure, OutputExposure};
 use super::request::{Phase, Request};
 use super::schedulers::HEARTBEAT_TIMEOUT;
 use super::table::QueuedEvent;
-use super::{REFUSAL_CUTOFF, Refusal, RequestManager, Submission};
+use super::{REFUSAL_CUTOFF, Refusal, RequestManager, Resumption, Submission};
 
 /// The longest time until the other gateways learn of a charge, and between two predictions.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -687,8 +687,9 @@ impl<C> RequestManager<C> {
             return true;
         };
         let output_tokens = state.predict_length(request, RATE_WINDOW).into();
+        let is_prompt_paid = matches!(submission.resumption, Some(Resumption::Restarted(_)));
         let mut amounts = match submission.choice_index {
-            0 => [
+            0 if !is_prompt_paid => [
                 1,
                 prompt_tokens - cached_tokens,
                 cached_tokens,

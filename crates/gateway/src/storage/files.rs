@@ -185,6 +185,6 @@ fn get_parent(path: &Path) -> &Path {
     path.parent().expect("the root directory exists")
 }
 
-fn sync_parent(path: &Path) -> Result<()> {
+pub(super) fn sync_parent(path: &Path) -> Result<()> {
     File::open(get_parent(path))?.sync_all()
 }

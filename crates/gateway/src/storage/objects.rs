@@ -139,6 +139,12 @@ impl Objects {
         .await
     }
 
+    /// Makes the object at `path` durable. A file can be read before its writer has synced its directory.
+    pub async fn sync_object(&self, path: &ObjectPath) -> Result<()> {
+        let sync = |path: &std::path::Path| files::ignore_not_found(files::sync_parent(path));
+        self.run_on_file(path, sync).await.map(drop)
+    }
+
     async fn observe_read<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
         let started_at = Instant::now();
         let value = read.await?;

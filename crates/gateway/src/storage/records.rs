@@ -262,7 +262,13 @@ impl Records {
         if now > id.expires_at {
             return Ok(Outcome::Removed);
         }
-        let response = match self.read_content(&get_path(tenant, id, RESPONSE)).await? {
+        let path = get_path(tenant, id, RESPONSE);
+        let content = self.read_content(&path).await?;
+        // A follow-up needs no sync, since its own save syncs the same directory.
+        if content.is_some() {
+            self.objects.sync_object(&path).await?;
+        }
+        let response = match content {
             None => return Ok(Outcome::Missing),
             Some(response) if response.is_empty() => return Ok(Outcome::Removed),
             Some(response) => VerifiedObject::decode(id, response)?.content,

@@ -22,9 +22,9 @@ type ResumptionKey = (CacheScope, Option<Option<u64>>);
 /// Also returns the age of a resumption without a token, and otherwise zero.
 fn create_resumption_key(scope: CacheScope, resumption: Resumption) -> (ResumptionKey, Duration) {
     match resumption {
-        Resumption::WithToken(token) | Resumption::Resubmitted(token) => {
-            ((scope, Some(token)), Duration::ZERO)
-        }
+        Resumption::WithToken(token)
+        | Resumption::Resubmitted(token)
+        | Resumption::Restarted(token) => ((scope, Some(token)), Duration::ZERO),
         Resumption::WithoutResponse { elapsed } => ((scope, None), elapsed),
     }
 }

@@ -449,7 +449,10 @@ impl ChoiceSubmitter<'_> {
         choices: &mut Choices,
     ) -> Result<usize, ApiError> {
         if candidates[0].options.is_engine_formatted
-            && !matches!(self.head.resumption, Some(Resumption::Resubmitted(_)))
+            && !matches!(
+                self.head.resumption,
+                Some(Resumption::Resubmitted(_) | Resumption::Restarted(_))
+            )
         {
             (self.handler.body_memory).check_delta_memory(&self.head.tenant)?;
         }

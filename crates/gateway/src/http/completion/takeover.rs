@@ -103,7 +103,7 @@ impl StoredResponse<'_> {
         let mut record = create_record()?;
         let ownership = self.acquire_ownership().await?;
         let duration = pending.get_remaining_time();
-        let head = self.create_head(duration, Some(Resumption::Resubmitted(saved.epoch_token)));
+        let head = self.create_head(duration, Some(Resumption::Restarted(saved.epoch_token)));
         let (submitter, mut choices) = (self.create_submitter(&head, &record), Choices::default());
         submitter.check_request_memory(&model, &prepared, &mut choices)?;
         // It gets its lease and its fencing token after the claim.

@@ -100,6 +100,23 @@ fn further_choices_pay_only_for_their_output_and_a_short_answer_is_refunded() {
 }
 
 #[test]
+fn a_restarted_background_response_pays_neither_for_its_request_nor_for_its_prompt() {
+    for service_tier in [ServiceTier::default(), ServiceTier::Flex] {
+        let mut harness = create_gateway(1, [1, 1500, 0, 0]);
+        let submission = Submission {
+            service_tier,
+            resumption: Some(Resumption::Restarted(None)),
+            ..create_upload(&harness, 7, 7)
+        };
+        assert_eq!(
+            admit_submission(&mut harness, submission),
+            Observed::Admitted
+        );
+        assert_eq!(admit_choice(&mut harness, 1, 0), Observed::Admitted);
+    }
+}
+
+#[test]
 fn a_request_that_never_starts_is_refunded() {
     let mut harness = create_gateway(1, [1, 0, 0, 0]);
     let submission = Submission {
