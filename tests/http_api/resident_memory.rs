@@ -19,7 +19,11 @@ fn many_idle_connections_do_not_keep_their_large_headers_resident() {
     const CONNECTION_COUNT: usize = 1100;
     let (_, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
     setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit).unwrap();
-    let (cluster, client) = start_cluster(&["gateway.http_threads=1", "gateway.drain_delay=0s"]);
+    let (cluster, client) = start_cluster(&[
+        "gateway.max_connections=4096",
+        "gateway.http_threads=1",
+        "gateway.drain_delay=0s",
+    ]);
     let open_connections = |header_bytes| {
         let padding = "p".repeat(header_bytes);
         let head = format!("GET /v1/models HTTP/1.1\r\nhost: a\r\nx-padding: {padding}\r\n\r\n");

@@ -43,8 +43,8 @@ const HTTP2_PREFIX: &[u8] = b"PRI ";
 const PEEK_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// The time that a connection accepted at the end of a drain has to send its request.
 const CLOSE_DELAY: Duration = Duration::from_millis(100);
-/// Up to this many connections keep their read buffers resident, which spares their page faults.
-const MAX_RESIDENT_BUFFER_COUNT: usize = 1024;
+/// Up to `gateway.max_connections` divided by this, read buffers stay resident, which spares their page faults.
+const RESIDENT_BUFFER_DIVISOR: usize = 4;
 
 pub(super) struct Connection {
     pub router: Arc<Router>,
@@ -192,7 +192,8 @@ impl Connection {
     ) -> hyper::Result<()> {
         let stream = BufferReleaser::new(stream, || {
             self.state.open_bodies.get_count() == 0
-                && self.router.status.connections.get_count() > MAX_RESIDENT_BUFFER_COUNT
+                && self.router.status.connections.get_count()
+                    > self.config.gateway.max_connections / RESIDENT_BUFFER_DIVISOR
         });
         // Boxed, since hyper keeps the memory of this future for the connection's life.
         let handler = service_fn(|request: Request<Incoming>| {
