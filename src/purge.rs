@@ -122,4 +122,19 @@ mod tests {
             }
         }
     }
+
+    /// Known issue: the heaps of a directory store's threads leave freed pages, which stay at this size.
+    #[test]
+    #[should_panic(expected = "stays resident")]
+    fn known_issue_a_small_busy_gateway_returns_what_its_exited_threads_have_freed() {
+        let mut policy = PurgePolicy::default();
+        let has_purged = (1..=50).any(|index| {
+            policy.should_purge(ProcessUsage {
+                elapsed: USAGE_PERIOD * index,
+                cpu_time: USAGE_PERIOD * index,
+                resident_bytes: u64::from(85 + index) << 20,
+            })
+        });
+        assert!(has_purged, "the growth of 50 MiB stays resident");
+    }
 }

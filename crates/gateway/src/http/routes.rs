@@ -22,7 +22,7 @@ use super::body::{EncodedBody, RequestBody, discard_body};
 use super::completion::{CompletionHandler, RequestHead, Response, check_body_size};
 use super::connection_state::ConnectionState;
 use super::deletion::{answer_cache_request, read_deletion_body};
-use super::descriptor_limit::limit_max_connections;
+use super::descriptor_limit::DescriptorLimit;
 use super::record::{RecordSinks, RequestRecord};
 use super::response::{JsonResponse, build_error_response, build_json_response};
 use super::resumption::{Reattachment, ResumedVersion, parse_resumption};
@@ -46,6 +46,7 @@ pub(crate) struct Router {
     pub(super) status: Arc<GatewayStatus>,
     completions: Arc<CompletionHandler>,
     sinks: Arc<RecordSinks>,
+    pub(super) descriptor_limit: DescriptorLimit,
     connection_quota: TenantQuota,
     request_quota: TenantQuota,
     next_request_id: AtomicU64,
@@ -71,12 +72,14 @@ impl Router {
         sinks: Arc<RecordSinks>,
     ) -> Self {
         let (limit, api_keys) = (config.gateway.max_connections, &config.security.api_keys);
+        let descriptor_limit = DescriptorLimit::new(limit);
         Self {
             connection_quota: TenantQuota::new(
-                limit_max_connections(limit),
+                descriptor_limit.count_permits(0),
                 api_keys,
-                Arc::default(),
+                descriptor_limit.permit_count.clone(),
             ),
+            descriptor_limit,
             request_quota: TenantQuota::new(limit, api_keys, Arc::default()),
             config,
             credentials,

@@ -29,7 +29,6 @@ use self::connection::Connection;
 use self::excess::{ExcessConnections, MAX_EXCESS_COUNT};
 pub(crate) use self::threads::HttpThreads;
 use super::connection_state::ConnectionState;
-use super::descriptor_limit::count_client_descriptors;
 use super::routes::Router;
 use crate::credentials::CurrentCredentials;
 
@@ -53,9 +52,6 @@ pub(crate) async fn serve_connections(
     let closing = CancellationToken::new();
     let mut tasks = JoinSet::new();
     let mut threads = threads.iter().cycle();
-    let max_open_count = (config.gateway.max_connections)
-        .saturating_add(MAX_EXCESS_COUNT)
-        .min(count_client_descriptors());
     let linger_permits = Arc::new(Semaphore::new(MAX_LINGERING_STREAM_COUNT));
     let mut excess = ExcessConnections::default();
     let mut spawn_connection = |tasks: &mut JoinSet<()>,
@@ -66,6 +62,19 @@ pub(crate) async fn serve_connections(
             linger_permits.clone(),
             closing.child_token(),
         ));
+        let worker_count = router
+            .status
+            .get_manager_status()
+            .state
+            .connected_worker_count as usize;
+        router.descriptor_limit.withhold_permits(worker_count);
+        let max_open_count = (config.gateway.max_connections)
+            .saturating_add(MAX_EXCESS_COUNT)
+            .min(
+                router
+                    .descriptor_limit
+                    .count_client_descriptors(worker_count),
+            );
         if router.status.connections.get_count() > max_open_count {
             excess.evict_oldest();
         }
