@@ -26,7 +26,8 @@ fn many_idle_connections_do_not_keep_their_large_headers_resident() {
     ]);
     let open_connections = |header_bytes| {
         let padding = "p".repeat(header_bytes);
-        let head = format!("GET /v1/models HTTP/1.1\r\nhost: a\r\nx-padding: {padding}\r\n\r\n");
+        // The first byte of a next request keeps hyper from replacing the buffer by an untouched one.
+        let head = format!("GET /v1/models HTTP/1.1\r\nhost: a\r\nx-padding: {padding}\r\n\r\nG");
         let old_bytes = read_anonymous_bytes(&cluster);
         let streams = Vec::from_iter((0..CONNECTION_COUNT).map(|_| {
             let mut stream = client.connect();
