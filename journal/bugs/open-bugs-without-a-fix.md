@@ -40,7 +40,7 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | A tenant fills the response store | `test_one_tenant_cannot_fill_the_response_store` | Needs root. |
 | **Outages** | | |
 | A tenant uses all its limits | `the_shares_of_one_tenant_fit_into_a_gibibyte` | |
-| A gateway's memory grows | | None yet. |
+| A gateway's memory grows | `known_issue_a_small_busy_gateway_returns_what_its_exited_threads_have_freed` | Cause only, and only the freed third of the growth. |
 | A request crashes vLLM | `test_a_request_that_raises_a_runtime_error_crashes_one_engine` | |
 | An LMCache server pauses | `test_no_step_waits_for_the_heartbeat_timeout_of_a_paused_server` | |
 | Helm removes schedulers | `test_deletions_survive_the_removal_of_two_schedulers_in_one_upgrade` | |
