@@ -11,6 +11,7 @@ mod engine;
 mod executors;
 mod fetch_traces;
 mod inbound;
+mod large_copy_lock;
 mod memory;
 mod memory_limit;
 mod metrics;

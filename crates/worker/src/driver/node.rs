@@ -16,9 +16,9 @@ use kvfleet_protocol::{
     Block, Clock, DescriptionPart, EncodedDescription, FetchReply, Message, NetworkCommand,
     NetworkEvent, RequestId, Role, Timestamp,
 };
-use kvfleet_store::{FileDisk, MAX_JOB_BYTES, SsdErasure, Store};
+use kvfleet_store::{DriveIndex, FileDisk, MAX_JOB_BYTES, SsdErasure, Store};
 use kvfleet_transport::{BlockMemory, DataClient, Endpoint, FetchMesh};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use rustc_hash::FxHashMap;
 use slotmap::SecondaryMap;
@@ -31,6 +31,7 @@ use super::emulation::EmulatedDevices;
 use super::engine::{EngineResources, JobRunner, ProcessEngine};
 use super::executors::Executors;
 use super::fetch_traces::FetchTraces;
+use super::large_copy_lock::{LargeCopyGuard, LargeCopyLock};
 use super::options::DriverOptions;
 use super::ssd_writes::UnfinishedWrites;
 use super::timer::Timer;
@@ -45,7 +46,7 @@ pub(super) struct Node<E: ProcessEngine> {
     roles: watch::Sender<Role>,
     pub drives: Vec<Drive>,
     pub ssd_writes: UnfinishedWrites,
-    large_copy_lock: Mutex<()>,
+    large_copy_lock: LargeCopyLock,
 
     description: EncodedDescription,
     audit_log: Option<File>,
@@ -180,7 +181,7 @@ impl<E: ProcessEngine> Node<E> {
                 roles,
                 drives,
                 ssd_writes: UnfinishedWrites::default(),
-                large_copy_lock: Mutex::default(),
+                large_copy_lock: LargeCopyLock::default(),
 
                 description,
                 audit_log,
@@ -461,10 +462,17 @@ impl<E: ProcessEngine> Node<E> {
     }
 
     /// Returns a guard for the uncharged plaintext copy of an encrypted value that exceeds the
-    /// usual SSD job, so that only one exists at a time.
-    pub fn lock_large_copy(&self, byte_count: u64) -> Option<MutexGuard<'_, ()>> {
-        (self.memory.encrypts_blocks() && byte_count > MAX_JOB_BYTES.max(self.block_bytes))
-            .then(|| self.large_copy_lock.lock())
+    /// usual SSD job, so that only one exists at a time. Returns `None` if `drive` was lost meanwhile.
+    pub fn lock_large_copy(
+        &self,
+        drive: DriveIndex,
+        byte_count: u64,
+    ) -> Option<Option<LargeCopyGuard<'_>>> {
+        if !self.memory.encrypts_blocks() || byte_count <= MAX_JOB_BYTES.max(self.block_bytes) {
+            return Some(None);
+        }
+        let is_lost = |index: DriveIndex| self.drives[index].get_disk().is_none();
+        self.large_copy_lock.acquire(drive, is_lost).map(Some)
     }
 
     /// A small read from the page cache costs less than the two thread switches of a job.
@@ -476,12 +484,14 @@ impl<E: ProcessEngine> Node<E> {
             return core.worker.handle_ssd_read(self.clock.now(), job, blocks);
         }
         self.spawn_ssd_job(drive, move |node, disk| {
-            let _guard = node.lock_large_copy(job.read.get_byte_count());
-            let blocks = disk.map_or_else(Vec::new, |disk| {
-                node.drives[drive].run_read(|| {
-                    disk.read(&job.read, |length| node.memory.allocate_plaintext(length))
-                })
-            });
+            let guard = node.lock_large_copy(drive, job.read.get_byte_count());
+            let blocks = disk
+                .filter(|_| guard.is_some())
+                .map_or_else(Vec::new, |disk| {
+                    node.drives[drive].run_read(|| {
+                        disk.read(&job.read, |length| node.memory.allocate_plaintext(length))
+                    })
+                });
             let blocks = (job.read.get_keys().iter().zip(blocks))
                 .map(|(&key, block)| Some(node.memory.encrypt_block(key, block?)))
                 .collect();

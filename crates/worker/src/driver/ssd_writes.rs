@@ -48,7 +48,7 @@ impl<E: ProcessEngine> Node<E> {
         key: DefaultKey,
     ) -> Option<bool> {
         let byte_count = self.ssd_writes.0.lock().get(key)?.job.get_byte_count();
-        let _guard = self.lock_large_copy(byte_count);
+        let _guard = self.lock_large_copy(drive, byte_count)?;
         let mut job = self.ssd_writes.0.lock().get_mut(key)?.job.detach_payloads();
         // The SSD tier holds plaintext, so that no key is ever saved.
         for block in job.get_payloads_mut() {

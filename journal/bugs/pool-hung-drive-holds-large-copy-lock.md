@@ -1,0 +1,14 @@
+# With TLS, one hung drive stopped the others and kept every deletion pending
+
+**Found by** an independent tester (a model), area: drives and the pool. Script: `pool-hung-drive-holds-large-copy-lock.py`.
+
+**Symptom.** One of two drives hung in the write of a 17 MiB value. After its loss and `decommission --absent`, deletions still got 202, and the other
+drive wrote nothing. Release 0.5.0 has it too.
+
+**Cause.** One mutex for all drives limits the plaintext copies of such values, and the hung thread kept it.
+
+**Fix.** The lock names its holder's drive, and is free once that drive is lost. A lock for each drive would have multiplied the uncharged memory.
+
+**Test.** `a_job_waits_for_the_holder_only_until_that_drive_is_lost`, which covers the lock alone. Only the script covers its use by a worker.
+
+**Cost.** A hung job keeps its copy beside the next one. The other drives' large jobs still wait for the 30 s until the loss.
