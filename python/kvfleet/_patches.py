@@ -231,7 +231,7 @@ class Patch(enum.Enum):
     )
     LMCACHE_TRANSFERS = (
         _LMCACHE,
-        "A server sends no reply to an unknown rank's transfer, which blocks that rank's engine.",
+        "A server sends no reply to an unknown rank's transfer or a failed one, which blocks that rank's engine.",
         "lmcache.v1.multiprocess.modules.engine_driven_transfer.EngineDrivenTransferModule.prepare_store",
         "lmcache.v1.multiprocess.modules.engine_driven_transfer.EngineDrivenTransferModule.commit_store",
         "lmcache.v1.multiprocess.modules.engine_driven_transfer.EngineDrivenTransferModule.prepare_retrieve",

@@ -151,9 +151,15 @@ def test_a_rank_registers_again_with_a_server_that_does_not_know_it(
     register_rank.assert_called()
 
 
-def test_the_transfers_of_an_unknown_rank_get_replies(pool: Cluster) -> None:
+@pytest.mark.parametrize("is_rank_known", [False, True])
+def test_the_transfers_of_an_unknown_rank_or_a_failing_handler_get_replies(
+    pool: Cluster, is_rank_known: bool
+) -> None:
     KvfleetL2Adapter("restart", schedulers=pool.get_schedulers())
     server, key = EngineDrivenTransferModule(Mock()), Mock()
+    if is_rank_known:
+        server._engine_driven_contexts[1] = Mock()
+        server._resolve_for_transfer = Mock(side_effect=RuntimeError)
     try:
         assert server.prepare_store(key, 1).context == {"slots": []}
         assert not server.commit_store(key, 1, b"")

@@ -1,13 +1,17 @@
 """Lets the ranks of running engines continue after a restart of their LMCache server.
 
 A rank registers again only after a failed ping, but LMCache confirms the pings of unknown ranks.
-It also sends no reply to the transfers of an unknown CPU rank, which block that rank's engine.
+It also sends no reply to a CPU rank's transfer if the rank is unknown or the handler raises an
+exception, which blocks that rank's engine.
 """
 
+import logging
 from collections.abc import Callable
 from typing import Any
 
 from kvfleet._patches import Patch
+
+logger = logging.getLogger(__name__)
 
 # The attributes in which LMCache's transfer modules keep their CPU and GPU ranks.
 _REGISTRY_NAMES = ["_engine_driven_contexts", "_cache_contexts"]
@@ -59,8 +63,11 @@ def _guard_transfers() -> None:
         *args: object,
         **kwargs: object,
     ) -> object:
-        if instance_id not in module._engine_driven_contexts:
-            return failure_responses[handler.__name__]
-        return handler(module, key, instance_id, *args, **kwargs)
+        if instance_id in module._engine_driven_contexts:
+            try:
+                return handler(module, key, instance_id, *args, **kwargs)
+            except Exception:
+                logger.exception("%s failed for rank %d", handler.__name__, instance_id)
+        return failure_responses[handler.__name__]
 
     Patch.LMCACHE_TRANSFERS.install(handle_transfer)
