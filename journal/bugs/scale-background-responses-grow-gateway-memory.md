@@ -15,7 +15,7 @@ those pages become resident gradually. Each HTTP thread's runtime has a blocking
 | MiB after 44,000 responses there | 102, 96, 94 | 70, 68 |
 | MiB on a saturated host, at 67,000, 93,000 and 123,000 | Not run | 98, 89, 94 |
 
-**Still open.** The memory now levels off, but still grows by 25 MiB in the first 44,000 responses, so the script is not reliably within its 10 MiB.
+**Still open.** The memory now levels off, but still grows by 25 MiB in the first 44,000 responses, so the script, which allows 10 MiB, still fails.
 A forced purge freed 16 of 50 MiB of growth. The rest is in the heaps of live threads, of which about 20 are Tokio's, for `object_store`'s own calls.
 
 **Tried.** `mimalloc::collect` after each operation changed nothing.

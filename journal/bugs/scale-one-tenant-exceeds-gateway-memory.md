@@ -51,7 +51,8 @@ About 100 MiB of the first row were the heaps of [the store's threads](scale-bac
 | The small tenant's good share there | 86% | 79%, at a higher host load |
 | Resident a minute after the load, MiB | 1,732 | 382 |
 
-A third run after the change was lost to a stall of its host. In the run of 600 s the load generator had normal priority and
+The script, at its default of 120 s, passes with 869 MiB and 96.6% good. A third quiet run after the change was lost to a stall of its host.
+In the run of 600 s the load generator had normal priority and
 all cores, since builds starved it otherwise. The small tenant's refusals there were mostly `prefill_overload` and
 `gateway_overload`, and were not traced. So 1 GiB and 99% are both missed, and the chart still requests 2 GiB.
 
