@@ -16,6 +16,8 @@ use common::{create_stored_event, extend_chain};
 const VERSIONS: [&str; 2] = ["old", "new"];
 const OLD: usize = 0;
 const NEW: usize = 1;
+/// Those of a pair's ports.
+const ROLES: [Role; 2] = [Role::Prefill, Role::Decode];
 
 struct Fleet {
     harness: Harness,
@@ -759,7 +761,7 @@ fn a_version_leaves_by_a_drain_or_a_replacement_but_not_by_an_outage() {
             false,
         ),
         (
-            |harness, port| harness.start_worker(port, Role::Decode),
+            |harness, port| harness.start_worker(port, ROLES[usize::from(port % 2)]),
             false,
         ),
     ];
@@ -771,6 +773,87 @@ fn a_version_leaves_by_a_drain_or_a_replacement_but_not_by_an_outage() {
         harness.advance_time(2 * harness.config.scheduler.worker_removal_timeout);
         let is_present = ids.map(|id| harness.scheduler.get_traffic_rules().is_present(id));
         assert_eq!(is_present, [expected, true], "case {index}");
+    }
+}
+
+fn restart_scheduler(previous: &Harness) -> Harness {
+    let records = previous.scheduler.list_node_records(previous.now).unwrap();
+    let mut harness = Harness::new();
+    harness.config.model = previous.config.model.clone();
+    (harness.scheduler).merge_traffic_rules(previous.scheduler.get_traffic_rules());
+    harness.scheduler.restore_nodes(harness.now, records);
+    harness
+}
+
+#[test]
+fn workers_with_other_names_at_the_addresses_of_a_crashed_version_do_not_replace_it() {
+    let old_ports = [0, 1].map(|offset| get_first_port(OLD) + offset);
+    for (timeout_count, has_restarted) in [(0, false), (2, false), (2, true)] {
+        let Fleet {
+            mut harness, ids, ..
+        } = Fleet::new([1, 1]);
+        let removal_timeout = harness.config.scheduler.worker_removal_timeout;
+        old_ports
+            .into_iter()
+            .for_each(|port| harness.disconnect(port));
+        harness.advance_time(timeout_count * removal_timeout);
+        if has_restarted {
+            harness = restart_scheduler(&harness);
+        }
+        for (port, role) in old_ports.into_iter().zip(ROLES) {
+            harness.node_names.insert(port, format!("other-{port}"));
+            harness.start_worker(port, role);
+        }
+        harness.advance_time(2 * removal_timeout);
+        let case = format!("timeout_count: {timeout_count}, has_restarted: {has_restarted}");
+        for (port, role) in old_ports.into_iter().zip(ROLES) {
+            assert!(
+                harness.scheduler.get_traffic_rules().is_present(ids[OLD]),
+                "{case}"
+            );
+            (harness.node_names).insert(port + 10, format!("{}-{port}", role.as_str()));
+            harness.start_worker(port + 10, role);
+        }
+        assert!(
+            !harness.scheduler.get_traffic_rules().is_present(ids[OLD]),
+            "{case}"
+        );
+    }
+}
+
+#[test]
+fn a_version_with_a_lost_worker_stays_when_its_other_workers_leave() {
+    let changes: [fn(&mut Harness, u16); 3] = [
+        |harness, port| harness.get_worker_mut(port).is_draining = true,
+        |harness, port| harness.start_worker(port, Role::Decode),
+        |harness, port| {
+            harness.disconnect(port);
+            (harness.node_names).insert(port + 10, format!("decode-{port}"));
+            harness.start_worker(port + 10, Role::Decode);
+        },
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        let Fleet {
+            mut harness, ids, ..
+        } = Fleet::new([1, 1]);
+        let (port, removal_timeout) = (
+            get_first_port(OLD),
+            harness.config.scheduler.worker_removal_timeout,
+        );
+        harness.disconnect(port);
+        harness.advance_time(2 * removal_timeout);
+        change(&mut harness, port + 1);
+        harness.advance_time(2 * removal_timeout);
+        assert!(
+            harness.scheduler.get_traffic_rules().is_present(ids[OLD]),
+            "case {index}"
+        );
+        harness.start_worker(port, Role::Prefill);
+        harness.advance_time(Duration::from_secs(1));
+        assert!(
+            !harness.scheduler.get_traffic_rules().is_present(ids[OLD]),
+            "case {index}"
+        );
     }
 }
 
@@ -786,13 +869,7 @@ fn a_crashed_version_leaves_when_its_last_lost_worker_returns_with_another() {
             .for_each(|port| harness.disconnect(port));
         harness.advance_time(2 * harness.config.scheduler.worker_removal_timeout);
         if has_restarted {
-            let records = harness.scheduler.list_node_records(harness.now).unwrap();
-            let rules = harness.scheduler.get_traffic_rules().clone();
-            let model = harness.config.model.clone();
-            harness = Harness::new();
-            harness.config.model = model;
-            harness.scheduler.merge_traffic_rules(&rules);
-            harness.scheduler.restore_nodes(harness.now, records);
+            harness = restart_scheduler(&harness);
         }
         // An added worker replaces none.
         harness.start_worker(300, Role::Decode);
@@ -849,4 +926,20 @@ fn an_answer_that_is_preempted_during_the_last_drain_of_its_version_resumes() {
         None,
         "the answer has no workers"
     );
+}
+
+/// Known issue: workers with other names replace none, because the lost ones may return.
+#[test]
+#[should_panic(expected = "the crashed version keeps the vocabulary")]
+fn a_crashed_version_leaves_when_its_workers_never_return() {
+    let Fleet {
+        mut harness, ids, ..
+    } = Fleet::new([1, 1]);
+    for (offset, role) in (0..).zip(ROLES) {
+        harness.disconnect(get_first_port(OLD) + offset);
+        harness.start_worker(300 + offset, role);
+    }
+    harness.advance_time(10 * harness.config.scheduler.worker_removal_timeout);
+    let is_present = harness.scheduler.get_traffic_rules().is_present(ids[OLD]);
+    assert!(!is_present, "the crashed version keeps the vocabulary");
 }

@@ -209,7 +209,7 @@ impl Scheduler {
         status
     }
 
-    fn get_unix_time(&self, now: Timestamp) -> Duration {
+    pub(super) fn get_unix_time(&self, now: Timestamp) -> Duration {
         self.clock_origin + (now - Timestamp::ZERO)
     }
 

@@ -11,7 +11,12 @@ use crate::WorkerIndex;
 const MAX_PRECONNECTED_WORKERS: usize = 1024;
 
 impl Scheduler {
-    pub(super) fn handle_connection(&mut self, now: Timestamp, peer: &NodeInfo) {
+    pub(super) fn handle_connection(
+        &mut self,
+        now: Timestamp,
+        peer: &NodeInfo,
+        retained_labels: &[String],
+    ) {
         let known_worker = self.fleet.get_workers().find_index(peer.id);
         // An address that the worker has left for another is new when it moves back.
         let previous = (known_worker.filter(|&worker| !self.has_successor(worker)))
@@ -21,11 +26,10 @@ impl Scheduler {
         let first_seen_at = previous.map_or(is_address_new.then_some(now), |session| {
             session.first_seen_at
         });
-        if peer.role.is_worker() {
-            self.update_departures(now, peer, is_address_new);
-        }
-        let replaced_version = (known_worker.and_then(|worker| self.find_sole_deployment(worker)))
-            .filter(|&id| peer.role.is_worker() && id != peer.deployment.get_id());
+        self.update_departures(now, peer, is_address_new, retained_labels);
+        let replaced_version = (known_worker
+            .and_then(|worker| self.find_sole_deployment(now, worker)))
+        .filter(|&id| peer.role.is_worker() && id != peer.deployment.get_id());
         // An address can return as another process, even with another role.
         match known_worker {
             Some(worker) if !peer.role.is_worker() => self.remove_worker(worker),
@@ -46,15 +50,31 @@ impl Scheduler {
     }
 
     /// A worker with an unknown name can be the last worker at its address, renamed. A known one
-    /// cannot, so the worker whose address it takes stays listed.
-    fn update_departures(&mut self, now: Timestamp, peer: &NodeInfo, is_address_new: bool) {
+    /// cannot, so the worker whose address it takes stays listed. So does one with a label among `retained_labels`.
+    fn update_departures(
+        &mut self,
+        now: Timestamp,
+        peer: &NodeInfo,
+        is_address_new: bool,
+        retained_labels: &[String],
+    ) {
         let workers = self.fleet.get_workers();
         let has_peer_name = |worker| *self.fleet.get_session(worker).name == peer.name;
-        let is_name_known = self.telemetry.departures.contains_name(&peer.name)
-            || workers.iter().any(|(worker, _)| has_peer_name(worker));
-        (self.telemetry.departures).record_connection(peer, is_address_new, is_name_known);
+        let is_name_known = peer.role.is_worker()
+            && (self.telemetry.departures.contains_name(&peer.name)
+                || workers.iter().any(|(worker, _)| has_peer_name(worker)));
+        if peer.role.is_worker() {
+            (self.telemetry.departures).record_connection(
+                peer,
+                is_address_new,
+                is_name_known,
+                retained_labels,
+            );
+        }
         if let Some(worker) = workers.find_index(peer.id)
-            && is_name_known
+            && (is_name_known
+                || retained_labels
+                    .contains(&self.fleet.get_deployments()[workers[worker].deployment].label))
             && !has_peer_name(worker)
             && !self.has_successor(worker)
         {

@@ -479,15 +479,17 @@ impl Scheduler {
             tracing::warn!(%peer, error, "closing the connection of a peer with an invalid message");
             return self.outputs.push_back(NetworkCommand::Reset(*peer));
         }
-        let replaceable_versions = self.list_replaceable_versions(now, &event);
-        self.telemetry.observe_connection(now, &event);
+        let retained_labels = self.list_retained_labels(&event);
+        let replaceable_versions = self.list_replaceable_versions(now, &retained_labels);
+        self.telemetry
+            .observe_connection(now, &event, &retained_labels);
         self.deletions.handle_event(now, &event);
         if self.rule_replica.observe_connection(&event) {
             self.advance_rules();
         }
         match event {
             NetworkEvent::Connected { peer, .. } => {
-                self.handle_connection(now, &peer);
+                self.handle_connection(now, &peer, &retained_labels);
                 self.record_replaced_versions(now, replaceable_versions);
             }
             NetworkEvent::SchedulerRankChanged { .. } => {}
@@ -614,7 +616,9 @@ impl Scheduler {
             (self.outputs).push_back(NetworkCommand::Reset(self.fleet.get_workers()[worker].id));
             // The worker may have returned at another address before its old entry timed out.
             let has_returned = self.has_successor(worker);
-            let replaced_version = self.find_sole_deployment(worker).filter(|_| has_returned);
+            let replaced_version = self
+                .find_sole_deployment(now, worker)
+                .filter(|_| has_returned);
             self.remove_worker(worker);
             if let Some(id) = replaced_version {
                 self.set_presence(id, false);
@@ -632,7 +636,7 @@ impl Scheduler {
         (self.fleet).record_slow_links(now, &planner.list_slow_links());
         drop(planner);
         self.update_controls(now);
-        self.update_presences();
+        self.update_presences(now);
         self.update_shares(now);
         let (fleet, readiness) = (&self.fleet, &self.readiness);
         self.stream_settings = StreamSettings {

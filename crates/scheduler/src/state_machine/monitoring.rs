@@ -74,10 +74,15 @@ impl Telemetry {
         self.traffic.handle_tick(now);
     }
 
-    pub fn observe_connection(&mut self, now: Timestamp, event: &NetworkEvent) {
+    pub fn observe_connection(
+        &mut self,
+        now: Timestamp,
+        event: &NetworkEvent,
+        retained_labels: &[String],
+    ) {
         match event {
             NetworkEvent::Connected { peer, .. } => {
-                self.earlier_nodes.record_connection(peer);
+                self.earlier_nodes.record_connection(peer, retained_labels);
                 if peer.role == Role::Gateway {
                     self.gateway_monitor.record_connection(now, peer)
                 }

@@ -8,7 +8,7 @@ use crate::WorkerIndex;
 
 impl Scheduler {
     /// Precedes the list of deployments that shows the change to the gateways.
-    pub(super) fn update_presences(&mut self) {
+    pub(super) fn update_presences(&mut self, now: Timestamp) {
         let (deployments, workers) = (self.fleet.get_deployments(), self.fleet.get_workers());
         let mut changes = Vec::new();
         for (index, entry) in deployments.iter() {
@@ -32,6 +32,7 @@ impl Scheduler {
                 && entry.worker_count > 0
                 && self.traffic_rules.is_present(entry.id)
                 && have_all_drained()
+                && !self.has_lost_worker_of(now, &entry.label)
             {
                 changes.push((entry.id, false));
             }
@@ -41,31 +42,39 @@ impl Scheduler {
         }
     }
 
-    /// Returns the present versions of which only lost workers remain, if `event` connects a worker of another
-    /// label. That worker may replace the last of them.
+    /// Returns the labels of the present versions that the node which `event` connects does not run. It replaces one of
+    /// their workers only if it has that worker's name: addresses are reused, and the worker may return at another.
+    pub(super) fn list_retained_labels(&self, event: &NetworkEvent) -> Vec<String> {
+        let NetworkEvent::Connected { peer, .. } = event else {
+            return Vec::new();
+        };
+        let peer_label = peer.role.is_worker().then(|| peer.deployment.to_string());
+        let rules = &self.traffic_rules;
+        (rules.iter_bound_labels())
+            .filter(|&label| Some(label) != peer_label.as_ref())
+            .filter(|label| {
+                rules
+                    .get_label_owner(label)
+                    .is_some_and(|id| rules.is_present(id))
+            })
+            .cloned()
+            .collect()
+    }
+
+    /// Returns the versions among `retained_labels` of which only lost workers remain. The connecting node may replace
+    /// the last of them.
     pub(super) fn list_replaceable_versions(
         &self,
         now: Timestamp,
-        event: &NetworkEvent,
+        retained_labels: &[String],
     ) -> Vec<(String, DeploymentId)> {
-        let peer_label = match event {
-            NetworkEvent::Connected { peer, .. } if peer.role.is_worker() => {
-                peer.deployment.to_string()
-            }
-            _ => return Vec::new(),
-        };
-        let (rules, deployments) = (&self.traffic_rules, self.fleet.get_deployments());
+        let deployments = self.fleet.get_deployments();
         let has_workers = |id| {
             (deployments.find_index(id)).is_some_and(|index| deployments[index].worker_count > 0)
         };
-        (rules.iter_bound_labels())
-            .filter_map(|label| Some((label, rules.get_label_owner(label)?)))
-            .filter(|&(label, id)| {
-                *label != peer_label
-                    && rules.is_present(id)
-                    && !has_workers(id)
-                    && self.has_lost_worker_of(now, label)
-            })
+        (retained_labels.iter())
+            .filter_map(|label| Some((label, self.traffic_rules.get_label_owner(label)?)))
+            .filter(|&(label, id)| !has_workers(id) && self.has_lost_worker_of(now, label))
             .map(|(label, id)| (label.clone(), id))
             .collect()
     }
@@ -85,13 +94,20 @@ impl Scheduler {
 
     fn has_lost_worker_of(&self, now: Timestamp, label: &str) -> bool {
         self.telemetry.departures.has_lost_worker_of(now, label)
-            || self.telemetry.earlier_nodes.has_lost_worker_of(label)
+            || self
+                .telemetry
+                .earlier_nodes
+                .has_lost_worker_of(self.get_unix_time(now), label)
     }
 
-    /// Returns the deployment of `worker` if it has no other worker.
-    pub(super) fn find_sole_deployment(&self, worker: WorkerIndex) -> Option<DeploymentId> {
+    /// Returns the deployment of `worker` if it has no other worker, not even a lost one.
+    pub(super) fn find_sole_deployment(
+        &self,
+        now: Timestamp,
+        worker: WorkerIndex,
+    ) -> Option<DeploymentId> {
         let entry = &self.fleet.get_deployments()[self.fleet.get_workers()[worker].deployment];
-        (entry.worker_count == 1).then_some(entry.id)
+        (entry.worker_count == 1 && !self.has_lost_worker_of(now, &entry.label)).then_some(entry.id)
     }
 
     pub(super) fn set_presence(&mut self, id: DeploymentId, is_present: bool) {

@@ -54,18 +54,24 @@ impl Departures {
     }
 
     /// A worker can return under its name at another address, or the other way round. At its previous
-    /// address it replaces only that entry, because names need not be unique.
+    /// address it replaces only that entry, because names need not be unique. A worker whose label is among
+    /// `retained_labels` returns only under its name.
     pub fn record_connection(
         &mut self,
         peer: &NodeInfo,
         is_address_new: bool,
         is_name_known: bool,
+        retained_labels: &[String],
     ) {
         (self.0).retain(|(status, _)| {
             let has_same_address = status.address == peer.id.to_address();
             let is_replaced = match *status.name == peer.name {
                 true => has_same_address || is_address_new,
-                false => has_same_address && !is_name_known,
+                false => {
+                    has_same_address
+                        && !is_name_known
+                        && !retained_labels.contains(&status.deployment)
+                }
             };
             !is_replaced
         });

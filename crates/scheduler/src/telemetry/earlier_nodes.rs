@@ -81,14 +81,17 @@ impl EarlierNodes {
     }
 
     /// A node can return under its name at another address, or the other way round. With both it
-    /// replaces only that record, because names need not be unique.
-    pub fn record_connection(&mut self, peer: &NodeInfo) {
+    /// replaces only that record, because names need not be unique. A worker whose label is among
+    /// `retained_labels` returns only under its name.
+    pub fn record_connection(&mut self, peer: &NodeInfo, retained_labels: &[String]) {
         let get_similarity = |record: &NodeRecord| {
             let has_same_kind =
                 record.role == peer.role || record.role.is_worker() && peer.role.is_worker();
+            let has_same_name = has_same_kind && record.name == peer.name;
+            let can_match = has_same_name || !retained_labels.contains(&record.deployment);
             (
-                has_same_kind && record.name == peer.name,
-                has_same_kind && record.address == peer.id.to_address(),
+                has_same_name,
+                has_same_kind && can_match && record.address == peer.id.to_address(),
             )
         };
         let best = (self.records.iter())
@@ -147,9 +150,13 @@ impl EarlierNodes {
     }
 
     /// Also counts a worker that may be about to connect.
-    pub fn has_lost_worker_of(&self, label: &str) -> bool {
+    pub fn has_lost_worker_of(&self, unix_time: Duration, label: &str) -> bool {
         (self.records.iter()).any(|(record, has_returned)| {
-            record.deployment == label && !record.is_stopping && !has_returned
+            let last_seen_at = (record.last_seen_at).map_or(self.started_at, Duration::from_secs);
+            record.deployment == label
+                && !record.is_stopping
+                && !has_returned
+                && unix_time.saturating_sub(last_seen_at) < DEPARTURE_RETENTION
         })
     }
 
