@@ -50,12 +50,17 @@ impl<C> RequestManager<C> {
         let slot = self.requests.insert(request);
         self.assign_epoch(slot);
         self.retry_budget.record_new_request();
+        let has_reservation = self.release_choice_reservation(now, slot);
         if let Some(Resumption::Resubmitted(_) | Resumption::Restarted(_)) =
             self.requests[slot].submission.resumption
         {
             let deployment = self.select_default_version(slot);
             self.requests[slot].submission.select_version(deployment);
             self.admit_request(now, slot);
+            if has_reservation {
+                // Until its plan, other requests could take the reserved output.
+                self.charge_rate_limits(now, slot, None);
+            }
             self.requests[slot].history.unplaced_since = now;
             self.request_plan(now, slot);
         } else if is_deadline_too_short {

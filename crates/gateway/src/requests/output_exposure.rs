@@ -45,6 +45,13 @@ impl OutputExposure {
         }
     }
 
+    /// Removes `token_count` of the exposure of `answer`.
+    pub fn reduce_answer(&mut self, answer: &mut AnswerExposure, token_count: u64) {
+        let token_count = token_count.min(answer.token_count);
+        answer.token_count -= token_count;
+        self.open_tokens = self.open_tokens.saturating_sub(token_count);
+    }
+
     /// `length` is present if the answer has completed.
     pub fn remove_answer(&mut self, answer: AnswerExposure, length: Option<u32>) {
         if let Some(length) = length {

@@ -246,6 +246,17 @@ struct AwaitedReceipt {
     is_reserved: bool,
 }
 
+/// The part of a first choice's charge that is for the choices which wait for its version. Its admission may cover them.
+struct ChoiceReservation {
+    first_choice: RequestId,
+    /// The choices that have not been submitted.
+    choice_count: u64,
+    /// The predicted output of each.
+    output_tokens: u64,
+    /// The exposure of each.
+    exposed_tokens: u64,
+}
+
 #[derive(Default)]
 pub(super) struct RateLimiter {
     writer_id: u64,
@@ -254,6 +265,8 @@ pub(super) struct RateLimiter {
     tenants: BTreeMap<TenantId, TenantState>,
     charges: ChargeMap,
     receipts: BTreeMap<RequestId, AwaitedReceipt>,
+    /// By their `response_nonce`.
+    choice_reservations: BTreeMap<u64, ChoiceReservation>,
     unreported_entries: BTreeSet<(TenantId, RateEntryKey)>,
     /// This gateway's entries whose expiry it has yet to announce, the oldest first.
     own_entries: BTreeSet<(RateEntryKey, TenantId)>,
@@ -698,7 +711,16 @@ impl<C> RequestManager<C> {
             _ => [0, 0, 0, output_tokens],
         };
         let mut required = amounts;
-        required[OUTPUT] = state.add_output_margin(submission, output_tokens);
+        let nonce = request.response_nonce;
+        let reserved_count = match request.is_admitted() {
+            true => (limiter.choice_reservations.get(&nonce))
+                .filter(|reservation| reservation.first_choice == submission.id)
+                .map_or(0, |reservation| reservation.choice_count),
+            false => submission.count_dependent_choices().into(),
+        };
+        amounts[OUTPUT] += reserved_count * output_tokens;
+        required[OUTPUT] =
+            state.add_output_margin(submission, output_tokens) + reserved_count * output_tokens;
         let is_estimated =
             cached_blocks.is_none() || request.is_estimate() || request.has_obsolete_estimate();
         if is_estimated {
@@ -759,7 +781,17 @@ impl<C> RequestManager<C> {
             .get_mut(&tenant)
             .expect("the tenant has limits");
         let exposed_tokens = state.count_exposed_tokens(request, output_tokens);
-        charge.exposure = state.exposure.add_answer(exposed_tokens, output_tokens);
+        charge.exposure =
+            (state.exposure).add_answer((1 + reserved_count) * exposed_tokens, output_tokens);
+        if reserved_count > 0 {
+            let reservation = ChoiceReservation {
+                first_choice: submission.id,
+                choice_count: reserved_count,
+                output_tokens,
+                exposed_tokens,
+            };
+            limiter.choice_reservations.insert(nonce, reservation);
+        }
         if charge.min_length < submission.limits.max_tokens {
             state.uncertain_charge_at = now;
         }
@@ -794,6 +826,30 @@ impl<C> RequestManager<C> {
                 .into_iter()
                 .map(|peer| NetworkCommand::Send(peer, Message::RateQuery(attempt, tenant)));
             self.commands.extend(queries);
+        }
+        true
+    }
+
+    /// Refunds what the first choice of a response has been charged for the new choice in `slot`. Returns whether
+    /// there was such a reservation.
+    pub(super) fn release_choice_reservation(&mut self, now: Timestamp, slot: usize) -> bool {
+        let (limiter, submission) = (&mut self.rate_limiter, &self.requests[slot].submission);
+        let (tenant, nonce) = (submission.scope.tenant, self.requests[slot].response_nonce);
+        let Some(reservation) = (limiter.choice_reservations.get_mut(&nonce))
+            .filter(|reservation| submission.choice_index > 0 && reservation.choice_count > 0)
+        else {
+            return false;
+        };
+        reservation.choice_count -= 1;
+        let key = (tenant, reservation.first_choice);
+        if let Some(mut charge) = limiter.charges.remove(&key) {
+            if let Some(state) = limiter.tenants.get_mut(&tenant) {
+                (state.exposure).reduce_answer(&mut charge.exposure, reservation.exposed_tokens);
+            }
+            let (amounts, mut predicted) = (charge.amounts, charge.predicted.unwrap_or_default());
+            predicted[OUTPUT] = predicted[OUTPUT].saturating_sub(reservation.output_tokens);
+            limiter.correct_charge(now, tenant, &mut charge, [amounts, predicted]);
+            limiter.charges.insert(key, charge);
         }
         true
     }
@@ -1034,6 +1090,12 @@ impl<C> RequestManager<C> {
     pub(super) fn settle_rate_charge(&mut self, now: Timestamp, slot: usize, event: &QueuedEvent) {
         let (limiter, request) = (&mut self.rate_limiter, &self.requests[slot]);
         let (submission, tenant) = (&request.submission, request.submission.scope.tenant);
+        let nonce = request.response_nonce;
+        if (limiter.choice_reservations.get(&nonce))
+            .is_some_and(|reservation| reservation.first_choice == submission.id)
+        {
+            limiter.choice_reservations.remove(&nonce);
+        }
         if let Some(mut charge) = limiter.charges.remove(&(tenant, submission.id)) {
             limiter.receipts.remove(&submission.id);
             let token_count = request.output.len() as u32;

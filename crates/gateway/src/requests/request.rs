@@ -95,6 +95,8 @@ pub(super) struct Request<C> {
     pub precedence: Precedence,
     /// Identifies the repeats of a client that does not announce them.
     pub fingerprint: Option<u64>,
+    /// The submitted `request_nonce`, which the choices of a response share. The prompt may not keep it.
+    pub response_nonce: u64,
     pub phase: Phase,
     pub phase_ends_at: Timestamp,
     /// The time of the request's valid entry among the timers.
@@ -136,6 +138,7 @@ impl<C> Request<C> {
                 false => Precedence::default(),
             },
             fingerprint: compute_fingerprint(&submission),
+            response_nonce: submission.prompt.request_nonce,
             phase: Phase::Waiting,
             phase_ends_at: Timestamp::MAX,
             timer_at: Timestamp::MAX,

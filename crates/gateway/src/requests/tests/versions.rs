@@ -158,10 +158,23 @@ fn a_refusal_counts_against_the_version_that_should_have_served_it() {
     }
 }
 
+/// Without a receipt, a gateway admits only its share of `output_limit`. That of this one is all of it.
+fn create_sole_gateway(output_limit: u64) -> Harness {
+    let mut harness = rate_limits::create_gateway(1, [0, 0, 0, output_limit]);
+    let heartbeat = SchedulerHeartbeat {
+        is_ready: true,
+        is_index_complete: true,
+        active_worker_count: 4,
+        gateway_count: 1,
+    };
+    harness.receive(get_scheduler(0), Message::SchedulerHeartbeat(heartbeat));
+    harness
+}
+
 #[test]
 fn the_first_choice_of_several_versions_needs_the_output_limit_and_credit_of_all() {
     for (choice_count, is_refused) in [(3, false), (4, true)] {
-        let mut harness = rate_limits::create_gateway(1, [0, 0, 0, 300]);
+        let mut harness = create_sole_gateway(300);
         let mut submission = rate_limits::create_upload(&harness, REQUEST.0, 1);
         (submission.limits.max_tokens, submission.limits.ignore_eos) = (100, true);
         submission.choice_count = choice_count;
@@ -175,5 +188,47 @@ fn the_first_choice_of_several_versions_needs_the_output_limit_and_credit_of_all
             let credit_tokens = requests[requests.find_slot(REQUEST).unwrap()].credit_tokens;
             assert_eq!(credit_tokens, u64::from(choice_count * PROMPT_TOKENS));
         }
+    }
+}
+
+#[test]
+fn the_output_of_all_choices_stays_charged_from_the_admission_of_the_first() {
+    for resumption in [None, Some(Resumption::Resubmitted(None))] {
+        let mut harness = create_sole_gateway(400);
+        let create_choice = |harness: &Harness, id, max_tokens| {
+            let mut submission = rate_limits::create_upload(harness, id, 1);
+            (submission.limits.max_tokens, submission.limits.ignore_eos) = (max_tokens, true);
+            Arc::make_mut(&mut submission.prompt).request_nonce = 7;
+            submission
+        };
+        let mut first_choice = create_choice(&harness, REQUEST.0, 100);
+        first_choice.choice_count = 3;
+        submit_with_other_version(&mut harness, first_choice);
+        harness.advance_milliseconds(40);
+        let assert_refused = |harness: &mut Harness, id| {
+            let event = rate_limits::admit_submission(harness, create_choice(harness, id, 101));
+            assert_eq!(event, rate_limits::create_refusal(RateKind::OutputTokens));
+        };
+        assert_refused(&mut harness, 100);
+        harness.accept_attempt(get_attempt(1), 0);
+        for choice_index in [1, 2] {
+            assert_refused(&mut harness, 100 + u64::from(choice_index));
+            let choice = Submission {
+                choice_index,
+                choice_count: 3,
+                resumption,
+                ..create_choice(&harness, 200 + u64::from(choice_index), 100)
+            };
+            assert_eq!(
+                rate_limits::admit_submission(&mut harness, choice),
+                Observed::Admitted
+            );
+        }
+        assert_refused(&mut harness, 103);
+        let last_request = create_choice(&harness, 104, 100);
+        assert_eq!(
+            rate_limits::admit_submission(&mut harness, last_request),
+            Observed::Admitted
+        );
     }
 }
