@@ -1,6 +1,6 @@
 //! What gateways and schedulers exchange.
 
-use std::num::NonZeroU16;
+use std::num::{NonZeroU16, NonZeroU32};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -226,6 +226,9 @@ pub struct Plan {
     pub decode: Assignment,
     /// The blocks that prefill holds or fetches, and so does not compute.
     pub cached_blocks: u32,
+    /// How many of `cached_blocks` other attempts have yet to compute. If those end, this one computes them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub in_flight_blocks: Option<NonZeroU32>,
     pub history: ChainHistory,
     /// The homes of granted blocks that need a [`PoolOrder::Copy`]. Every scheduler that learns of
     /// the admission sends those orders.

@@ -1,5 +1,7 @@
 //! One attempt of a request: its plan and its workers.
 
+use std::num::NonZeroU32;
+use std::ops::Range;
 use std::sync::Arc;
 
 use kvfleet_protocol::{AttemptId, NodeId, Plan, PlanRequest, PrefillProgress, Prompt, Timestamp};
@@ -32,6 +34,15 @@ pub(super) struct Placement {
 }
 
 impl Placement {
+    /// Returns the token indices that the plan counts as cached although they were not computed yet.
+    pub fn get_in_flight_range(&self, block_tokens: u32) -> Range<u32> {
+        self.plan.as_ref().map_or(0..0, |plan| {
+            let block_count = plan.in_flight_blocks.map_or(0, NonZeroU32::get);
+            let start = plan.cached_blocks.saturating_sub(block_count);
+            start.saturating_mul(block_tokens)..plan.cached_blocks.saturating_mul(block_tokens)
+        })
+    }
+
     /// Returns the length of the suffix of `prompt` that the plan did not find cached.
     pub fn count_planned_tokens(&self, block_tokens: u32) -> u32 {
         let cached_blocks = self.plan.as_ref().map_or(0, |plan| plan.cached_blocks);

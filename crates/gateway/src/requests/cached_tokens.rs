@@ -69,7 +69,7 @@ impl<C> Request<C> {
     }
 
     /// Accounts for the `token_count` tokens that one prefill worker of the live attempt has computed.
-    pub fn count_reported_prefill(&mut self, token_count: u32) {
+    pub fn count_reported_prefill(&mut self, worker: NodeId, token_count: u32) {
         let Some(placement) = &mut self.attempt.placement else {
             return;
         };
@@ -79,8 +79,15 @@ impl<C> Request<C> {
         );
         placement.reported_tokens += planned_count;
         let computed = &mut self.history.computed_prompt;
-        computed.unplanned_tokens =
-            (computed.unplanned_tokens).saturating_add(token_count - planned_count);
+        let (block_tokens, mut unplanned_count) =
+            (self.submission.block_tokens, token_count - planned_count);
+        if self.submission.choice_count > 1 && unplanned_count >= block_tokens {
+            // The choices may have divided the blocks in flight, and a response reports only its least count.
+            let range = placement.get_in_flight_range(block_tokens);
+            unplanned_count = unplanned_count.saturating_sub(range.len() as u32);
+            computed.insert_abandoned_range(self.attempt.id.number, worker, range);
+        }
+        computed.unplanned_tokens = computed.unplanned_tokens.saturating_add(unplanned_count);
         // An attempt's prompt ends with the answer so far, which is no part of the client's prompt.
         let suffix_tokens = placement
             .reported_tokens
@@ -102,7 +109,11 @@ impl<C> Request<C> {
         // Another choice may compute the rest, and a response reports only its least count.
         let stopped = stopped.filter(|_| self.submission.choice_count == 1);
         let block_tokens = self.submission.block_tokens;
-        let mut start = plan.cached_blocks.saturating_mul(block_tokens);
+        // The choice that was to compute the blocks in flight may have left them to this one.
+        let mut start = match self.submission.choice_count {
+            1 => plan.cached_blocks.saturating_mul(block_tokens),
+            _ => placement.get_in_flight_range(block_tokens).start,
+        };
         for (index, segment) in plan.prefill.iter().enumerate() {
             let end = match index + 1 == plan.prefill.len() {
                 true => placement.plan_request.prompt_tokens,

@@ -100,6 +100,7 @@ impl Request {
                 prefill: vec![create_assignment(prefill, block_count, steps)],
                 decode: create_assignment(decode, block_count, &[(0..block_count, &[prefill])]),
                 cached_blocks: 0,
+                in_flight_blocks: None,
                 history: Default::default(),
                 lifetime_copies: Vec::new(),
                 service_tier: Default::default(),

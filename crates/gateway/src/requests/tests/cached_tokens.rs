@@ -158,6 +158,47 @@ fn blocks_that_another_choice_may_have_computed_are_not_cached() {
     }
 }
 
+#[test]
+fn blocks_in_flight_that_a_choice_may_have_computed_are_not_cached() {
+    const PROMPT_LENGTH: u32 = 4 * 512 + 1;
+    // Without `computed_tokens`, the first attempt is lost during its prefill.
+    for (choice_count, computed_tokens, expected) in [
+        (2, None, 512),
+        (2, Some(513), 512),
+        (2, Some(1), 2048),
+        (1, None, 2048),
+        (1, Some(513), 1536),
+    ] {
+        let mut harness = Harness::new();
+        let submission = Submission {
+            choice_count,
+            prompt: build_prompt(Namespace::default(), &[7; PROMPT_LENGTH as usize], 512).into(),
+            ..harness.create_submission(REQUEST)
+        };
+        harness.manager.submit(harness.now, submission, ());
+        harness.collect_outputs();
+        (harness.cached_blocks, harness.in_flight_blocks) = (4, 3);
+        let (mut attempt, mut worker_index) = (get_attempt(1), 0);
+        harness.accept_attempt(attempt, worker_index);
+        if computed_tokens.is_none() {
+            harness.handle_event(NetworkEvent::Disconnected(get_decode(0)));
+            (attempt, worker_index, harness.in_flight_blocks) = (get_attempt(2), 1, 0);
+            harness.accept_attempt(attempt, worker_index);
+        }
+        let message = Message::PrefillFinished {
+            attempt,
+            computed_tokens: computed_tokens.unwrap_or(1),
+        };
+        harness.receive(get_prefill(worker_index), message);
+        harness.receive_tokens(worker_index, attempt, 0, &[9], true);
+        let event = harness.events.last().unwrap();
+        assert!(
+            matches!(event, &Observed::Completed { cached_tokens, .. } if cached_tokens == expected),
+            "{choice_count} choices, {computed_tokens:?}: {event:?}"
+        );
+    }
+}
+
 /// Known issue: a choice cannot tell another request's blocks from those of its own response.
 #[test]
 #[should_panic(expected = "the hit is billed as uncached")]

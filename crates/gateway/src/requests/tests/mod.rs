@@ -90,6 +90,7 @@ struct Harness {
     live_workers: Vec<NodeId>,
     /// That of the next plans.
     cached_blocks: u32,
+    in_flight_blocks: u32,
 }
 
 impl Harness {
@@ -111,6 +112,7 @@ impl Harness {
             last_retry_after: Duration::ZERO,
             live_workers: list_workers(),
             cached_blocks: 0,
+            in_flight_blocks: 0,
         };
         for rank in 0..3 {
             harness.connect(get_scheduler(rank), Some(rank.into()));
@@ -230,6 +232,7 @@ impl Harness {
             prefill: vec![create_assignment(get_prefill(worker_index))],
             decode: create_assignment(get_decode(worker_index)),
             cached_blocks: self.cached_blocks,
+            in_flight_blocks: self.in_flight_blocks.try_into().ok(),
             history: Default::default(),
             lifetime_copies: Vec::new(),
             service_tier: Default::default(),

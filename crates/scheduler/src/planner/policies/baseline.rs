@@ -408,6 +408,7 @@ fn build_plan(
                 .as_slice(),
         ),
         cached_blocks: prefill.cached_blocks,
+        in_flight_blocks: None,
         history: Default::default(),
         lifetime_copies: Vec::new(),
         service_tier: Default::default(),

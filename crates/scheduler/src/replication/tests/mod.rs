@@ -196,6 +196,7 @@ impl Fixture {
             prefill: vec![create_assignment(PREFILL)],
             decode: create_assignment(DECODE),
             cached_blocks: 0,
+            in_flight_blocks: None,
             history: Default::default(),
             lifetime_copies: Vec::new(),
             service_tier: Default::default(),

@@ -44,6 +44,7 @@ fn create_reservation() -> Arc<Reservation> {
             prefill: vec![assignment.clone()],
             decode: assignment,
             cached_blocks: 0,
+            in_flight_blocks: None,
             history: Default::default(),
             lifetime_copies: Vec::new(),
             service_tier: Default::default(),

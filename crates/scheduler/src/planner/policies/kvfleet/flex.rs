@@ -101,6 +101,11 @@ impl KvfleetPolicy {
                 [decode.block_time; 2],
             ),
             cached_blocks: explanation.cached_blocks,
+            in_flight_blocks: count_routed_blocks(
+                draft.routes.iter().filter(|route| route.is_in_flight),
+            )
+            .try_into()
+            .ok(),
             history: Default::default(),
             lifetime_copies: Vec::new(),
             service_tier: ServiceTier::Flex,

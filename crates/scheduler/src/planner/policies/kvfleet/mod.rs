@@ -453,6 +453,7 @@ impl KvfleetPolicy {
             ),
             decode: create_assignment(context, decode.worker, &decode_routes, blocks, times),
             cached_blocks: explanation.cached_blocks,
+            in_flight_blocks: explanation.in_flight_blocks.try_into().ok(),
             history: Default::default(),
             lifetime_copies: Vec::new(),
             service_tier: Default::default(),
