@@ -10,4 +10,4 @@
 
 **Test.** `choices_that_fit_only_with_a_shared_prompt_are_served`, which fails without the fix.
 
-**Cost.** If only the engines have prefix sharing off, choices that can never fit may get a 429 instead of a 400.
+**Its review** found [a regression](review-choices-unshared-prompt-is-refused-for-ever.md) for prompts that are not shared.

@@ -10,4 +10,5 @@
 `n: 16` now completes with prompts of 5 characters and of 4,097 tokens. With 51,201 tokens `n: 2` completes and `n: 16` is refused, because a scheduler gives such a worker
 at most a sixteenth of its memory.
 
-**Test.** `an_idle_decode_worker_that_misses_the_interval_target_takes_the_choices_of_one_response`.
+**Test.** `an_idle_decode_worker_that_misses_the_interval_target_takes_the_choices_of_one_response`. The remaining refusals have the expected failure
+`an_idle_and_slow_decode_worker_gets_all_choices_that_fit_its_memory`.

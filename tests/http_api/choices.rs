@@ -4,7 +4,7 @@ use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use crate::client::*;
-use crate::common::TestCluster;
+use crate::common::{TestCluster, wait_until};
 use crate::start_cluster;
 
 pub fn count_prefill_tokens(cluster: &TestCluster, worker_count: usize) -> u64 {
@@ -110,6 +110,20 @@ fn choices_that_fit_only_with_a_shared_prompt_are_served() {
     let request = json!({"prompt": vec![7; 40 * 512 + 1], "n": 8, "max_tokens": 2});
     let answer = client.post(COMPLETIONS, &request).read_json(200);
     assert_eq!(answer["choices"].as_array().unwrap().len(), 8);
+}
+
+#[test]
+fn choices_that_cannot_share_their_prompt_and_never_fit_are_an_invalid_request() {
+    let (_cluster, client) = start_cluster(&["hardware.decode_memory_tokens=80000"]);
+    let request = json!({
+        "prompt": vec![7; 40 * 512 + 1], "n": 8, "max_tokens": 2, "prompt_cache_options": {"mode": "explicit"},
+    });
+    wait_until("the gateway rejects the request", || {
+        let response = client
+            .send("POST", COMPLETIONS, &request.to_string())
+            .unwrap();
+        (response.status == 400).then_some(())
+    });
 }
 
 #[test]

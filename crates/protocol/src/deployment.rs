@@ -50,6 +50,9 @@ pub struct DeploymentState {
     pub max_context_tokens: u32,
     /// The memory in tokens of the largest [`MAX_CHOICE_COUNT`] decode workers.
     pub decode_memories: Vec<u64>,
+    /// None of those workers holds a common prefix only once. Release 0.5.0 omits it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_prefix_sharing: bool,
 }
 
 /// A hash of a [`Deployment`], for the messages of each request.

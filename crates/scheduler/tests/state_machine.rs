@@ -556,3 +556,35 @@ fn only_first_attempts_count_as_demand_for_the_wear_budget() {
     assert!(has_demand(Precedence::FirstAttempt));
     assert!(!has_demand(Precedence::Retry));
 }
+
+#[test]
+fn gateways_learn_that_no_decode_worker_shares_prefixes() {
+    let mut harness = Harness::new();
+    harness.start_worker(1, Role::Prefill);
+    harness.start_worker(2, Role::Decode);
+    harness.start_worker(3, Role::Decode);
+    for (port, expected) in [(2, false), (3, true)] {
+        harness.get_worker_mut(port).lacks_prefix_sharing = true;
+        harness.restart_stream(port);
+        harness.advance_time(Duration::from_secs(1));
+        let values = (harness.get_messages_to(GATEWAY)).filter_map(|message| match message {
+            Message::Deployments(states) => Some(states.first()?.lacks_prefix_sharing),
+            _ => None,
+        });
+        assert_eq!(values.last(), Some(expected));
+    }
+}
+
+#[test]
+fn a_plan_counts_the_cached_blocks_that_are_in_flight() {
+    let mut harness = Harness::new();
+    harness.start_worker(1, Role::Prefill);
+    harness.start_worker(2, Role::Decode);
+    harness.advance_time(Duration::from_secs(1));
+    let chain = extend_chain(&[], 1, 8);
+    for expected in [0, 8] {
+        let plan = harness.plan(&chain).unwrap();
+        let in_flight_blocks = plan.in_flight_blocks.map_or(0, u32::from);
+        assert_eq!([plan.cached_blocks, in_flight_blocks], [expected; 2]);
+    }
+}

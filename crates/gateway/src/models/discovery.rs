@@ -639,6 +639,7 @@ mod tests {
             share: 0.5,
             max_context_tokens: 0,
             decode_memories: Vec::new(),
+            lacks_prefix_sharing: false,
         };
         let with_one_role = DeploymentState {
             is_ready: false,
@@ -713,6 +714,7 @@ mod tests {
             share: 1.0,
             max_context_tokens: 0,
             decode_memories: Vec::new(),
+            lacks_prefix_sharing: false,
         };
         for has_left in [false, true] {
             if has_left {
@@ -777,6 +779,7 @@ mod tests {
             share: 0.5,
             max_context_tokens: 0,
             decode_memories: Vec::new(),
+            lacks_prefix_sharing: false,
         });
         discovery.set_deployment_states(&states.into());
         let rank = discovery.rules.get_version_rank(&canary.to_string());

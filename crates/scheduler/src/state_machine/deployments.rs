@@ -285,6 +285,11 @@ impl Scheduler {
             .iter()
             .filter(|(_, entry)| entry.worker_count > 0);
         let states = Arc::from_iter(entries.map(|(index, entry)| {
+            let iter_decode_sessions = || {
+                (workers.iter_largest(index, Role::Decode))
+                    .take(kvfleet_protocol::MAX_CHOICE_COUNT as usize)
+                    .map(|worker| self.fleet.get_session(worker))
+            };
             DeploymentState {
                 deployment: entry.deployment.clone(),
                 is_ready: self.is_deployment_open(index),
@@ -295,11 +300,13 @@ impl Scheduler {
                 max_context_tokens: workers
                     .get_max_context_tokens(index, Role::Prefill)
                     .min(workers.get_max_context_tokens(index, Role::Decode)),
-                decode_memories: workers
-                    .iter_largest(index, Role::Decode)
-                    .take(kvfleet_protocol::MAX_CHOICE_COUNT as usize)
-                    .filter_map(|worker| self.fleet.get_session(worker).get_decode_memory_tokens())
+                decode_memories: iter_decode_sessions()
+                    .filter_map(|session| session.get_decode_memory_tokens())
                     .collect(),
+                lacks_prefix_sharing: iter_decode_sessions()
+                    .filter_map(|session| session.has_prefix_sharing())
+                    .max()
+                    == Some(false),
             }
         }));
         if states != self.deployment_states {

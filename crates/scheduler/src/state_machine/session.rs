@@ -93,6 +93,10 @@ impl Session {
         Some(self.meter.as_ref()?.profile.decode_memory_tokens)
     }
 
+    pub fn has_prefix_sharing(&self) -> Option<bool> {
+        Some(self.meter.as_ref()?.profile.engine.shares_prefixes)
+    }
+
     pub fn get_max_context_tokens(&self) -> u32 {
         let token_count = match (self.role_status.role, &self.meter) {
             (Role::Prefill, _) => self.dram_tokens,

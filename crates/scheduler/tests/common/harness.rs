@@ -29,6 +29,7 @@ pub struct FakeWorker {
     /// Those of the last `FleetSize`.
     pub expected_role_counts: Option<[u32; 2]>,
     pub has_engine_failed: bool,
+    pub lacks_prefix_sharing: bool,
     pub is_snapshot_complete: bool,
     pub report_delay: Duration,
     pub rates: Option<kvfleet_protocol::RateEstimates>,
@@ -139,9 +140,11 @@ impl Harness {
         let worker = self.workers.get_mut(&port).unwrap();
         let written_at = self.now - worker.report_delay;
         let ping = worker.pings.iter().rfind(|&&ping| ping <= written_at);
+        let mut profile = create_profile();
+        profile.engine.shares_prefixes = !worker.lacks_prefix_sharing;
         let report = WorkerReport {
             sequence_number: worker.sequence_number,
-            profile: (worker.sequence_number == 0).then(create_profile),
+            profile: (worker.sequence_number == 0).then_some(profile),
             uptime: self.uptimes.get(&port).copied().unwrap_or_default(),
             expected_role_counts: (worker.expected_role_counts)
                 .filter(|_| worker.sequence_number == 0),

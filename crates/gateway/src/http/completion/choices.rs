@@ -150,15 +150,16 @@ impl<'a> Candidate<'a> {
         };
         let prompt_tokens = self.count_prompt_tokens();
         let token_count = u64::from(prompt_tokens + output_tokens);
-        // The choices on one worker hold the prompt's whole blocks once.
-        let shared_tokens = u64::from(match self.model.config.hardware.decode_prefix_sharing {
-            true => prompt_tokens - prompt_tokens % model.block_tokens,
-            false => 0,
-        });
-        let own_tokens = (token_count - shared_tokens).max(1);
         let state = deployments
             .iter()
             .find(|state| state.deployment.get_id() == self.model.deployment);
+        // The choices on one worker hold the prompt's whole blocks once, unless one of those is transient.
+        let block_end = prompt_tokens - prompt_tokens % model.block_tokens;
+        let is_shared = self.model.config.hardware.decode_prefix_sharing
+            && !state.is_some_and(|state| state.lacks_prefix_sharing)
+            && (self.prompt.cache_policy.max_cached_tokens).is_none_or(|limit| block_end <= limit);
+        let shared_tokens = u64::from(if is_shared { block_end } else { 0 });
+        let own_tokens = (token_count - shared_tokens).max(1);
         let memories = state.map_or(&[][..], |state| &state.decode_memories);
         let max_count: u64 = (memories.iter())
             .map(|memory| memory.saturating_sub(shared_tokens) / own_tokens)

@@ -244,6 +244,7 @@ fn a_backlog_is_divided_among_the_versions_by_their_shares() {
     let states = [("v1", 0.75), ("v2", 0.25), ("v3", 0.0)].map(|(version, share)| {
         kvfleet_protocol::DeploymentState {
             decode_memories: Vec::new(),
+            lacks_prefix_sharing: false,
             deployment: kvfleet_protocol::Deployment {
                 version: Some(version.into()),
                 ..Default::default()

@@ -111,6 +111,7 @@ fn start_stream_of(config: &Config, deployment: Deployment) -> Harness {
         share: 1.0,
         max_context_tokens: 0,
         decode_memories: Vec::new(),
+        lacks_prefix_sharing: false,
     };
     harness.receive(get_scheduler(0), Message::Deployments([state].into()));
     harness.submit(REQUEST);

@@ -17,6 +17,7 @@ fn submit_with_other_version(harness: &mut Harness, mut submission: Submission) 
     let id = deployment.get_id();
     let state = DeploymentState {
         decode_memories: Vec::new(),
+        lacks_prefix_sharing: false,
         deployment,
         is_ready: true,
         has_workers: true,

@@ -22,3 +22,20 @@ fn a_large_backlog_of_interrupted_answers_goes_before_new_requests() {
     assert!(backlog.len() < 20, "under 8 s of the backlog were planned");
     assert_eq!(backlog.len(), 0, "interrupted answers were deferred");
 }
+
+/// Known issue: a decode worker that misses the token interval target gets at most a sixteenth of its memory.
+#[test]
+#[should_panic(expected = "a choice is refused")]
+fn an_idle_and_slow_decode_worker_gets_all_choices_that_fit_its_memory() {
+    let mut config = create_config(PolicyName::Kvfleet);
+    config.hardware.decode_step_base = Duration::from_millis(80);
+    config.hardware.decode_memory_tokens = 40_000;
+    let mut harness = Harness::with_config(&config, 1, 1);
+    let mut plan_choice = || {
+        let mut request = harness.create_request(1, 10_000);
+        request.limits.max_tokens = 2;
+        harness.plan(&request)
+    };
+    plan_choice().unwrap();
+    assert!((1..4).all(|_| plan_choice().is_ok()), "a choice is refused");
+}
