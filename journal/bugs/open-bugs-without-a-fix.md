@@ -77,7 +77,8 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | A baseline with little DRAM | `a_baseline_with_small_dram_fails_no_request_after_healing` | |
 | **Late or needless refusals** | | |
 | A rollout changes the vocabulary | `known_issue_token_ids_are_served_while_the_oldest_version_has_one_role` | |
-| The oldest version crashes | | None yet. |
+| The oldest version crashes | `a_crashed_version_leaves_when_its_workers_never_return` | Cause only. |
+| An idle decode worker is slow | `an_idle_and_slow_decode_worker_gets_all_choices_that_fit_its_memory` | |
 | A fault hits two overloaded prefill workers | `two_prefill_workers_recover_from_a_fault_during_an_overload` | |
 | 1,000 workers restart | | None. The cause is the schedulers' CPU time at that size, which the simulator lacks and tests may not assert. `benchmarks/restart_workers.py` measures it. |
 | The scheduler's host pauses | `pauses_of_the_scheduler_at_rated_load_refuse_no_request` | Without a standby. With two, simulated pauses refused at most one request. |
