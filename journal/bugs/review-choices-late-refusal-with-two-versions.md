@@ -14,4 +14,5 @@ with 502 in a pause of 1 s, as with one version, and 5 of 5 complete in pauses o
 **Tests.** `choices_that_are_admitted_on_credit_for_two_versions_are_not_refused_later` and
 `the_first_choice_of_several_versions_needs_the_output_limit_and_credit_of_all`.
 
-**Cost.** If the gateway itself stalls between the first choice's admission and the others, no scheduler can refuse those either.
+**Its review** found two regressions, in [the output limit](review-choices-late-choices-exceed-output-limit.md) and
+[after a gateway's stall](review-choices-gateway-stall-admits-beyond-capacity.md).

@@ -237,3 +237,36 @@ fn choices_resume_while_their_first_connection_is_still_served() {
     stream.chunks.extend(reply.read_chunks());
     stream.assert_complete(3);
 }
+
+#[test]
+fn a_new_prompt_is_not_cached_for_choices_that_resume_after_their_first_chunk() {
+    let cluster = TestCluster::start(&["--prefill", "2", "--decode", "2", "--schedulers", "1"]);
+    let mut document = 0;
+    let mut count_cached_tokens = || {
+        document += 1;
+        let mut request = build_request(16);
+        (request["prompt"], request["max_tokens"]) = (json!(vec![document; 3020]), json!(5));
+        let mut client = Client::new(cluster.get_gateway_url(0));
+        let send_request = |client: &Client| {
+            let reply = client.send("POST", COMPLETIONS, &request.to_string());
+            reply.ok().filter(|reply| reply.status == 200)
+        };
+        let (id, _) = send_request(&client)?.read_next_event()?;
+        client.headers.push(("last-event-id", id));
+        let events = send_request(&client)?.read_events();
+        let event = events
+            .iter()
+            .rfind(|event| event.contains("cached_tokens"))?;
+        let chunk = parse_data_line(event.lines().last()?);
+        chunk["usage"]["prompt_tokens_details"]["cached_tokens"].as_u64()
+    };
+    // A busy host can refuse a request. The computing choice rarely has the first token.
+    let mut uncached_count = 0;
+    wait_until("three consecutive answers have no cached tokens", || {
+        uncached_count = match count_cached_tokens()? {
+            0 => uncached_count + 1,
+            _ => 0,
+        };
+        (uncached_count == 3).then_some(())
+    });
+}

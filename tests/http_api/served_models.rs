@@ -238,6 +238,38 @@ fn choices_that_are_admitted_on_credit_for_two_versions_are_not_refused_later() 
 }
 
 #[test]
+fn a_paused_gateway_admits_no_choices_beyond_the_decode_memory_of_two_versions() {
+    const REQUEST_COUNT: usize = 12;
+    let cluster = start_cluster("2", "2", "hardware.decode_memory_tokens=20000");
+    let _workers = start_new_workers(&cluster, &["model.version=v2"]);
+    let mut client = create_client(&cluster, "a");
+    wait_until("both versions serve", || {
+        let model = client.get("/v1/models/kvfleet-sim").read_json(200);
+        (!model["kvfleet_versions"][1].is_null()).then_some(())
+    });
+    let mut body = json!({"prompt": format_word(7), "max_tokens": 1});
+    client.post(COMPLETIONS, &body).read_json(200);
+    // No credit covers this deadline. The choices of one request nearly fill a decode worker.
+    (client.headers).push(("x-request-timeout-ms", "45000".to_owned()));
+    body = json!({"prompt": format_word(7), "max_tokens": 1000, "ignore_eos": true, "n": 16, "stream": true});
+    let barrier = std::sync::Barrier::new(REQUEST_COUNT);
+    let send_request = || {
+        let reply = client.send("POST", COMPLETIONS, &body.to_string());
+        barrier.wait();
+        reply.is_ok_and(|reply| !matches!(reply.status, 429 | 503))
+    };
+    cluster.send_signal("gateway-0", Signal::SIGSTOP);
+    let admitted_count: usize = std::thread::scope(|scope| {
+        let threads = [(); REQUEST_COUNT].map(|()| scope.spawn(send_request));
+        std::thread::sleep(std::time::Duration::from_millis(150));
+        cluster.send_signal("gateway-0", Signal::SIGCONT);
+        let results = threads.map(|thread| usize::from(thread.join().unwrap()));
+        results.iter().sum()
+    });
+    assert!(admitted_count <= REQUEST_COUNT / 2, "{admitted_count}");
+}
+
+#[test]
 fn every_api_names_its_version_and_a_stored_conversation_outlives_it() {
     let (cluster, client) = start_two_pairs();
     let workers = start_new_workers(&cluster, &["model.version=v2"]);

@@ -408,6 +408,7 @@ impl<E: PayloadMode> Shard<E> {
             match output {
                 Output::Network(NetworkCommand::Send(_, Message::RateUpdates(_)))
                     if self.setup.scenario.planted_bug == Some(PlantedBug::DropRateUpdates) => {}
+                Output::CacheUsage { .. } => {}
                 Output::Request {
                     id,
                     event,

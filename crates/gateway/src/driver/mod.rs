@@ -371,6 +371,14 @@ impl Driver {
         while let Some(output) = self.manager.poll_output() {
             match output {
                 Output::Network(command) => self.execute_command(command),
+                Output::CacheUsage {
+                    context,
+                    cached_tokens,
+                } => {
+                    if let Destination::Progress(progress) = &context.destination {
+                        progress.lock().prefill_cached_tokens = Some(cached_tokens);
+                    }
+                }
                 Output::Request {
                     id,
                     context,
@@ -380,6 +388,7 @@ impl Driver {
                     lifetime,
                     rate_statuses,
                     failure_time,
+                    is_credited,
                 } => {
                     if (rate_statuses.is_some() || cached_tokens.is_some())
                         && let Destination::Progress(progress) = &context.destination
@@ -389,6 +398,7 @@ impl Driver {
                         if let RequestEvent::Admitted { .. } = event {
                             progress.planned_cached_tokens = cached_tokens;
                             progress.failure_time = Some(failure_time);
+                            progress.is_credited = is_credited;
                         } else if !received_tokens.is_empty()
                             || matches!(event, RequestEvent::Completed { .. })
                         {

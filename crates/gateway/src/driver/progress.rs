@@ -29,6 +29,10 @@ pub(crate) struct Progress {
     pub first_token_at: Option<Timestamp>,
     /// Present from the first token or the completion on.
     pub cached_tokens: Option<u32>,
+    /// Of one of several choices: those of its last prefill, by the plan until that ends.
+    pub prefill_cached_tokens: Option<u32>,
+    /// It was admitted on credit, which covers the choices that wait for its version.
+    pub is_credited: bool,
     /// The one that was granted by the first token.
     pub lifetime: Option<GrantedLifetime>,
     /// Those of the plan at the admission.
@@ -49,6 +53,11 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
+    /// Returns the cached tokens with which a choice counts once any choice of its response has a token.
+    pub(crate) fn find_cached_tokens(&self) -> Option<u32> {
+        self.cached_tokens.or(self.prefill_cached_tokens)
+    }
+
     pub(super) fn is_readable(&self) -> bool {
         self.outcome.is_some() || (self.is_streaming && !self.tokens.is_empty())
     }

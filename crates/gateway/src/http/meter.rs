@@ -102,9 +102,27 @@ impl State {
                 .min(),
             cached_tokens: choices
                 .iter()
-                .filter_map(|choice| choice.cached_tokens)
-                .min(),
+                .filter_map(|choice| choice.find_cached_tokens())
+                .min()
+                .filter(|_| choices.iter().any(|choice| choice.cached_tokens.is_some())),
             output_tokens: choices.iter().map(|choice| choice.token_count).sum(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_choice_without_a_token_counts_with_its_prefill_once_another_has_one() {
+        let state = State {
+            choices: (0..2).map(|_| SharedProgress::default()).collect(),
+            ..State::default()
+        };
+        state.choices[0].lock().prefill_cached_tokens = Some(512);
+        assert_eq!(state.create_reading().cached_tokens, None);
+        state.choices[1].lock().cached_tokens = Some(2560);
+        assert_eq!(state.create_reading().cached_tokens, Some(512));
     }
 }

@@ -231,6 +231,7 @@ impl<C> RequestManager<C> {
         let request = &mut self.requests[slot];
         if request.credit_tokens == 0 {
             request.submission.select_version(deployment);
+            request.is_credited = true;
             let credit = self.credits.entry(deployment).or_default();
             let prompt_tokens = request.submission.count_prompt_tokens();
             for _ in 0..=request.submission.count_dependent_choices() {

@@ -6,6 +6,7 @@ use kvfleet_protocol::{NodeId, PrefillProgress, Timestamp};
 
 use super::RequestManager;
 use super::request::{Phase, Request};
+use super::table::QueuedEvent;
 
 #[derive(Default)]
 pub(super) struct ComputedPrompt {
@@ -145,6 +146,18 @@ impl<C> Request<C> {
 }
 
 impl<C> RequestManager<C> {
+    /// Follows the start and the end of a prefill, for a choice that has no token yet.
+    pub(super) fn announce_cache_usage(&mut self, slot: usize) {
+        let request = &self.requests[slot];
+        if request.submission.choice_count > 1 && request.output.is_empty() {
+            let cached_tokens = match request.attempt.has_pending_participant() {
+                true => request.predict_cached_tokens(),
+                false => request.get_cached_tokens(),
+            };
+            (self.requests).push_event(slot, QueuedEvent::CacheUsage(cached_tokens));
+        }
+    }
+
     pub(super) fn record_prefill_progress(
         &mut self,
         now: Timestamp,

@@ -50,6 +50,7 @@ impl<C> RequestManager<C> {
                 let decode_worker = request.attempt.participants[0].worker;
                 let message = Message::Activate(attempt, request.submission.deployment);
                 self.open_lease(now, slot, true);
+                self.announce_cache_usage(slot);
                 self.send_to_worker(now, decode_worker, message);
             }
         }

@@ -262,6 +262,13 @@ pub enum Output<'a, C> {
         rate_statuses: Option<Box<[RateStatus]>>,
         /// The deadline without the delivery margin. An attached request has that of its lease.
         failure_time: Timestamp,
+        /// The request has taken admission credit, which covers the choices that wait for its version.
+        is_credited: bool,
+    },
+    /// One of several choices has started or finished a prefill. Another choice may get its first token earlier.
+    CacheUsage {
+        context: &'a mut C,
+        cached_tokens: u32,
     },
 }
 

@@ -508,6 +508,7 @@ impl<C> RequestManager<C> {
             self.send_to_worker(now, worker, Message::Start(attempt, deployment));
         }
         self.open_lease(now, slot, false);
+        self.announce_cache_usage(slot);
         if let Some(placement) = &mut self.requests[slot].attempt.placement {
             (self.schedulers).announce_plan(now, placement, &plan, &mut self.commands);
         }

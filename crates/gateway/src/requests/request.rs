@@ -108,6 +108,8 @@ pub(super) struct Request<C> {
     pub flex_version: Option<DeploymentId>,
     /// The credit that it has taken, until it has a plan.
     pub credit_tokens: u64,
+    /// It has taken credit, also for the choices that wait for its version.
+    pub is_credited: bool,
     pub prompt_state: PromptState,
     /// No attempt may start yet.
     pub is_held: bool,
@@ -146,6 +148,7 @@ impl<C> Request<C> {
             unannounced_admission: None,
             flex_version: None,
             credit_tokens: 0,
+            is_credited: false,
             prompt_state,
             is_held: false,
             attempt: Attempt {

@@ -17,6 +17,8 @@ const MAX_TIMER_DELAY: Duration = Duration::from_secs(2);
 /// A [`RequestEvent`] that names its tokens by their indices in the request's output.
 pub(super) enum QueuedEvent {
     Admitted(Duration),
+    /// For [`Output::CacheUsage`].
+    CacheUsage(u32),
     Tokens(Range<usize>),
     Completed(usize, FinishReason),
     Refused(Refusal, Duration),
@@ -170,6 +172,13 @@ impl<C> RequestTable<C> {
                 after,
                 deployment: request.submission.deployment,
             },
+            QueuedEvent::CacheUsage(cached_tokens) => {
+                let context = &mut request.context;
+                return Some(Output::CacheUsage {
+                    context,
+                    cached_tokens,
+                });
+            }
             QueuedEvent::Tokens(range) => RequestEvent::Tokens(&request.output[range]),
             QueuedEvent::Completed(start, finish_reason) => RequestEvent::Completed {
                 tokens: &request.output[start..],
@@ -197,6 +206,7 @@ impl<C> RequestTable<C> {
                 .flatten(),
             rate_statuses,
             failure_time: request.get_failure_time(),
+            is_credited: request.is_credited,
             context: &mut request.context,
             event,
         })

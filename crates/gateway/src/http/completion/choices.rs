@@ -486,7 +486,8 @@ impl ChoiceSubmitter<'_> {
     }
 
     /// A first choice that is admitted on credit gets its version only with its plan. If that is too late for a
-    /// refusal, its admission covers the other choices, and this returns the head with which to submit them.
+    /// refusal, its credit covers the other choices, and this returns the head with which to submit them. A plan
+    /// books only the first, so without credit the others need their own admission, however late they are.
     fn admit_late_choices(
         &self,
         options: &RequestOptions,
@@ -495,6 +496,7 @@ impl ChoiceSubmitter<'_> {
         if options.choice_count == 1
             || options.service_tier.is_flex()
             || self.arrived_at.elapsed() <= MAX_REFUSAL_CUTOFF
+            || !choices.requests[0].read_progress(|progress| progress.is_credited)
         {
             return None;
         }

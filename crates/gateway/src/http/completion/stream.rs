@@ -56,6 +56,8 @@ struct AnswerStream {
     recording: Option<BoxFuture<'static, ()>>,
     /// The last tokens, which wait for `recording`, since a client may stop reading after them.
     held_output: Vec<u8>,
+    /// The writer has the cached tokens of the choices that had no token before the first chunk.
+    has_cache_usage: bool,
 }
 
 pub(super) fn build_stream_response(
@@ -78,6 +80,7 @@ pub(super) fn build_stream_response(
         saving: None,
         recording: None,
         held_output: Vec::new(),
+        has_cache_usage: false,
     };
     build_event_response(client_timeout, EventSource::Answer(stream))
 }
@@ -214,6 +217,17 @@ impl AnswerStream {
                     .transpose()
             })?;
             if let Poll::Ready(completion) = poll {
+                // The choice that has computed the prompt may have no token yet.
+                if !std::mem::replace(&mut self.has_cache_usage, true)
+                    && self.choices.requests.len() > 1
+                {
+                    let counts = (self.choices.requests.iter()).filter_map(|other| {
+                        other.read_progress(|progress| progress.find_cached_tokens())
+                    });
+                    if let Some(cached_tokens) = counts.min() {
+                        self.writer.record_cache_usage(cached_tokens, None);
+                    }
+                }
                 self.writer
                     .write_tokens(index, &self.tokens, completion, output);
             }

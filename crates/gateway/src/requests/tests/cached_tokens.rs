@@ -199,6 +199,21 @@ fn blocks_in_flight_that_a_choice_may_have_computed_are_not_cached() {
     }
 }
 
+#[test]
+fn one_of_several_choices_reports_its_prefill_before_its_first_token() {
+    for (choice_count, expected) in [(1, &[][..]), (2, &[0, PROMPT_TOKENS - 100])] {
+        let mut harness = Harness::new();
+        let submission = Submission {
+            choice_count,
+            ..harness.create_submission(REQUEST)
+        };
+        harness.manager.submit(harness.now, submission, ());
+        harness.collect_outputs();
+        harness.prefill_attempt(get_attempt(1), 0);
+        assert_eq!(harness.prefill_cached_tokens, expected);
+    }
+}
+
 /// Known issue: a choice cannot tell another request's blocks from those of its own response.
 #[test]
 #[should_panic(expected = "the hit is billed as uncached")]

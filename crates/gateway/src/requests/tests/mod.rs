@@ -84,6 +84,10 @@ struct Harness {
     now: Timestamp,
     commands: Vec<NetworkCommand>,
     events: Vec<Observed>,
+    /// Of each [`Output::CacheUsage`].
+    prefill_cached_tokens: Vec<u32>,
+    /// That of the last event.
+    is_credited: bool,
     last_event_at: Timestamp,
     last_retry_after: Duration,
     /// The workers that send heartbeats while time advances.
@@ -108,6 +112,8 @@ impl Harness {
             now: Timestamp::ZERO,
             commands: Vec::new(),
             events: Vec::new(),
+            prefill_cached_tokens: Vec::new(),
+            is_credited: false,
             last_event_at: Timestamp::ZERO,
             last_retry_after: Duration::ZERO,
             live_workers: list_workers(),
@@ -138,7 +144,16 @@ impl Harness {
                     self.commands.push(command);
                     continue;
                 }
-                Output::Request { event, .. } => event,
+                Output::CacheUsage { cached_tokens, .. } => {
+                    self.prefill_cached_tokens.push(cached_tokens);
+                    continue;
+                }
+                Output::Request {
+                    event, is_credited, ..
+                } => {
+                    self.is_credited = is_credited;
+                    event
+                }
             };
             self.last_event_at = self.now;
             self.events.push(match event {

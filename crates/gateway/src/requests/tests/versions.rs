@@ -233,3 +233,15 @@ fn the_output_of_all_choices_stays_charged_from_the_admission_of_the_first() {
         );
     }
 }
+
+#[test]
+fn an_admission_says_whether_credit_covers_the_later_choices() {
+    for (delay_ms, expected) in [(0, false), (40, true)] {
+        let mut harness = Harness::new();
+        submit_two_versions(&mut harness);
+        harness.advance_milliseconds(delay_ms);
+        harness.accept_attempt(get_attempt(1), 0);
+        assert_eq!(harness.events, [Observed::Admitted]);
+        assert_eq!(harness.is_credited, expected);
+    }
+}
