@@ -1,11 +1,14 @@
 //! Expected failures for the README's known issues.
 
+use std::time::Duration;
+
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    Block, BlockOwner, CacheScope, ClusterId, DeletionLog, LogBatch, LogBounds, Retention,
+    Block, BlockOwner, CacheScope, ClusterId, DeletionLog, LogBatch, LogBounds, Retention, Tier,
     Timestamp,
 };
-use kvfleet_store::{Insertion, MemoryDisk, ReservedBytes, Store, StoreOptions};
+use kvfleet_store::{FileDisk, Insertion, MemoryDisk, ReservedBytes, Store, StoreOptions};
+use tempfile::{TempDir, tempdir};
 
 use crate::support::*;
 
@@ -77,7 +80,7 @@ fn the_late_blocks_of_a_prompt_outlast_early_ones_of_the_same_age() {
             owner: Some(BlockOwner::default()),
             retention: Retention::Home,
         };
-        let now = convert_seconds(600) + std::time::Duration::from_millis(seed);
+        let now = convert_seconds(600) + Duration::from_millis(seed);
         (store.insert(now, insertion, &mut ReservedBytes::default())).unwrap();
         chain
     });
@@ -92,4 +95,60 @@ fn the_late_blocks_of_a_prompt_outlast_early_ones_of_the_same_age() {
         late_count >= early_count,
         "the late blocks were evicted first: {late_count} remain, and {early_count} early ones"
     );
+}
+
+/// Starts a store on `directories`, and saves each of `logs` there.
+fn start_store(directories: &[TempDir], logs: &[&DeletionLog]) -> (Store<Block>, Vec<FileDisk>) {
+    let options = StoreOptions {
+        drive_count: directories.len(),
+        ..create_options(50, 100 * directories.len() as u64)
+    };
+    let mut now = convert_seconds(1000);
+    let (disks, recovered): (Vec<_>, _) = (directories.iter())
+        .map(|directory| FileDisk::open(directory.path(), options, now).unwrap())
+        .unzip();
+    let mut store = Store::with_drives(options, recovered);
+    for log in logs {
+        merge_log(&mut store, log);
+        store.mark_verified();
+        now += Duration::from_secs(1);
+        while let Some(job) = store.begin_erasure(now) {
+            disks[job.get_drive()].erase(&job).unwrap();
+            store.finish_erasure(now, job, true);
+        }
+    }
+    (store, disks)
+}
+
+/// Known issue: journal/bugs/pool-absent-drive-loses-values-at-truncation.md.
+#[test]
+#[should_panic(expected = "the returning drive has lost its values")]
+fn a_returning_drive_keeps_the_values_that_followed_a_truncated_deletion() {
+    let (mut log, scope) = (DeletionLog::default(), CacheScope::new("a", Some("x")));
+    log.append(1, scope);
+    let mut truncated_log = log.clone();
+    truncated_log.truncate(log.get_version(), 1);
+    let owner = BlockOwner {
+        is_salted_value: true,
+        ..log.get_owner(scope)
+    };
+    let count_kept_blocks = |present_count: usize| {
+        let directories = [(); 2].map(|()| tempdir().unwrap());
+        let (mut store, disks) = start_store(&directories, &[&log]);
+        let (chain, now) = (extend_chain(&[], 1, 12), convert_seconds(1002));
+        insert_owned_chain(&mut store, now, &chain, Retention::Home, owner);
+        while let Some(job) = store.begin_demotion(now, 1, true) {
+            disks[job.get_drive()].write(&job).unwrap();
+            store.finish_demotion(now, job, true);
+        }
+        drop(disks);
+        start_store(&directories[..present_count], &[&log, &truncated_log]);
+        let (store, _) = start_store(&directories, &[&truncated_log]);
+        let ranges = locate_tier(&store, &chain, Tier::Ssd).into_iter();
+        ranges.map(|(start, end)| end - start).sum::<u32>()
+    };
+    assert_eq!(count_kept_blocks(2), 12);
+    let block_count = count_kept_blocks(1);
+    assert!(block_count >= 6, "block_count is {block_count}");
+    assert_eq!(block_count, 12, "the returning drive has lost its values");
 }
