@@ -13,11 +13,10 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | A snapshot starts after its original was lost | `a_deletion_waits_for_an_original_with_an_unreported_write` | |
 | Nodes are cut off from a pending deletion | `nodes_that_are_cut_off_together_serve_no_deleted_block` | |
 | A deletion covers an engine's own memory | `test_a_deletion_erases_the_memory_of_an_engine` | Only vLLM's. |
-| SGLang attached the back end late | `test_a_deletion_covers_a_request_that_only_an_unpatched_api_server_has` | |
+| SGLang attached the back end late, or runs tools | `test_a_deletion_covers_a_request_that_only_an_unpatched_api_server_has` | Only the attachment. |
 | LiteLLM drops the salt | `test_a_deletion_by_salt_covers_the_requests_of_litellm` | |
 | A version stops after a turn was deleted | `test_a_response_changes_its_version_after_an_earlier_turn_was_deleted` | |
-| A gateway starts before the store is mounted | `known_issue_a_gateway_that_starts_before_the_mount_loses_no_response` | |
-| The store is detached during a write | | None yet. |
+| A gateway starts before an unrecorded store is mounted | `known_issue_a_store_that_no_scheduler_knows_waits_for_its_volume` | |
 | A gateway is killed, with usage records | `test_the_open_answer_of_a_killed_gateway_has_a_usage_record` | Only the kill. |
 | **Wrong answers and bills** | | |
 | A response of 0.5.0 is damaged | `test_a_damaged_response_of_release_0_5_0_is_not_returned` | |
@@ -52,7 +51,6 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | `up` starts on a full volume | `up_starts_vllm_again_without_space`, `up_starts_without_space_in_a_directory_without_a_security_digest` | |
 | Reads of one drive hang | `a_hung_drive_leaves_the_read_rate_of_the_others` | Cause only. |
 | A pod cannot read its replicas | `test_a_scaled_away_worker_that_cannot_read_its_replicas_leaves_the_roster` | |
-| The store's directory is emptied | | None yet. |
 | **Admitted requests that fail or are late** | | |
 | Every scheduler dies | `a_request_that_follows_the_death_of_every_scheduler_is_refused_or_waits` | |
 | A worker gets no CPU for 350 ms | `a_worker_that_stalls_for_350_milliseconds_keeps_its_requests` | |
@@ -70,9 +68,10 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | An even rollout at load 0.9 | `an_even_rollout_at_rated_load_refuses_at_most_1_percent` | |
 | An elastic rollout | `an_elastic_rollout_keeps_99_percent_of_the_requests_good` | |
 | A preemption during a version's last drain | `an_answer_that_is_preempted_during_the_last_drain_of_its_version_resumes` | |
+| A slow store, and only the instructions are cached | `test_a_follow_up_with_only_its_instructions_cached_is_priced_as_uncached` | |
 | A long flex prompt waits for memory | `a_long_prompt_keeps_the_memory_that_frees_up_from_shorter_ones` | |
 | A gateway with waiting flex requests is lost | `test_a_waiting_flex_stream_can_be_resumed_after_the_loss_of_its_gateway` | |
-| The store is cut off near a deadline | | None yet. |
+| A failure at the deadline is not saved yet | `test_a_stream_ends_by_its_deadline_while_its_failure_is_unsaved` | |
 | Flex requests beside short deadlines | `flex_requests_do_not_affect_requests_with_short_deadlines` | |
 | A baseline with little DRAM | `a_baseline_with_small_dram_fails_no_request_after_healing` | |
 | **Late or needless refusals** | | |
@@ -101,15 +100,18 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | A gateway stops while the schedulers pause | `a_pause_does_not_extend_the_window_of_a_stopped_gateway` | |
 | A flood of refused prompts | `a_cached_prompt_that_fits_is_admitted_during_a_flood_of_uploads` | |
 | Long texts exceed the uncached limit together | `simultaneous_estimates_that_may_be_cached_are_admitted` | |
+| Two requests are planned again at a limit | `one_of_two_requests_that_are_planned_again_gets_the_rest_of_a_rate_limit` | |
 | **Cache lifetimes and misses** | | |
 | A holder restarts, or needs its DRAM | `a_lifetime_outlasts_a_restart`, `a_lifetime_outlasts_a_request_that_needs_all_dram` | |
 | A [later `developer` message](clients-developer-message-discards-cached-document.md) | `test_a_later_developer_message_keeps_the_cached_prefix` | |
 | A reused salt's record is dropped | `a_truncation_keeps_the_keys_of_the_requests_that_reuse_a_salt` | |
+| A [drive is absent](pool-absent-drive-loses-values-at-truncation.md) meanwhile | `a_returning_drive_keeps_the_values_that_followed_a_truncated_deletion` | |
 | A sliding window's prefix is evicted | `test_an_evicted_prefix_is_stored_again_after_an_unlimited_local_hit` | |
 | Prefill slows with the context | `the_late_blocks_of_a_prompt_outlast_early_ones_of_the_same_age` | |
 | **Clients and the command line** | | |
 | A gateway is killed during its drain | `the_requests_of_a_gateway_that_is_killed_during_its_drain_count_as_failed` | |
 | A node leaves while a scheduler restarts | `a_worker_that_drains_during_a_schedulers_restart_causes_no_warning` | |
 | Headers exceed 64 KiB | `an_http2_431_beyond_the_announced_size_has_a_request_id` | |
-| A failure is saved slowly | | None yet. |
+| An error precedes its save | `test_an_error_that_precedes_its_save_has_the_number_of_its_replay` | |
+| A pool client gets a [corrupt reply](pool-corrupt-reply-is-rejection.md) | `a_corrupt_reply_of_a_scheduler_is_a_retryable_error` | Without TLS. |
 | A pool client has few descriptors | `connections_that_fit_in_the_free_descriptors_are_kept` | |
