@@ -670,3 +670,22 @@ fn a_prompt_above_the_whole_limit_is_withdrawn_from_the_demand() {
         .find_recipients(|message| matches!(message, Message::DemandWithdrawn(RequestId(1))));
     assert_eq!(recipients, [get_scheduler(0)]);
 }
+
+/// Known issue: with one version, each choice is charged alone.
+#[test]
+#[should_panic(expected = "both responses are refused")]
+fn one_of_two_simultaneous_responses_gets_an_output_limit_that_fits_only_one() {
+    let mut harness = create_gateway(1, [0, 0, 0, 400]);
+    let mut is_admitted = [true; 2];
+    for (choice_index, response_index) in (0..3).flat_map(|index| [(index, 0), (index, 1)]) {
+        let id = 100 + u64::from(2 * choice_index + response_index);
+        let mut submission = create_upload(&harness, id, response_index);
+        Arc::make_mut(&mut submission.prompt).request_nonce = 1 + u64::from(response_index);
+        (submission.choice_index, submission.choice_count) = (choice_index, 3);
+        (submission.limits.max_tokens, submission.limits.ignore_eos) = (100, true);
+        let is_admitted = &mut is_admitted[response_index as usize];
+        *is_admitted =
+            *is_admitted && admit_submission(&mut harness, submission) == Observed::Admitted;
+    }
+    assert!(is_admitted.contains(&true), "both responses are refused");
+}
