@@ -93,6 +93,7 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | Flex requests with little DRAM | `flex_requests_fill_a_fleet_with_little_dram` | |
 | **Rate limits** | | |
 | Long answers follow short ones | `long_answers_stay_within_the_limit_after_bursts_of_short_ones`, `long_flex_answers_stay_within_the_limit_after_short_answers` | |
+| [Several choices arrive together](review-choices-burst-is-refused-with-unused-limit.md) | `one_of_two_simultaneous_responses_gets_an_output_limit_that_fits_only_one` | |
 | An answer of over a minute is resumed | `a_long_answer_counts_for_one_window_after_a_reconnection` | |
 | Many stopped streams resume | `many_stopped_streams_stay_within_the_limit_at_a_gateway_that_has_measured_no_answer` | |
 | Gateways have no common scheduler | `gateways_without_a_common_scheduler_share_a_limit` | |

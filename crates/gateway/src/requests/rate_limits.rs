@@ -208,6 +208,8 @@ pub(super) struct Charge {
     attached_tokens: u32,
     /// The answer cannot end before this length.
     min_length: u32,
+    /// The choices of its [`ChoiceReservation`], whose output `predicted` includes.
+    reserved_count: u64,
     exposure: AnswerExposure,
     /// Of a flex request that has waited: the entry of its admission, and what that has of the request and
     /// its uncached tokens. `amounts` then lacks these.
@@ -281,7 +283,7 @@ fn count_refundable_tokens(charges: &ChargeMap, tenant: TenantId, min_length: u3
     let count_tokens = |(_, charge): (_, &Charge)| {
         let length = u64::from(charge.paid_tokens) + charge.get_total(RateKind::OutputTokens);
         let certain_length = min_length.max(charge.min_length).max(charge.counted_tokens);
-        length.saturating_sub(certain_length.into())
+        length.saturating_sub((1 + charge.reserved_count) * u64::from(certain_length))
     };
     iter_tenant_charges(charges, tenant).map(count_tokens).sum()
 }
@@ -466,6 +468,7 @@ impl RateLimiter {
             counted_tokens: 0,
             attached_tokens: 0,
             min_length: 0,
+            reserved_count: 0,
             exposure: AnswerExposure::default(),
             admission: None,
         }
@@ -769,6 +772,7 @@ impl<C> RequestManager<C> {
         }
         let mut charge = Charge {
             admission,
+            reserved_count,
             min_length: get_min_length(submission),
             ..limiter.create_charge(now, tenant, amounts, predicted)
         };
@@ -843,6 +847,7 @@ impl<C> RequestManager<C> {
         reservation.choice_count -= 1;
         let key = (tenant, reservation.first_choice);
         if let Some(mut charge) = limiter.charges.remove(&key) {
+            charge.reserved_count = reservation.choice_count;
             if let Some(state) = limiter.tenants.get_mut(&tenant) {
                 (state.exposure).reduce_answer(&mut charge.exposure, reservation.exposed_tokens);
             }

@@ -209,6 +209,7 @@ fn the_output_of_all_choices_stays_charged_from_the_admission_of_the_first() {
         let assert_refused = |harness: &mut Harness, id| {
             let event = rate_limits::admit_submission(harness, create_choice(harness, id, 101));
             assert_eq!(event, rate_limits::create_refusal(RateKind::OutputTokens));
+            assert!(harness.last_retry_after > RATE_WINDOW / 2);
         };
         assert_refused(&mut harness, 100);
         harness.accept_attempt(get_attempt(1), 0);
