@@ -711,6 +711,8 @@ impl<C> RequestManager<C> {
                 cached_tokens,
                 output_tokens,
             ],
+            // A flex request pays its cached tokens at its start, which its first gateway may not have reached.
+            0 if request.is_flex() => [0, 0, cached_tokens, output_tokens],
             _ => [0, 0, 0, output_tokens],
         };
         let mut required = amounts;

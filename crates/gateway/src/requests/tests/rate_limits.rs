@@ -112,8 +112,27 @@ fn a_restarted_background_response_pays_neither_for_its_request_nor_for_its_prom
             admit_submission(&mut harness, submission),
             Observed::Admitted
         );
+        // The charge follows the plan.
+        harness.accept_attempt(harness.get_last_plan_request().1.attempt, 0);
         assert_eq!(admit_choice(&mut harness, 1, 0), Observed::Admitted);
     }
+}
+
+#[test]
+fn a_restarted_flex_response_pays_for_its_cached_tokens() {
+    let mut harness = create_gateway(1, [0, 0, 600, 0]);
+    harness.cached_blocks = 1;
+    let submission = Submission {
+        service_tier: ServiceTier::Flex,
+        resumption: Some(Resumption::Restarted(None)),
+        ..create_upload(&harness, 7, 7)
+    };
+    admit_submission(&mut harness, submission);
+    harness.accept_attempt(harness.get_last_plan_request().1.attempt, 0);
+    assert_eq!(
+        admit_choice(&mut harness, 1, 0),
+        create_refusal(RateKind::CachedTokens)
+    );
 }
 
 #[test]
