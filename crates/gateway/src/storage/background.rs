@@ -8,6 +8,7 @@ use futures::future::try_join_all;
 use object_store::PutPayload;
 
 use super::checksum::{VerifiedObject, append_checksums};
+use super::objects::ObjectPath;
 use super::records::{
     CACHED_TOKENS, EVENTS, INPUT, Outcome, PENDING, PROMPT, RESPONSE, Records, TURN, get_path,
     log_cleanup_error,
@@ -41,15 +42,12 @@ impl Records {
             .await?;
         let [input_path, pending_path, prompt_path] =
             [INPUT, PENDING, PROMPT].map(|kind| get_path(tenant, id, kind));
+        let turn = encode_turn(input, &[], id.expires_at, Some(self.retention_seconds))?;
+        // An attempt that has failed can still take effect, and must not replace the tombstones of a deletion.
         futures::try_join!(
-            self.objects.put(
-                &input_path,
-                encode_turn(input, &[], id.expires_at, Some(self.retention_seconds))?
-            ),
-            self.objects
-                .put(&pending_path, append_checksums(id, record, &[])),
-            self.objects
-                .put(&prompt_path, append_checksums(id, prompt, &[]))
+            self.create_object(&input_path, turn),
+            self.create_object(&pending_path, append_checksums(id, record, &[])),
+            self.create_object(&prompt_path, append_checksums(id, prompt, &[]))
         )?;
         Ok(())
     }
@@ -89,9 +87,24 @@ impl Records {
 
     pub async fn delete_pending(&self, tenant: &str, id: ResponseId) -> Result<()> {
         let paths = [INPUT, PROMPT, PENDING].map(|kind| get_path(tenant, id, kind));
-        try_join_all(paths.iter().map(|path| self.delete_object(path)))
-            .await
-            .map(drop)
+        try_join_all(paths.iter().map(|path| self.delete_object(path))).await?;
+        self.restore_tombstones(tenant, id, &paths).await
+    }
+
+    /// Follows the removal of `paths`. If the response is deleted or fenced, their tombstones must stay to reject
+    /// late writes. A deletion that this check misses writes them afterwards.
+    async fn restore_tombstones(
+        &self,
+        tenant: &str,
+        id: ResponseId,
+        paths: &[ObjectPath],
+    ) -> Result<()> {
+        let response_path = get_path(tenant, id, RESPONSE);
+        if self.objects.read_size(&response_path).await? == Some(0) {
+            let write_tombstone = |path| self.objects.put(path, PutPayload::new());
+            try_join_all(paths.iter().map(write_tombstone)).await?;
+        }
+        Ok(())
     }
 
     pub async fn read_state(
@@ -194,9 +207,21 @@ impl ResponseStore {
         .await
     }
 
-    pub async fn delete_input(&self, tenant: String, id: ResponseId) -> Result<(), ApiError> {
+    /// `is_saved` says that [`Self::save_input`] has succeeded.
+    pub async fn delete_input(
+        &self,
+        tenant: String,
+        id: ResponseId,
+        is_saved: bool,
+    ) -> Result<(), ApiError> {
         self.run_task(STORE_TIMEOUT, move |records| async move {
-            records.delete_object(&get_path(&tenant, id, INPUT)).await
+            let path = get_path(&tenant, id, INPUT);
+            records.delete_object(&path).await?;
+            // A successful write to a bucket can have had an earlier attempt, which may still take effect.
+            if !is_saved || records.objects.directory.is_none() {
+                records.restore_tombstones(&tenant, id, &[path]).await?;
+            }
+            Ok(())
         })
         .await
     }

@@ -10,7 +10,7 @@ use serde_json::json;
 use super::commit::CommitState;
 use super::expiry::{BATCH_MARKERS, REMOVAL_DELAY_SECONDS, remove_expired};
 use super::records::{
-    EVENTS, LATE_WRITE_SECONDS, MAX_LISTED_ANCESTORS, Outcome, PENDING, RESPONSE,
+    EVENTS, INPUT, LATE_WRITE_SECONDS, MAX_LISTED_ANCESTORS, Outcome, PENDING, PROMPT, RESPONSE,
     TOMBSTONE_SECONDS, TURN, get_path,
 };
 use super::*;
@@ -1127,4 +1127,48 @@ async fn a_background_response_keeps_the_retention_of_the_gateway_that_accepted_
         writing.await.unwrap();
         assert!(is_stored(&records, id, DAY).await && !is_stored(&records, id, DAY + 1).await);
     }
+}
+
+#[tokio::test]
+async fn a_first_save_that_follows_the_deletion_and_its_cleanup_leaves_no_text() {
+    let ((records, directory), (id, input, _)) = (create_records(), create_background_response());
+    let write_pending = || records.write_pending("tenant", id, &input, "{}".into(), "1".into());
+    write_pending().await.unwrap();
+    assert!(records.delete_response("tenant", id, 0).await.unwrap());
+    records.delete_pending("tenant", id).await.unwrap();
+    write_pending().await.unwrap();
+    for kind in [INPUT, PROMPT, PENDING] {
+        let content = std::fs::read(get_file(&directory, id, kind)).unwrap();
+        assert!(content.is_empty(), "ID.{kind} outlives the deletion");
+    }
+}
+
+/// A restart replaces the prompt, and its gateway times out before it has checked for a deletion again.
+#[tokio::test]
+#[should_panic(expected = "ID.prompt outlives the deletion")]
+async fn known_issue_a_late_replacement_of_a_deleted_prompt_leaves_no_text() {
+    let (bucket, (id, input, _)) = (Arc::new(InMemory::new()), create_background_response());
+    let write_latency = Duration::from_millis(20);
+    let [records, slow_records] = [Duration::ZERO, write_latency].map(|latency| {
+        let config = ThrottleConfig {
+            wait_put_per_call: latency,
+            ..ThrottleConfig::default()
+        };
+        Records {
+            objects: Objects::new(Box::new(ThrottledStore::new(bucket.clone(), config))),
+            retention_seconds: DAY,
+        }
+    });
+    let writing = records.write_pending("tenant", id, &input, "{}".into(), "1".into());
+    writing.await.unwrap();
+    let replacing = slow_records.replace_pending("tenant", id, "{}".into(), "2".into(), 0);
+    let mut replacing = Box::pin(replacing);
+    assert!(futures::poll!(&mut replacing).is_pending());
+    assert!(records.delete_response("tenant", id, 0).await.unwrap());
+    records.delete_pending("tenant", id).await.unwrap();
+    sleep(2 * write_latency).await;
+    // The write of the prompt ends, and that of the record starts.
+    assert!(futures::poll!(replacing).is_pending());
+    let prompt = records.read_object(&get_path("tenant", id, PROMPT)).await;
+    assert!(prompt.unwrap().is_none(), "ID.prompt outlives the deletion");
 }

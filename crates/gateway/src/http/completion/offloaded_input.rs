@@ -53,13 +53,14 @@ impl UnsavedResponse {
         }));
         let (store, tenant, id) = (self.store.clone(), self.tenant.clone(), self.id);
         tokio::spawn(async move {
-            if store.save_input(tenant.clone(), id, input).await.is_ok() {
+            let is_saved = store.save_input(tenant.clone(), id, input).await.is_ok();
+            if is_saved {
                 *items.lock() = None;
             }
             drop(items);
             removal.cancelled().await;
             // The store logs an error, and expiry removes what remains.
-            _ = store.delete_input(tenant, id).await;
+            _ = store.delete_input(tenant, id, is_saved).await;
         });
     }
 }

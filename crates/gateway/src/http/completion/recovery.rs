@@ -75,7 +75,10 @@ impl StoredResponse<'_> {
                 return Ok(false);
             }
             store.abandon_response(tenant.clone(), id, true).await?;
-            return store.delete_input(tenant.clone(), id).await.map(|()| true);
+            return store
+                .delete_input(tenant.clone(), id, false)
+                .await
+                .map(|()| true);
         }
         let state = store.load_state(tenant.clone(), id).await?;
         // No client could delete what an adoption has written.

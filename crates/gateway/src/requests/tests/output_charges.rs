@@ -302,6 +302,28 @@ fn a_resumed_answer_never_counts_twice() {
     );
 }
 
+/// Known issue: a lease does not say how many of its tokens a gateway has charged.
+#[test]
+#[should_panic(expected = "the tokens between the kill and the adoption are free")]
+fn an_adoption_charges_the_tokens_that_no_gateway_has_counted() {
+    let [mut killed, mut survivor] = [1, 2].map(|seed| create_gateway(seed, [0, 0, 0, 2000]));
+    assert!(admit_request(&mut killed, 1, 1000, true));
+    generate_tokens(&mut killed, (create_attempt(1, 1), 0), 40, |killed| {
+        advance_step(&mut survivor);
+        relay_updates(killed, &mut survivor);
+    });
+    let submission = create_request(&survivor, 2, 1000, true);
+    // The killed gateway has counted 200 of these tokens.
+    let answer = (AnswerState::Running { offset: 500 }, 500);
+    let terms = (create_background_kind(), 0);
+    attach_answer(&mut survivor, submission, terms, answer);
+    generate_tokens(&mut survivor, (create_attempt(2, 0), 0), 61, |_| {});
+    assert!(
+        !admit_request(&mut survivor, 3, 1001, true),
+        "the tokens between the kill and the adoption are free"
+    );
+}
+
 /// Returns the gateway that has continued an answer of 800 tokens for `step_count` steps. The limit is 2,000.
 fn resume_answer_after_kill(step_count: u32) -> Harness {
     let [mut killed, mut survivor] = [1, 2].map(|seed| create_gateway(seed, [0, 0, 0, 2000]));

@@ -1,0 +1,111 @@
+"""Open bugs of usage records while a volume is absent or the response store fails."""
+
+import os
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from threading import Event
+
+import openai
+import pytest
+from event_streams import pause_processes
+from known_issues import check_promise, expect_failure
+from mock_bucket import STORE_FLAG, Write, serve_bucket
+from tenant_clients import wait_until
+from test_background_recovery import read_metric
+from test_background_responses import create_response, wait_for_outcome
+from test_openai import MODEL, start_cluster
+from test_usage_records import read_usage
+
+pytestmark = [
+    expect_failure,
+    pytest.mark.filterwarnings("ignore:^deprecated$:DeprecationWarning"),
+]
+
+
+def list_outcomes(directory: Path) -> set[tuple[str, str]]:
+    records = read_usage(directory, "--records")
+    return {(record["outcome"], record["reason"]) for record in records}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a directory")
+def test_the_usage_records_of_a_gateway_that_starts_before_the_mount_are_kept(
+    tmp_path: Path,
+) -> None:
+    volume, mount_point = tmp_path / "volume", tmp_path / "mount"
+    volume.mkdir()
+    mount_point.mkdir()
+    with start_cluster(tmp_path, f"--set=gateway.usage_log={mount_point}") as cluster:
+        client = cluster.client.with_options(max_retries=20)
+        client.completions.create(model=MODEL, prompt="a", max_tokens=1)
+        wait_until(lambda: ("completed", "length") in list_outcomes(mount_point))
+    try:
+        subprocess.check_call(["mount", "--bind", volume, mount_point])
+        check_promise(any(mount_point.iterdir()), "the mount hides the records")
+    finally:
+        subprocess.call(["umount", "--lazy", mount_point])
+
+
+def test_a_response_that_is_deleted_during_its_commit_is_billed_as_completed(
+    tmp_path: Path,
+) -> None:
+    usage_directory, is_deleted = tmp_path / "usage", Event()
+    flags = (STORE_FLAG, f"--set=gateway.usage_log={usage_directory}")
+    with serve_bucket() as bucket, start_cluster(tmp_path, *flags) as cluster:
+
+        def lose_commit_reply(write: Write) -> int:
+            status = bucket.apply_write(write)
+            if write.key.endswith(".response") and write.content and status == 200:
+                is_deleted.wait(60)
+                return 503
+            return status
+
+        bucket.handle_write = lose_commit_reply
+        client = cluster.client.with_options(max_retries=20).responses
+        response = wait_for_outcome(client, create_response(client, 1).id)
+        assert response.status == "incomplete"
+        client.delete(response.id)
+        is_deleted.set()
+        wait_until(lambda: not bucket.find_objects(f"^owners/.*{response.id}"))
+    is_completed = ("completed", "length") in list_outcomes(usage_directory)
+    check_promise(is_completed, "its outcome is `cancelled`")
+
+
+def test_a_creation_that_fails_together_with_its_fence_is_not_billed(
+    tmp_path: Path,
+) -> None:
+    usage_directory, is_adopted = tmp_path / "usage", Event()
+    flags = (STORE_FLAG, f"--set=gateway.usage_log={usage_directory}", "--gateways=2")
+    with (
+        serve_bucket() as bucket,
+        start_cluster(tmp_path, *flags) as cluster,
+        ThreadPoolExecutor() as executor,
+    ):
+
+        def reject_prompt_and_fence(write: Write) -> int:
+            is_fence = write.key.endswith(".response") and not write.content
+            if write.key.endswith(".prompt") or is_fence:
+                is_adopted.wait(60)
+                return 403
+            return bucket.apply_write(write)
+
+        def create_admitted_response() -> openai.APIStatusError | None:
+            client = cluster.client.with_options(max_retries=0).responses
+            with pytest.raises(openai.APIStatusError) as error:
+                create_response(client, 4)
+            return error.value if error.value.status_code == 502 else None
+
+        bucket.handle_write = reject_prompt_and_fence
+        creation = executor.submit(wait_until, create_admitted_response)
+        for pattern in (r"\.(input|response)$", r"\.(pending|response)$"):
+            wait_until(partial(bucket.find_objects, pattern))
+        metric = "kvfleet_generated_tokens_total"
+        wait_until(lambda: read_metric(tmp_path, "decode-0", metric) > 0)
+        with pause_processes(cluster.process_ids["gateway-0"]):
+            wait_until(lambda: bucket.find_objects(r"\.response$"))
+        is_adopted.set()
+        assert creation.result().code == "store_failed"
+        wait_until(lambda: not bucket.find_objects(r"\.pending$"))
+    is_billed = ("completed", "length") in list_outcomes(usage_directory)
+    check_promise(not is_billed, "a request that got 502 is billed as completed")

@@ -1,0 +1,34 @@
+"""Writes that a bucket applies after it has answered them with an error."""
+
+from pathlib import Path
+
+import pytest
+from mock_bucket import STORE_FLAG, Write, serve_bucket
+from tenant_clients import wait_until
+from test_background_responses import create_response
+from test_openai import start_cluster
+
+
+@pytest.mark.parametrize("token_count", [1, 20_000])
+def test_a_late_write_does_not_undo_a_deletion(
+    tmp_path: Path, token_count: int
+) -> None:
+    with serve_bucket() as bucket, start_cluster(tmp_path, STORE_FLAG) as cluster:
+        late_writes: dict[str, Write] = {}
+
+        def defer_first_write(write: Write) -> int:
+            has_request = write.key.endswith((".input", ".prompt", ".pending"))
+            if has_request and late_writes.setdefault(write.key, write) is write:
+                return 503
+            return bucket.apply_write(write)
+
+        bucket.handle_write = defer_first_write
+        client = cluster.client.with_options(max_retries=20).responses
+        response_id = create_response(client, token_count).id
+        client.delete(response_id)
+        wait_until(lambda: not bucket.find_objects(f"^owners/.*{response_id}"))
+        for write in list(late_writes.values()):
+            bucket.apply_write(write)
+        objects = bucket.find_objects(rf"{response_id}\.(input|prompt|pending)")
+        assert len(objects) == 3
+        assert [key for key, content in objects.items() if content] == []
