@@ -14,6 +14,7 @@ use super::addresses::{AddressReservations, get_distinct_address};
 use super::{ClusterManifest, ProcessEntry};
 
 pub const CONFIG_FILE_NAME: &str = "generated-config.toml";
+pub(super) const RESPONSE_DIRECTORY_NAME: &str = "responses";
 /// Stands between the name of a worker and the index of a further drive, in the name of its directory.
 pub(super) const DRIVE_SEPARATOR: &str = "-drive-";
 pub(super) const MAX_SCHEDULERS: u32 = 9;
@@ -243,7 +244,7 @@ pub fn build_layout(
                     preferred_address.map_or_else(|| reservations.reserve_any_port(host), Ok)?;
                 add_flag("--http-listen", &http_address);
                 if config.gateway.response_store.is_none() {
-                    let directory = state_directory.join("responses");
+                    let directory = state_directory.join(RESPONSE_DIRECTORY_NAME);
                     add_flag(
                         "--set",
                         &format!("gateway.response_store={}", directory.display()),

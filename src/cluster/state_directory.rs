@@ -1,9 +1,9 @@
 //! The directory of a local cluster's configuration, logs and SSD tiers.
 
 use std::collections::BTreeSet;
-use std::fs::File;
+use std::fs::{DirBuilder, File};
 use std::io::Write;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -13,7 +13,7 @@ use tempfile::{NamedTempFile, TempDir};
 
 use super::ClusterManifest;
 use super::directory_lock::lock_directory;
-use super::layout::{CONFIG_FILE_NAME, MAX_SCHEDULERS};
+use super::layout::{CONFIG_FILE_NAME, MAX_SCHEDULERS, RESPONSE_DIRECTORY_NAME};
 use super::security_edits::{merge_security_edits, record_requested_security};
 
 /// Enough for the log writes of one start.
@@ -51,7 +51,22 @@ impl StateDirectory {
         };
         directory.write_config(config)?;
         record_requested_security(&directory.path, &config.security)?;
+        if config.gateway.response_store.is_none() {
+            // After an error other than `AlreadyExists`, the gateways report the cause.
+            _ = directory.create_response_store();
+        }
         Ok(directory)
+    }
+
+    /// Fails if the store's directory exists, which may be a mount point. The gateways take one without
+    /// `conversations` for an absent volume, if an earlier run has used its path.
+    fn create_response_store(&self) -> std::io::Result<()> {
+        let root = self.path.join(RESPONSE_DIRECTORY_NAME);
+        for (path, parent) in [(&root, &self.path), (&root.join("conversations"), &root)] {
+            DirBuilder::new().mode(0o700).create(path)?;
+            File::open(parent)?.sync_all()?;
+        }
+        Ok(())
     }
 
     pub fn write_config(&self, config: &Config) -> anyhow::Result<()> {

@@ -490,6 +490,22 @@ def test_a_stalled_stream_stores_its_failure_before_the_deadline(
     assert any(ends_early(tmp_path / str(index)) for index in range(10))
 
 
+def test_a_silence_within_the_stream_interval_does_not_fail_a_stream_early(
+    tmp_path: Path,
+) -> None:
+    with start_gateways(tmp_path, "--stream-interval=4s") as (clients, signal_node):
+        client = clients[0]._client.with_options(max_retries=20).responses
+        streaming, started_at = client.with_streaming_response, time.monotonic()
+        with create_response(streaming, 100, 4000, stream=True) as response:
+            lines = response.iter_lines()
+            stream = (json.loads(line[5:]) for line in lines if line[:5] == "data:")
+            list(itertools.islice(stream, 5))
+            signal_node("decode-0", signal.SIGKILL)
+            list(stream)
+        # A busy host can only delay the end. A stalled stream ends after 3.5 s.
+        assert time.monotonic() - started_at > 3.7
+
+
 def test_a_resumed_stream_ends_at_the_deadline_while_the_store_is_stalled(
     tmp_path: Path,
 ) -> None:

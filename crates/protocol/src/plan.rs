@@ -322,6 +322,9 @@ pub struct SchedulerHeartbeat {
     pub active_worker_count: u32,
     /// The connected gateways, or 0 if it does not say.
     pub gateway_count: u32,
+    /// It has started without [`crate::TrafficRules`], and has not yet read those of a majority.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_rules: bool,
 }
 
 /// A gateway's share of a deployment's headroom, within which it admits requests whose plans are late.

@@ -506,6 +506,19 @@ fn a_connection_from_before_a_release_does_not_bind_the_label() {
 }
 
 #[test]
+fn the_heartbeat_of_a_scheduler_with_an_empty_disk_says_that_it_lacks_the_rules() {
+    let mut harness = Harness::new();
+    harness.scheduler.set_listed_count(3);
+    harness.advance_time(Duration::from_secs(1));
+    assert!(harness.get_last_heartbeat().lacks_rules);
+    let mut rules = TrafficRules::default();
+    rules.set_fixed_share("other", None, 0);
+    harness.scheduler.merge_traffic_rules(&rules);
+    harness.advance_time(Duration::from_secs(1));
+    assert!(!harness.get_last_heartbeat().lacks_rules);
+}
+
+#[test]
 fn a_scheduler_without_a_majority_takes_no_label_from_its_owner_with_a_slow_clock() {
     let mut harness = Harness::new();
     harness.scheduler.set_clock_origin(Duration::from_secs(600));

@@ -48,7 +48,7 @@ impl StoreDirectory {
                 self.was_used.store(true, Ordering::Release)
             }
             // On a new connection, the rules precede the first heartbeat.
-            Message::SchedulerHeartbeat(_) => {
+            Message::SchedulerHeartbeat(heartbeat) if !heartbeat.lacks_rules => {
                 self.has_scheduler_state.store(true, Ordering::Release)
             }
             _ => {}

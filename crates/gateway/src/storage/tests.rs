@@ -1,7 +1,7 @@
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
-use kvfleet_protocol::{Message, TrafficRules};
+use kvfleet_protocol::{Message, SchedulerHeartbeat, TrafficRules};
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStoreExt, PutPayload};
@@ -208,6 +208,21 @@ async fn a_gateway_that_starts_before_the_mount_confirms_nothing() {
     // This fails unless the mount point is still empty.
     std::fs::rename(volume.path(), directory.path()).unwrap();
     assert!(read_history(&records, id, 0).await.is_some());
+}
+
+#[tokio::test]
+async fn a_scheduler_that_lacks_the_rules_confirms_no_new_store() {
+    let directory = tempfile::tempdir().unwrap();
+    let records = open_directory(&directory);
+    for lacks_rules in [true, false] {
+        let message = Message::SchedulerHeartbeat(SchedulerHeartbeat {
+            lacks_rules,
+            ..SchedulerHeartbeat::default()
+        });
+        (records.objects.directory.as_ref().unwrap()).observe_message(&message);
+        let result = append_turn(&records, History::default(), 0).await;
+        assert_eq!(result.is_err(), lacks_rules);
+    }
 }
 
 #[tokio::test]

@@ -47,11 +47,20 @@ impl Scheduler {
         self.advance_rules();
     }
 
+    /// See [`kvfleet_protocol::SchedulerHeartbeat::lacks_rules`].
+    pub(super) fn lacks_rules(&self) -> bool {
+        !self.has_learned_rules && !self.rule_replica.is_answered(1)
+    }
+
     /// The workers that were refused until now reconnect.
     fn record_learned_rules(&mut self) {
         if !std::mem::replace(&mut self.has_learned_rules, true) {
             let workers = std::mem::take(&mut self.refused_workers).into_keys();
             self.outputs.extend(workers.map(NetworkCommand::Reset));
+            // The first write to a new response store waits for this heartbeat.
+            if self.rule_replica.listed_count > 1 {
+                self.next_heartbeat_at = Timestamp::ZERO;
+            }
         }
     }
 
@@ -131,7 +140,7 @@ impl Scheduler {
         if owner == Some(id) {
             return Ok(());
         }
-        if !self.has_learned_rules && !self.rule_replica.is_answered(1) && id != self.get_own_id() {
+        if self.lacks_rules() && id != self.get_own_id() {
             return Err(format!(
                 "this scheduler has no saved label bindings, and binds {label} only once a majority of the schedulers has answered"
             ));

@@ -137,7 +137,8 @@ impl Scheduler {
         for message in self.rate_relay.ledger.create_snapshot(now) {
             self.send(peer.id, message);
         }
-        let heartbeat = self.readiness.heartbeat;
+        let mut heartbeat = self.readiness.heartbeat;
+        heartbeat.lacks_rules = self.lacks_rules();
         self.send(peer.id, Message::SchedulerHeartbeat(heartbeat));
     }
 

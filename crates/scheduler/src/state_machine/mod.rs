@@ -669,6 +669,7 @@ impl Scheduler {
             self.next_heartbeat_at = now + HEARTBEAT_INTERVAL;
             let mut heartbeat = self.readiness.heartbeat;
             heartbeat.gateway_count = self.gateways.get_count() as u32;
+            heartbeat.lacks_rules = self.lacks_rules();
             self.send_to_gateways(Message::SchedulerHeartbeat(heartbeat));
             let expiries = self.rate_relay.ledger.take_overdue_expiries(now);
             pack_rate_updates(&expiries).for_each(|message| self.send_to_gateways(message));

@@ -43,7 +43,8 @@ pub(super) const NOTICE_MARGIN: Duration = Duration::from_millis(12);
 const FAILURE_LEAD: Duration = Duration::from_millis(500);
 /// The interval of the checks for a stalled stream or store near the deadline.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// A stream is stalled after this many checks without a token. A pause of the gateway counts as one.
+/// A stream is stalled after this many checks without a token, in addition to those of one `worker.stream_interval`.
+/// A pause of the gateway counts as one.
 const MIN_STALLED_CHECK_COUNT: u32 = 20;
 /// The time that a gateway has to commit an outcome that it has begun to write.
 const COMMIT_WAIT: Duration = Duration::from_secs(2);
@@ -246,8 +247,12 @@ impl AnswerSaver {
     /// is no stall.
     async fn wait_for_stall_near_deadline(&self) {
         let (deadline, mut idle_count) = (self.unsaved.deadline, 0);
-        let stall_duration = STALL_CHECK_INTERVAL * MIN_STALLED_CHECK_COUNT;
-        sleep((deadline - Instant::now()).saturating_sub(FAILURE_LEAD + stall_duration)).await;
+        let stall_duration = (STALL_CHECK_INTERVAL * MIN_STALLED_CHECK_COUNT)
+            .saturating_add(self.get_stream_interval());
+        sleep(
+            (deadline - Instant::now()).saturating_sub(stall_duration.saturating_add(FAILURE_LEAD)),
+        )
+        .await;
         while Instant::now() < deadline {
             let token_count = self.log.borrow().tokens.len();
             sleep(STALL_CHECK_INTERVAL).await;
@@ -257,12 +262,21 @@ impl AnswerSaver {
             if Instant::now() + FAILURE_LEAD >= deadline && self.log.receiver_count() > 0 {
                 // A probe that starts now shows by the deadline whether the store is stalled.
                 self.unsaved.store.probe_for_stall();
-                if idle_count >= MIN_STALLED_CHECK_COUNT {
+                if STALL_CHECK_INTERVAL * idle_count >= stall_duration {
                     return;
                 }
             }
         }
         pending().await
+    }
+
+    /// Returns the `worker.stream_interval` of the response's version.
+    fn get_stream_interval(&self) -> Duration {
+        let id = self.get_template().model.deployment;
+        (self.handler.submitter.status.deployments.lock().iter())
+            .find(|state| state.deployment.get_id() == id)
+            .and_then(|state| state.deployment.stream_interval)
+            .unwrap_or(self.handler.config.worker.stream_interval)
     }
 
     /// Returns at `notice_at` or later, once the store is stalled.

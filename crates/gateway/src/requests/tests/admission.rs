@@ -101,6 +101,7 @@ fn prefers_a_complete_index_and_a_whole_fleet_to_rank() {
         is_index_complete: true,
         active_worker_count: 3,
         gateway_count: 0,
+        lacks_rules: false,
     };
     harness.receive(get_scheduler(1), Message::SchedulerHeartbeat(heartbeat));
     harness.submit(RequestId(8));

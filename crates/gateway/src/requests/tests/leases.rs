@@ -84,6 +84,7 @@ fn a_starting_gateway_reports_no_absence_until_it_has_reached_every_worker() {
         is_index_complete: true,
         active_worker_count: 20,
         gateway_count: 0,
+        lacks_rules: false,
     };
     harness.receive(get_scheduler(0), Message::SchedulerHeartbeat(heartbeat));
     harness.receive_membership(0, workers.clone(), Vec::new());

@@ -205,6 +205,7 @@ impl Harness {
             is_index_complete,
             active_worker_count: 4,
             gateway_count: 0,
+            lacks_rules: false,
         };
         self.receive(get_scheduler(rank), Message::SchedulerHeartbeat(heartbeat));
     }

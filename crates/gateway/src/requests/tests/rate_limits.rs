@@ -281,6 +281,7 @@ fn a_gateway_without_receipts_admits_only_its_share_of_a_twentieth_of_the_limit(
             is_index_complete: true,
             active_worker_count: 4,
             gateway_count,
+            lacks_rules: false,
         };
         harness.receive(get_scheduler(0), Message::SchedulerHeartbeat(heartbeat));
         let credit = AdmissionCredit {
