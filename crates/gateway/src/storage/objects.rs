@@ -1,7 +1,9 @@
 //! The operations on a bucket or a directory, which tenants share in turns.
 
 use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -26,6 +28,8 @@ pub(super) const MAX_CONCURRENT_OPERATIONS: usize = 128;
 const FILES_PER_TASK: usize = 8;
 /// The delays before the repetitions of a conditional write, which the S3 client does not repeat after a reset.
 const RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(200)];
+/// The slots of [`Objects::synced_hashes`].
+const SYNCED_HASH_COUNT: usize = 1 << 14;
 
 #[derive(Clone)]
 pub(super) struct ObjectPath {
@@ -43,6 +47,10 @@ pub(super) struct Objects {
     queue_locks: parking_lot::Mutex<HashMap<Option<TenantId>, Arc<Mutex<()>>>>,
     /// Notified by each read that succeeds within [`STALL_THRESHOLD`].
     pub timely_read: Notify,
+    /// A direct-mapped cache of the arguments of [`Self::sync_object`]. On a volume with a slow `fsync`, repeated
+    /// reads of one object would otherwise take all `permits`.
+    synced_hashes: Box<[AtomicU64]>,
+    hasher: RandomState,
 }
 
 impl Objects {
@@ -79,6 +87,8 @@ impl Objects {
             permits: Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)),
             queue_locks: Default::default(),
             timely_read: Notify::new(),
+            synced_hashes: (0..SYNCED_HASH_COUNT).map(|_| AtomicU64::new(0)).collect(),
+            hasher: RandomState::new(),
         }
     }
 
@@ -140,9 +150,17 @@ impl Objects {
     }
 
     /// Makes the object at `path` durable. A file can be read before its writer has synced its directory.
-    pub async fn sync_object(&self, path: &ObjectPath) -> Result<()> {
+    /// The object must have been read with `byte_count` bytes, and only a tombstone may ever replace it.
+    pub async fn sync_object(&self, path: &ObjectPath, byte_count: usize) -> Result<()> {
+        let hash = self.hasher.hash_one((&path.path, byte_count));
+        let slot = &self.synced_hashes[hash as usize % SYNCED_HASH_COUNT];
+        if self.directory.is_none() || slot.load(Ordering::Relaxed) == hash {
+            return Ok(());
+        }
         let sync = |path: &std::path::Path| files::ignore_not_found(files::sync_parent(path));
-        self.run_on_file(path, sync).await.map(drop)
+        self.run_on_file(path, sync).await?;
+        slot.store(hash, Ordering::Relaxed);
+        Ok(())
     }
 
     async fn observe_read<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T> {

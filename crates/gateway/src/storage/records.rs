@@ -265,8 +265,8 @@ impl Records {
         let path = get_path(tenant, id, RESPONSE);
         let content = self.read_content(&path).await?;
         // A follow-up needs no sync, since its own save syncs the same directory.
-        if content.is_some() {
-            self.objects.sync_object(&path).await?;
+        if let Some(content) = &content {
+            self.objects.sync_object(&path, content.len()).await?;
         }
         let response = match content {
             None => return Ok(Outcome::Missing),

@@ -211,6 +211,21 @@ async fn a_gateway_that_starts_before_the_mount_confirms_nothing() {
 }
 
 #[tokio::test]
+async fn only_the_first_read_of_an_outcome_and_of_its_tombstone_syncs() {
+    let (records, directory) = create_records();
+    let id = append_turn(&records, History::default(), 0).await.unwrap();
+    assert!(is_stored(&records, id, 0).await);
+    let byte_count = get_file(&directory, id, RESPONSE).metadata().unwrap().len();
+    // From now on, every sync fails.
+    std::fs::remove_dir_all(directory.path()).unwrap();
+    let path = get_path("tenant", id, RESPONSE);
+    for (byte_count, needs_sync) in [(byte_count as usize, false), (0, true), (0, true)] {
+        let result = records.objects.sync_object(&path, byte_count).await;
+        assert_eq!(result.is_err(), needs_sync);
+    }
+}
+
+#[tokio::test]
 async fn a_scheduler_that_lacks_the_rules_confirms_no_new_store() {
     let directory = tempfile::tempdir().unwrap();
     let records = open_directory(&directory);
