@@ -91,7 +91,7 @@ impl Records {
         self.restore_tombstones(tenant, id, &paths).await
     }
 
-    /// Follows the removal of `paths`. If the response is deleted or fenced, their tombstones must stay to reject
+    /// Follows the removal of `paths`. If the response is deleted, their tombstones must stay to reject
     /// late writes. A deletion that this check misses writes them afterwards.
     async fn restore_tombstones(
         &self,
@@ -99,12 +99,13 @@ impl Records {
         id: ResponseId,
         paths: &[ObjectPath],
     ) -> Result<()> {
-        let response_path = get_path(tenant, id, RESPONSE);
-        if self.objects.read_size(&response_path).await? == Some(0) {
-            let write_tombstone = |path| self.objects.put(path, PutPayload::new());
-            try_join_all(paths.iter().map(write_tombstone)).await?;
+        for kind in [RESPONSE, TURN] {
+            if self.objects.read_size(&get_path(tenant, id, kind)).await? != Some(0) {
+                return Ok(());
+            }
         }
-        Ok(())
+        let write_tombstone = |path| self.objects.put(path, PutPayload::new());
+        (try_join_all(paths.iter().map(write_tombstone)).await).map(drop)
     }
 
     pub async fn read_state(
