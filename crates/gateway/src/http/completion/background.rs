@@ -50,6 +50,8 @@ const MIN_STALLED_CHECK_COUNT: u32 = 20;
 const COMMIT_WAIT: Duration = Duration::from_secs(2);
 /// How long the error of a first save waits for the fence of its response.
 const FENCE_WAIT: Duration = Duration::from_secs(1);
+/// A first save that fails this long after its deadline shows a pause of the gateway.
+const MIN_PAUSE_DELAY: Duration = Duration::from_millis(250);
 /// A response without progress looks for another outcome at this interval while it has a reader.
 const OUTCOME_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Without a reader, it does so after this many intervals.
@@ -609,6 +611,14 @@ pub(super) fn parse_status(response: &[u8]) -> Result<ResponseStatus, ApiError> 
     ResponseStatus::parse(response).map_err(|_| Failure::StoreFailed.into())
 }
 
+/// The wait must not make a timely error late. After a pause, another gateway is likely to have stored the answer.
+fn compute_fence_wait(now: Instant, deadline: Instant) -> Duration {
+    match now - deadline > MIN_PAUSE_DELAY {
+        true => FENCE_WAIT,
+        false => FENCE_WAIT.min(deadline - now),
+    }
+}
+
 /// `choices` must be admitted.
 fn serialize_prompt(
     choices: &Choices,
@@ -702,7 +712,7 @@ impl CompletionHandler {
             store.abandon_response(tenant.clone(), id, false).await?;
             store.has_final_response(tenant, id).await
         });
-        let max_wait = FENCE_WAIT.min(unsaved.deadline - Instant::now());
+        let max_wait = compute_fence_wait(Instant::now(), unsaved.deadline);
         matches!(timeout(max_wait, fencing).await, Ok(Ok(Ok(true))))
     }
 
@@ -714,5 +724,19 @@ impl CompletionHandler {
         };
         charge.resize(unsaved.options.echoed_fields.len());
         charge
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fence_is_awaited_beyond_the_deadline_only_after_a_pause() {
+        let start = Instant::now();
+        for (now_ms, expected_ms) in [(0, 1000), (4700, 300), (5010, 0), (6000, 1000)] {
+            let [now, deadline] = [now_ms, 5000].map(|time| start + Duration::from_millis(time));
+            assert_eq!(compute_fence_wait(now, deadline).as_millis(), expected_ms);
+        }
     }
 }
