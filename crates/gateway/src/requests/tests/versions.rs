@@ -167,6 +167,7 @@ fn create_sole_gateway(output_limit: u64) -> Harness {
         is_index_complete: true,
         active_worker_count: 4,
         gateway_count: 1,
+        lacks_rules: false,
     };
     harness.receive(get_scheduler(0), Message::SchedulerHeartbeat(heartbeat));
     harness
