@@ -1,7 +1,9 @@
 """Writes that a bucket applies after it has answered them with an error."""
 
 from pathlib import Path
+from threading import Event
 
+import openai
 import pytest
 from mock_bucket import STORE_FLAG, Write, serve_bucket
 from tenant_clients import wait_until
@@ -32,3 +34,34 @@ def test_a_late_write_does_not_undo_a_deletion(
         objects = bucket.find_objects(rf"{response_id}\.(input|prompt|pending)")
         assert len(objects) == 3
         assert [key for key, content in objects.items() if content] == []
+
+
+def test_a_late_write_of_a_failed_creation_leaves_no_text(tmp_path: Path) -> None:
+    with serve_bucket() as bucket, start_cluster(tmp_path, STORE_FLAG) as cluster:
+        late_writes: dict[str, Write] = {}
+        is_erased = Event()
+
+        def defer_save_and_fence(write: Write) -> int:
+            if write.key.endswith((".input", ".prompt", ".pending")) and write.content:
+                late_writes[write.key] = write
+                return 403
+            is_fence = write.key.endswith(".response")
+            if is_fence and late_writes.setdefault(write.key, write) is write:
+                is_erased.wait(60)
+            return bucket.apply_write(write)
+
+        def fails_creation() -> bool:
+            with pytest.raises(openai.APIStatusError) as error:
+                create_response(cluster.client.with_options(max_retries=0).responses, 1)
+            return error.value.code == "store_failed"
+
+        bucket.handle_write = defer_save_and_fence
+        wait_until(fails_creation)
+        # The recovery of the response's entry precedes its fence and its save.
+        pattern = r"\.(input|prompt|pending)$"
+        wait_until(lambda: len(bucket.find_objects(pattern)) == 3)
+        wait_until(lambda: not bucket.find_objects("^owners/.*resp_"))
+        is_erased.set()
+        for write in list(late_writes.values()):
+            bucket.apply_write(write)
+        assert not any(bucket.find_objects(pattern).values())
