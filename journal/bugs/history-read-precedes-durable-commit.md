@@ -11,4 +11,4 @@ The script and its control exit 0.
 
 **Test.** `test_a_response_that_was_read_outlives_a_power_loss`, which is skipped without root, `mkfs.ext4` or a loop device.
 
-**Cost.** One `fsync` for each read of an outcome from a directory, which was not timed. A volume whose `fsync` fails or stalls now fails such reads too.
+**Cost.** One `fsync` for the [first read](review-store-reads-with-slow-fsync-fail-follow-ups.md) of an outcome from a directory. A volume whose `fsync` fails or stalls now fails such reads too.

@@ -13,3 +13,6 @@
 **Cost.** By the code, a response that never started and that a running gateway leaves to another is refunded there, so its request and prompt do not count.
 
 **Not changed.** The tester also measured that an adoption takes the tokens that were generated without a gateway as paid: 2,882 of 4,000 counted.
+
+**Without the fix.** The test first passed with the fix reverted, because its request never got the plan that leads to the charge. It now gets one, and fails then.
+The fix also had a [regression](review-store-restarted-flex-exceeds-cached-limit.md).

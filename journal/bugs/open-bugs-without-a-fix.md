@@ -16,11 +16,15 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | SGLang attached the back end late, or runs tools | `test_a_deletion_covers_a_request_that_only_an_unpatched_api_server_has` | Only the attachment. |
 | LiteLLM drops the salt | `test_a_deletion_by_salt_covers_the_requests_of_litellm` | |
 | A version stops after a turn was deleted | `test_a_response_changes_its_version_after_an_earlier_turn_was_deleted` | |
+| A restarting response is deleted on a slow store | `known_issue_a_late_replacement_of_a_deleted_prompt_leaves_no_text` | |
 | A gateway starts before an unrecorded store is mounted | `known_issue_a_store_that_no_scheduler_knows_waits_for_its_volume` | |
+| A gateway starts before its usage volume is mounted | `test_the_usage_records_of_a_gateway_that_starts_before_the_mount_are_kept` | Needs root. |
 | A gateway is killed, with usage records | `test_the_open_answer_of_a_killed_gateway_has_a_usage_record` | Only the kill. |
 | **Wrong answers and bills** | | |
 | A response of 0.5.0 is damaged | `test_a_damaged_response_of_release_0_5_0_is_not_returned` | |
 | A slow save of 0.5.0 is adopted | `known_issue_release_0_5_0_can_repeat_the_save_of_a_background_response` | |
+| A first save and its fence fail | `test_a_creation_that_fails_together_with_its_fence_is_not_billed` | |
+| A response is deleted during its commit | `test_a_response_that_is_deleted_during_its_commit_is_billed_as_completed` | |
 | A response in progress is read | `test_a_404_is_final_at_a_gateway_whose_clock_is_past_the_deadline` | Only the clock. |
 | A node's addresses lead to another cluster | `known_issue_a_starting_node_with_one_address_refuses_another_cluster` | |
 | A stream is resumed across a partition | `test_a_stream_that_is_resumed_across_a_partition_has_one_answer` | |
@@ -98,6 +102,7 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | Many stopped streams resume | `many_stopped_streams_stay_within_the_limit_at_a_gateway_that_has_measured_no_answer` | |
 | Gateways have no common scheduler | `gateways_without_a_common_scheduler_share_a_limit` | |
 | A killed gateway's answers are resumed | `a_resumed_answer_never_counts_twice` | |
+| Background responses are adopted | `an_adoption_charges_the_tokens_that_no_gateway_has_counted` | |
 | A gateway stops while the schedulers pause | `a_pause_does_not_extend_the_window_of_a_stopped_gateway` | |
 | A flood of refused prompts | `a_cached_prompt_that_fits_is_admitted_during_a_flood_of_uploads` | |
 | Long texts exceed the uncached limit together | `simultaneous_estimates_that_may_be_cached_are_admitted` | |

@@ -23,3 +23,5 @@ and never that one or an ancestor. The script and its control exit 0.
 
 **Cost.** A gateway that exits without its usage volume drops the waiting records, and logs their number. Before, they could be
 recovered from below the mount. The check of that volume needs Linux 5.8. A scheduler whose directory was replaced needs a restart.
+
+**Without the fix.** Both Rust tests fail with the checks removed from `create_directory` and `save_write`.

@@ -23,3 +23,5 @@ The script exits 0 in 3 of 3 runs at a load average of about 70 on 32 cores.
 **Open.** An answer that still runs at its deadline has 12 ms. No fix covers every store: the event must precede the deadline, and until the store has
 answered, another gateway may give its number to a token. `response.failed` can follow the deadline on a store that is slow but not stalled.
 `test_known_issues_background.py` has an expected failure for each.
+
+**Without the fix.** The two tests that pass on any of 10 and 5 attempts fail in all attempts on a binary from before the fix.

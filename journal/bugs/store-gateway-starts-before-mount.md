@@ -25,8 +25,10 @@ as proof that it has the bindings.
 `the_error_of_an_emptied_store_names_the_directory_that_starts_a_new_one`. They replace an expected failure that itself created `conversations`
 in the mount point, which is now the operator's request for an empty store.
 
-**Cost.** A store that is emptied while the cluster is stopped needs that `mkdir` too, also with `kvfleet up`. So do gateways that have
+**Cost.** A store that is emptied while the cluster is stopped needs that `mkdir` too, unless `kvfleet up` [creates it](review-store-local-directories-at-one-path-fail.md). So do gateways that have
 separate directories under one path.
 
 **Open.** Without a record of the path, the directory still counts as new: `known_issue_a_store_that_no_scheduler_knows_waits_for_its_volume`.
 The usage log has no such record.
+
+**Without the fix.** Both Rust tests fail if the gateway ignores the schedulers' record and the error lacks its context.
