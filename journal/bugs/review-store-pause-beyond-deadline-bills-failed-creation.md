@@ -8,6 +8,6 @@
 
 **Fix.** A gateway that is over 250 ms past the deadline waits the whole second, and so returns the id. The script and its control exit 0.
 
-**Test.** `a_fence_is_awaited_beyond_the_deadline_only_after_a_pause` covers the wait. Only the script covers the pause.
+**Test.** `a_fence_is_awaited_beyond_the_deadline_only_after_a_pause` covers the wait, and fails without the fix. Only the script covers the pause.
 
 **Cost.** An error that is already late can be 1 s later.

@@ -8,6 +8,6 @@
 
 **Fix.** A gateway remembers what it has synced, by a hash of the path and the size, in 16,384 slots. The script and its control exit 0.
 
-**Test.** `only_the_first_read_of_an_outcome_and_of_its_tombstone_syncs`.
+**Test.** `only_the_first_read_of_an_outcome_and_of_its_tombstone_syncs`, which fails without the fix.
 
 **Cost.** 128 KiB. The first read of each outcome at each gateway still syncs.

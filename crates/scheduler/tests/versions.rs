@@ -519,6 +519,22 @@ fn the_heartbeat_of_a_scheduler_with_an_empty_disk_says_that_it_lacks_the_rules(
 }
 
 #[test]
+#[should_panic(expected = "its own provisional binding counts as the cluster's rules")]
+fn known_issue_a_scheduler_with_an_empty_disk_still_lacks_the_rules_after_a_restart() {
+    let [mut first_run, mut second_run] = [(); 2].map(|()| Harness::new());
+    for harness in [&mut first_run, &mut second_run] {
+        harness.scheduler.set_listed_count(3);
+    }
+    first_run.start_worker(100, Role::Prefill);
+    (second_run.scheduler).merge_traffic_rules(first_run.scheduler.get_traffic_rules());
+    second_run.advance_time(Duration::from_secs(1));
+    assert!(
+        second_run.get_last_heartbeat().lacks_rules,
+        "its own provisional binding counts as the cluster's rules"
+    );
+}
+
+#[test]
 fn a_scheduler_without_a_majority_takes_no_label_from_its_owner_with_a_slow_clock() {
     let mut harness = Harness::new();
     harness.scheduler.set_clock_origin(Duration::from_secs(600));
