@@ -5,6 +5,8 @@ Only `check_promise` raises the expected exception, so a failed `assert` of a se
 
 import pytest
 
+FAST_SHUTDOWN = ("--set=gateway.drain_delay=0s", "--set=worker.drain_timeout=100ms")
+
 
 class BrokenPromiseError(Exception):
     pass

@@ -18,7 +18,7 @@ import openai
 import pytest
 from delaying_proxy import DelayingProxy
 from event_streams import EventStream, list_gateway_urls
-from known_issues import check_promise, expect_failure
+from known_issues import FAST_SHUTDOWN, check_promise, expect_failure
 from node_restarts import has_exited, is_healthy, restart_node
 from tenant_clients import wait_until
 from test_background_recovery import (
@@ -53,7 +53,7 @@ def post_until_admitted(url: str, body: object) -> dict:
 def test_a_damaged_response_of_release_0_5_0_is_not_returned(tmp_path: Path) -> None:
     subprocess.check_call(["tar", "--no-same-owner", "-xf", ARCHIVE], cwd=tmp_path)
     expected = json.loads((tmp_path / "expected.json").read_text())["responses"][0]
-    with start_cluster(tmp_path, *FLAGS, scheduler_count=3) as cluster:
+    with start_cluster(tmp_path, *FAST_SHUTDOWN, *FLAGS, scheduler_count=3) as cluster:
         client = cluster.client.with_options(max_retries=3).responses
         assert client.retrieve(expected["id"]).to_dict() == expected
         path = get_object_path(tmp_path, expected["id"], "response")
@@ -70,7 +70,10 @@ def test_a_404_is_final_at_a_gateway_whose_clock_is_past_the_deadline(
 ) -> None:
     library, source = tmp_path / "clock.so", REPOSITORY / "tests/http_api/late_clock.c"
     subprocess.check_call(["cc", "-shared", "-fPIC", source, "-o", library])
-    with start_cluster(tmp_path, "--gateways=2") as cluster, ExitStack() as stack:
+    with (
+        start_cluster(tmp_path, *FAST_SHUTDOWN, "--gateways=2") as cluster,
+        ExitStack() as stack,
+    ):
         # The writer's clock is two days behind, which makes the reader's fast.
         with pytest.MonkeyPatch.context() as patch:
             patch.setenv("LD_PRELOAD", str(library))
@@ -125,7 +128,7 @@ def test_a_stream_that_is_resumed_across_a_partition_has_one_answer(
 ) -> None:
     # On a busy host, the first answer could otherwise move to the worker that has the fence.
     flags = ("--gateways=2", "--decode", "2", "--set=requests.worker_timeout=60s")
-    with start_cluster(tmp_path, *flags), ExitStack() as stack:
+    with start_cluster(tmp_path, *FAST_SHUTDOWN, *flags), ExitStack() as stack:
         urls, other_node = list_gateway_urls(tmp_path), find_node(tmp_path, "decode-1")
         os.kill(other_node["pid"], signal.SIGTERM)
         wait_until(lambda: has_exited(other_node))
@@ -159,7 +162,7 @@ def test_repr_in_a_template_follows_the_unicode_version_of_the_engine(
     # Unicode 15.0 and 15.1 have added these.
     messages = [{"role": "user", "content": "\U0001fae8\u2ffc"}]
     flag = "--set=api.chat_template=" + json.dumps("{{ [messages[0].content] }}")
-    with start_cluster(tmp_path, flag) as cluster:
+    with start_cluster(tmp_path, *FAST_SHUTDOWN, flag) as cluster:
         answer = post_until_admitted(f"{cluster.url}/tokenize", {"messages": messages})
         body = {"tokens": answer["tokens"]}
         prompt = post_until_admitted(f"{cluster.url}/detokenize", body)["prompt"]
@@ -171,7 +174,9 @@ def test_the_text_beside_a_tool_call_is_in_the_prompt(tmp_path: Path) -> None:
     build_reference(read_template("llama3_1")).save_pretrained(tmp_path / "tokenizer")
     call = {"type": "tool_use", "id": "1", "name": "get_time", "input": {}}
     result = {"type": "tool_result", "tool_use_id": "1", "content": "12:00"}
-    with start_cluster(tmp_path, f"--tokenizer={tmp_path / 'tokenizer'}") as cluster:
+    with start_cluster(
+        tmp_path, *FAST_SHUTDOWN, f"--tokenizer={tmp_path / 'tokenizer'}"
+    ) as cluster:
 
         def count_tokens(text: str, *calls: object) -> int:
             turns = ["When?", [{"type": "text", "text": text}, *calls]]
@@ -193,7 +198,7 @@ def test_the_text_beside_a_tool_call_is_in_the_prompt(tmp_path: Path) -> None:
 def test_a_waiting_flex_background_response_outlasts_its_workers(
     tmp_path: Path,
 ) -> None:
-    with start_cluster(tmp_path, *SMALL_DECODE_MEMORY) as cluster:
+    with start_cluster(tmp_path, *FAST_SHUTDOWN, *SMALL_DECODE_MEMORY) as cluster:
         client = cluster.client.with_options(max_retries=20).responses
         with occupy_decode_worker(client):
             response_id = create_response(client, 4, service_tier="flex").id
@@ -210,7 +215,9 @@ def test_a_waiting_flex_background_response_outlasts_its_workers(
 def test_a_waiting_flex_stream_can_be_resumed_after_the_loss_of_its_gateway(
     tmp_path: Path,
 ) -> None:
-    with start_cluster(tmp_path, "--gateways=2", *SMALL_DECODE_MEMORY) as cluster:
+    with start_cluster(
+        tmp_path, *FAST_SHUTDOWN, "--gateways=2", *SMALL_DECODE_MEMORY
+    ) as cluster:
         urls = list_gateway_urls(tmp_path)
         client = connect_client(urls[1])._client.with_options(max_retries=20)
         stream = EventStream(prompt=DOCUMENT, max_tokens=4, service_tier="flex")

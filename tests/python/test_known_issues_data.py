@@ -10,7 +10,7 @@ import litellm
 import openai
 import pytest
 from event_streams import EventStream
-from known_issues import check_promise, expect_failure
+from known_issues import FAST_SHUTDOWN, check_promise, expect_failure
 from tenant_clients import connect_clients, create_key_setting, wait_until
 from test_openai import BINARY, MODEL, start_cluster
 from test_openai import pytestmark as deprecation_filter
@@ -24,7 +24,7 @@ pytestmark = [expect_failure, deprecation_filter]
 def test_a_deletion_by_salt_covers_the_requests_of_litellm(
     tmp_path: Path, function_name: str
 ) -> None:
-    with start_cluster(tmp_path) as cluster:
+    with start_cluster(tmp_path, *FAST_SHUTDOWN) as cluster:
         options = {"api_base": f"{cluster.url}/v1", "api_key": "unused"}
 
         def count_cached_tokens() -> int | None:
@@ -58,7 +58,9 @@ def test_a_deletion_by_salt_covers_the_requests_of_litellm(
 
 def test_the_open_answer_of_a_killed_gateway_has_a_usage_record(tmp_path: Path) -> None:
     directory = tmp_path / "usage"
-    with start_cluster(tmp_path, f"--set=gateway.usage_log={directory}") as cluster:
+    with start_cluster(
+        tmp_path, *FAST_SHUTDOWN, f"--set=gateway.usage_log={directory}"
+    ) as cluster:
         EventStream(prompt="a", max_tokens=1).connect(cluster.url).read_chunks()
         wait_until(lambda: any(row["output_tokens"] for row in read_usage(directory)))
         stream = EventStream(prompt="b", max_tokens=10_000)
@@ -70,7 +72,7 @@ def test_the_open_answer_of_a_killed_gateway_has_a_usage_record(tmp_path: Path) 
 
 
 def test_a_stored_response_is_encrypted(tmp_path: Path) -> None:
-    with start_cluster(tmp_path) as cluster:
+    with start_cluster(tmp_path, *FAST_SHUTDOWN) as cluster:
         client = cluster.client.with_options(max_retries=20).responses
         assert ask_question(client, DOCUMENT).store
         check_promise(count_document_copies(tmp_path) == 0, "a file has the input")
@@ -83,7 +85,7 @@ def test_the_admin_token_of_a_cluster_with_certificates_needs_tls(
     subprocess.check_call([BINARY, "certs", certificates])
     flags = [f"--set=security.certificate_directory={certificates}"]
     flags.append(f"--set=security.admin_token={token}")
-    with start_cluster(tmp_path / "cluster", *flags) as cluster:
+    with start_cluster(tmp_path / "cluster", *FAST_SHUTDOWN, *flags) as cluster:
         url = f"{cluster.processes[0]['admin_url']}/metrics"
         check_promise(url.startswith("https:"), f"the token is sent to {url}")
 
@@ -107,7 +109,7 @@ def test_one_tenant_cannot_fill_the_response_store(tmp_path: Path) -> None:
         return outcome != "store_failed"
 
     try:
-        with start_cluster(tmp_path, *flags):
+        with start_cluster(tmp_path, *FAST_SHUTDOWN, *flags):
             assert is_stored("b") and is_stored("a")
             wait_until(lambda: not is_stored("a"))
             # A shorter text could fit into the space that the failed write has released.
