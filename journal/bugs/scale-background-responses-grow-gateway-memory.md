@@ -23,3 +23,8 @@ A forced purge freed 16 of 50 MiB of growth. The rest is in the heaps of live th
 **Tests.** `sequential_calls_after_a_burst_use_one_thread`. `known_issue_a_small_busy_gateway_returns_what_its_exited_threads_have_freed` is an expected failure.
 
 **Cost.** An operation after a second without any starts a thread.
+
+## Its review
+
+An independent tester (a model) showed with `review-http-thread-limit-fails-stored-responses.py` that the new pool failed 44 of 500 stored responses in a process
+that was limited to 64 threads. A call for which no thread can start now waits in Tokio's pool, as before. `a_call_succeeds_although_no_thread_can_start` tests that.

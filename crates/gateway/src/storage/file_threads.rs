@@ -3,7 +3,7 @@
 //! Each thread has a heap of its own, which grows to about 1 MiB. Tokio has a blocking pool for each HTTP
 //! thread and uses its threads in rotation, so under steady load none of a burst's threads would ever exit.
 
-use std::sync::mpsc::{Sender, channel};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::{self, ThreadId};
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ pub(super) struct FileThreads {
     /// The most recently used thread is last, and is reused first.
     idle_threads: Mutex<Vec<(ThreadId, Sender<Job>)>>,
     idle_timeout: Duration,
+    stack_bytes: usize,
 }
 
 impl FileThreads {
@@ -28,6 +29,7 @@ impl FileThreads {
         Self {
             idle_threads: Mutex::new(Vec::new()),
             idle_timeout,
+            stack_bytes: 2 << 20,
         }
     }
 
@@ -43,20 +45,28 @@ impl FileThreads {
             _ = sender.send(output);
         });
         let idle_thread = self.idle_threads.lock().pop();
-        match idle_thread {
-            Some((_, jobs)) => _ = jobs.send(job),
-            None => {
-                (thread::Builder::new().name("files".into()))
-                    .spawn(move || self.run_jobs(job))
-                    .context("cannot start a thread for the response store")?;
-            }
+        match (idle_thread.map(|(_, jobs)| jobs)).or_else(|| self.spawn_thread()) {
+            Some(jobs) => _ = jobs.send(job),
+            // At the process's limit on threads, Tokio's pool queues the job for one that it has.
+            None => _ = tokio::task::spawn_blocking(move || job(&|| ())),
         }
         receiver.await.context("a file operation panicked")
     }
 
-    fn run_jobs(&self, first_job: Job) {
-        let (id, (sender, receiver)) = (thread::current().id(), channel());
-        let mut next_job = Some(first_job);
+    /// The new thread waits for its first job.
+    fn spawn_thread(&'static self) -> Option<Sender<Job>> {
+        let (sender, receiver) = channel();
+        let own_sender = sender.clone();
+        (thread::Builder::new().name("files".into()))
+            .stack_size(self.stack_bytes)
+            .spawn(move || self.run_jobs(own_sender, receiver))
+            .ok()?;
+        Some(sender)
+    }
+
+    fn run_jobs(&self, sender: Sender<Job>, receiver: Receiver<Job>) {
+        let id = thread::current().id();
+        let mut next_job = receiver.recv().ok();
         while let Some(job) = next_job {
             job(&|| self.idle_threads.lock().push((id, sender.clone())));
             next_job = receiver.recv_timeout(self.idle_timeout).ok().or_else(|| {
@@ -98,6 +108,15 @@ mod tests {
             ids.insert(calling.await.unwrap());
         }
         assert_eq!(ids.len(), 1);
+    }
+
+    #[tokio::test]
+    async fn a_call_succeeds_although_no_thread_can_start() {
+        let threads = Box::leak(Box::new(FileThreads::new(Duration::ZERO)));
+        threads.stack_bytes = 1 << 60;
+        let threads: &FileThreads = threads;
+        assert!(threads.spawn_thread().is_none());
+        assert_eq!(threads.run_blocking(|| 7).await.unwrap(), 7);
     }
 
     #[tokio::test]
