@@ -67,3 +67,17 @@ Not built: passing replies between a connection and the state machine without a 
 
 The same benchmark on 32 idle cores, alternating 5bd5350c and 2eb447a1, gave 18.1 and 17.8 ms, 17.9 and 21.2 ms, and 23.0 and 20.9 ms.
 The host withheld CPU time in the fourth and fifth runs, and the difference is within that noise. Every run was 100% good, with a p99 TTFT of 693 to 715 ms.
+
+## The total against 0.5.0
+
+The same benchmark with `--seed 431` on 32 idle cores, alternating 4dbde009 and dd053d54 four times. That covers the fixes and the speed changes of 0.6.0 together,
+except for a few later fixes outside this workload's path. Every run was 100% good.
+
+| | 0.5.0 | 0.6.0 |
+| --- | --- | --- |
+| CPU time of all nodes for a request, ms | 18.6, 18.8, 19.3, 19.2 | 18.0, 16.6, 19.7, 17.2 |
+| p99 TTFT, ms | 573 to 587 | 563 to 581 |
+| Memory of the 100 workers, MB | 1,218 to 1,222 | 1,405 to 1,408 |
+| Memory of the gateway, MB | 219 to 220 | 232 to 242 |
+
+The host withheld CPU time in the third pair. So a request costs no more CPU time, and each worker takes 1.9 MB more memory. Each fix's own cost is in its file in [bugs/](bugs).
