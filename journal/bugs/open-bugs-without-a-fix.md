@@ -55,6 +55,7 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | `up` starts on a full volume | `up_starts_vllm_again_without_space`, `up_starts_without_space_in_a_directory_without_a_security_digest` | |
 | Reads of one drive hang | `a_hung_drive_leaves_the_read_rate_of_the_others` | Cause only. |
 | A pod cannot read its replicas | `test_a_scaled_away_worker_that_cannot_read_its_replicas_leaves_the_roster` | |
+| Workers take a gateway's descriptors | `known_issue_many_workers_leave_descriptors_for_the_response_store` | Cause only, and only the store. |
 | **Admitted requests that fail or are late** | | |
 | Every scheduler dies | `a_request_that_follows_the_death_of_every_scheduler_is_refused_or_waits` | |
 | A worker gets no CPU for 350 ms | `a_worker_that_stalls_for_350_milliseconds_keeps_its_requests` | |
@@ -118,6 +119,7 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | A gateway is killed during its drain | `the_requests_of_a_gateway_that_is_killed_during_its_drain_count_as_failed` | |
 | A node leaves while a scheduler restarts | `a_worker_that_drains_during_a_schedulers_restart_causes_no_warning` | |
 | Headers exceed 64 KiB | `an_http2_431_beyond_the_announced_size_has_a_request_id` | |
+| A disconnect follows extra bytes | `known_issue_a_disconnect_after_extra_bytes_cancels_the_work` | |
 | An error precedes its save | `test_an_error_that_precedes_its_save_has_the_number_of_its_replay` | |
 | A pool client gets a [corrupt reply](pool-corrupt-reply-is-rejection.md) | `a_corrupt_reply_of_a_scheduler_is_a_retryable_error` | Without TLS. |
 | A pool client has few descriptors | `connections_that_fit_in_the_free_descriptors_are_kept` | |

@@ -6,10 +6,14 @@
 
 **Cause.** The clients' share was computed once, and left the cluster a third of the limit whatever the number of workers.
 
-**Fix.** Each accepted connection recomputes the share from the connected workers and the descriptors that were open at the start.
+**Fix.** Each accepted connection recomputes the share from the highest number of connected workers so far and the descriptors that were open at the start.
 The difference is withheld from the connection quota.
 
 **What remains.** Workers that join after clients have filled their share take the descriptors that are kept for refusals, until those clients close.
+The response store's 128 operations have no reserve then either.
+
+**Its review.** An independent tester (a model) showed with `review-http-descriptors-exhausted-after-partition.py` that the current number of workers is not enough:
+clients took the descriptors during a partition, and kept them. `absent_workers_keep_their_descriptors` tests the highest number.
 
 **Test.** `workers_beyond_their_reserve_take_descriptors_from_the_clients` checks the shares. Only the script runs that many workers.
 

@@ -159,6 +159,26 @@ fn disconnect_cancels_the_work() {
 }
 
 #[test]
+#[should_panic(expected = "the answer was not cancelled")]
+fn known_issue_a_disconnect_after_extra_bytes_cancels_the_work() {
+    let (cluster, client) = start_cluster(&[]);
+    let body = build_request(400, false).to_string();
+    let is_idle =
+        || fetch_admin_page(&cluster, "gateway-0", "/state").contains(r#""open_request_count":0"#);
+    let upload = wait_until("the request is open", || {
+        let mut upload = client.start_upload(body.len());
+        std::io::Write::write_all(&mut upload, format!("{body}\r\n").as_bytes()).unwrap();
+        (client.post(COMPLETIONS, &build_request(10, false))).read_json(200);
+        (!is_idle()).then_some(upload)
+    });
+    drop(upload);
+    wait_for_metric(&cluster, "open_requests 0");
+    let metrics = fetch_admin_page(&cluster, "gateway-0", "/metrics");
+    let sample = r#"requests_total{outcome="cancelled",reason="disconnect"} 1"#;
+    assert!(metrics.contains(sample), "the answer was not cancelled");
+}
+
+#[test]
 fn draining_gateway_finishes_its_requests_and_closes_its_connections() {
     let (cluster, client) = start_cluster(&["gateway.drain_delay=3s"]);
     let idle_connection = client.connect();

@@ -2,7 +2,7 @@
 //! connection would wait in the listener's backlog, and get neither a 429 nor `/health`.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering};
 
 use rustix::process::{Resource, getrlimit};
 
@@ -24,6 +24,7 @@ pub(super) struct DescriptorLimit {
     pub permit_count: Arc<AtomicI64>,
     /// The permits whose descriptors the workers have taken.
     withheld_permit_count: AtomicI64,
+    max_worker_count: AtomicUsize,
 }
 
 impl DescriptorLimit {
@@ -36,6 +37,7 @@ impl DescriptorLimit {
             max_connections,
             permit_count: Arc::default(),
             withheld_permit_count: AtomicI64::new(0),
+            max_worker_count: AtomicUsize::new(0),
         };
         let max_count = limit.count_permits(0);
         if max_connections > max_count {
@@ -44,6 +46,11 @@ impl DescriptorLimit {
             );
         }
         limit
+    }
+
+    /// Returns the highest count so far, because clients would keep the descriptors of absent workers.
+    pub fn record_worker_count(&self, count: usize) -> usize {
+        count.max(self.max_worker_count.fetch_max(count, Ordering::Relaxed))
     }
 
     /// Returns the most open client connections, those beyond `gateway.max_connections` included.
@@ -73,6 +80,29 @@ mod tests {
     use kvfleet_transport::TenantQuota;
 
     use super::*;
+
+    #[test]
+    fn absent_workers_keep_their_descriptors() {
+        let limit = DescriptorLimit::new(16_384);
+        let counts = [50, 0, 60].map(|count| limit.record_worker_count(count));
+        assert_eq!(counts, [50, 50, 60]);
+    }
+
+    #[test]
+    #[should_panic(expected = "the response store has only")]
+    fn known_issue_many_workers_leave_descriptors_for_the_response_store() {
+        let limit = DescriptorLimit {
+            limit: 1024,
+            fixed_count: 60,
+            ..DescriptorLimit::new(16_384)
+        };
+        let spare_count =
+            1024 - limit.count_client_descriptors(600) - 600 - (60 - SPARE_CLUSTER_DESCRIPTORS);
+        assert!(
+            spare_count >= 128,
+            "the response store has only {spare_count} descriptors for its 128 operations"
+        );
+    }
 
     #[test]
     fn workers_beyond_their_reserve_take_descriptors_from_the_clients() {

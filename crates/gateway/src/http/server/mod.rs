@@ -62,11 +62,9 @@ pub(crate) async fn serve_connections(
             linger_permits.clone(),
             closing.child_token(),
         ));
-        let worker_count = router
-            .status
-            .get_manager_status()
-            .state
-            .connected_worker_count as usize;
+        let gateway = router.status.get_manager_status().state;
+        let worker_count =
+            (router.descriptor_limit).record_worker_count(gateway.connected_worker_count as usize);
         router.descriptor_limit.withhold_permits(worker_count);
         let max_open_count = (config.gateway.max_connections)
             .saturating_add(MAX_EXCESS_COUNT)
