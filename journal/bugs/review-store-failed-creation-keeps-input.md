@@ -6,11 +6,8 @@
 
 **Cause.** The recovery of its entry ran before the writes that had timed out, and before the fence. It found nothing and dropped the entry.
 
-**Fix.** The recovery deletes every response whose id no client has, and the tombstones [reject the late writes](history-late-write-undoes-deletion.md).
-The script exits 0 in 2 of 2 runs.
+**Tried and reverted.** The recovery deleted every response whose id no client has, so that its tombstones [rejected the late writes](history-late-write-undoes-deletion.md).
+The script then exited 0 in 2 of 2 runs. But the same tester showed a regression (`review-store-tombstone-backlog-delays-recovery.py`): after 6,000 failed creations, their deletions
+filled one pass of the recovery, and an accepted response of a lost gateway failed at its deadline.
 
-**Test.** `test_a_late_write_of_a_failed_creation_leaves_no_text`, which fails without the fix.
-
-**Cost.** Seven empty objects for each failed creation, until they expire.
-
-**Limit.** If that deletion fails and the store has neither a record nor a fence, the entry is dropped as before, so that entries do not accumulate in a store that rejects writes.
+**Open.** `test_a_late_write_of_a_failed_creation_leaves_no_text` is expected to fail. A fix could delete only after a save that has timed out, with a bounded number of such entries in each pass.

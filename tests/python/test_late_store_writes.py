@@ -5,10 +5,13 @@ from threading import Event
 
 import openai
 import pytest
+from known_issues import check_promise, expect_failure
 from mock_bucket import STORE_FLAG, Write, serve_bucket
 from tenant_clients import wait_until
 from test_background_responses import create_response
 from test_openai import start_cluster
+
+ENTRY_PATTERN = "^owners/.*resp_"
 
 
 @pytest.mark.parametrize("token_count", [1, 20_000])
@@ -36,18 +39,22 @@ def test_a_late_write_does_not_undo_a_deletion(
         assert [key for key, content in objects.items() if content] == []
 
 
+@expect_failure
 def test_a_late_write_of_a_failed_creation_leaves_no_text(tmp_path: Path) -> None:
     with serve_bucket() as bucket, start_cluster(tmp_path, STORE_FLAG) as cluster:
         late_writes: dict[str, Write] = {}
-        is_erased = Event()
+        has_failed, is_recovered = Event(), Event()
 
         def defer_save_and_fence(write: Write) -> int:
             if write.key.endswith((".input", ".prompt", ".pending")) and write.content:
                 late_writes[write.key] = write
+                wait_until(
+                    lambda: bucket.find_objects(ENTRY_PATTERN) or has_failed.is_set()
+                )
                 return 403
             is_fence = write.key.endswith(".response")
             if is_fence and late_writes.setdefault(write.key, write) is write:
-                is_erased.wait(60)
+                is_recovered.wait(60)
             return bucket.apply_write(write)
 
         def fails_creation() -> bool:
@@ -57,11 +64,11 @@ def test_a_late_write_of_a_failed_creation_leaves_no_text(tmp_path: Path) -> Non
 
         bucket.handle_write = defer_save_and_fence
         wait_until(fails_creation)
+        has_failed.set()
         # The recovery of the response's entry precedes its fence and its save.
-        pattern = r"\.(input|prompt|pending)$"
-        wait_until(lambda: len(bucket.find_objects(pattern)) == 3)
-        wait_until(lambda: not bucket.find_objects("^owners/.*resp_"))
-        is_erased.set()
+        wait_until(lambda: not bucket.find_objects(ENTRY_PATTERN))
+        is_recovered.set()
         for write in list(late_writes.values()):
             bucket.apply_write(write)
-        assert not any(bucket.find_objects(pattern).values())
+        objects = bucket.find_objects(r"\.(input|prompt|pending)$")
+        check_promise(not any(objects.values()), "the request stays in the store")

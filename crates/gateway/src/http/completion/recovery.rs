@@ -80,16 +80,15 @@ impl StoredResponse<'_> {
                 .await
                 .map(|()| true);
         }
-        // No client could delete what an adoption has written, or what a write that has timed out will write.
-        if entry.is_unpublished && store.delete_response(tenant.clone(), id).await.is_ok() {
-            return Ok(true);
-        }
         let state = store.load_state(tenant.clone(), id).await?;
-        // The entries of responses without a record must not accumulate while the store rejects writes.
+        // No client could delete what an adoption has written.
         if entry.is_unpublished
             && (state != ResponseState::Absent || store.has_outcome(tenant.clone(), id).await?)
         {
-            return Ok(false);
+            return store
+                .delete_response(tenant.clone(), id)
+                .await
+                .map(|_| true);
         }
         let pending = match state {
             ResponseState::Pending(record) => PendingResponse::parse(&record)?,
