@@ -57,6 +57,7 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | Reads of one drive hang | `a_hung_drive_leaves_the_read_rate_of_the_others` | Cause only. |
 | A pod cannot read its replicas | `test_a_scaled_away_worker_that_cannot_read_its_replicas_leaves_the_roster` | |
 | Workers take a gateway's descriptors | `known_issue_many_workers_leave_descriptors_for_the_response_store` | Cause only, and only the store. |
+| A container has a new store directory | `known_issue_a_new_container_starts_its_own_store_at_a_used_path` | |
 | **Admitted requests that fail or are late** | | |
 | Every scheduler dies | `a_request_that_follows_the_death_of_every_scheduler_is_refused_or_waits` | |
 | A worker gets no CPU for 350 ms | `a_worker_that_stalls_for_350_milliseconds_keeps_its_requests` | |

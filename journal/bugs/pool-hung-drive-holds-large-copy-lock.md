@@ -11,4 +11,4 @@ drive wrote nothing. Release 0.5.0 has it too.
 
 **Test.** `a_job_waits_for_the_holder_only_until_that_drive_is_lost`, which covers the lock alone. Only the script covers its use by a worker.
 
-**Cost.** A hung job keeps its copy beside the next one. The other drives' large jobs still wait for the 30 s until the loss.
+**Cost.** A hung job keeps its copy beside the next one. The other drives' large jobs still wait until the loss: 30 s for each drive that hangs with the lock.

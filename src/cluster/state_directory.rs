@@ -49,9 +49,11 @@ impl StateDirectory {
             _lock: lock,
             _temporary_directory: temporary_directory,
         };
+        // A first run leaves the store unused until its first write, so a volume can still replace it.
+        let has_earlier_run = directory.path.join(CONFIG_FILE_NAME).exists();
         directory.write_config(config)?;
         record_requested_security(&directory.path, &config.security)?;
-        if config.gateway.response_store.is_none() {
+        if has_earlier_run && config.gateway.response_store.is_none() {
             // After an error other than `AlreadyExists`, the gateways report the cause.
             _ = directory.create_response_store();
         }

@@ -254,6 +254,19 @@ async fn known_issue_a_store_that_no_scheduler_knows_waits_for_its_volume() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the new directory is refused")]
+async fn known_issue_a_new_container_starts_its_own_store_at_a_used_path() {
+    let (records, directory) = create_records();
+    append_turn(&records, History::default(), 0).await.unwrap();
+    let rules = records.objects.directory.unwrap().create_rules().unwrap();
+    std::fs::remove_dir_all(directory.path()).unwrap();
+    let records = open_directory(&directory);
+    receive_rules(&records, rules);
+    let result = append_turn(&records, History::default(), 0).await;
+    assert!(result.is_ok(), "the new directory is refused");
+}
+
+#[tokio::test]
 async fn the_error_of_an_emptied_store_names_the_directory_that_starts_a_new_one() {
     let (records, directory) = create_records();
     append_turn(&records, History::default(), 0).await.unwrap();
