@@ -20,3 +20,7 @@ changed one worker's name, and so expected this bug. It now keeps both names.
 token ids then get 503 until `--release-label`.
 
 **What remains.** A scheduler forgets a lost worker after a day, or with its disk. It then lets the version leave with its other workers.
+
+**Its review.** An independent tester (a model) showed with `review-vocabulary-drain-during-scheduler-restart-blocks-ids.py` that the cost also applies without a crash:
+a restarted scheduler counts a worker that drained during its absence as lost. That stays open. Ignoring such records would restore the wrong answer for a worker
+that is paused across the restart.
