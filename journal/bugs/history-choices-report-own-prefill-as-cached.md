@@ -18,3 +18,9 @@ computes a block beyond its plan. The second rule covers choices that divide tho
 makes them count as uncached, as in [the known issue](history-choices-divide-prefill.md).
 
 **Not tested.** By reading, a request with `n: 1` can still miss such work. The request that it waits for must be cancelled, and its own attempt must then be lost.
+
+## Its review
+
+An independent tester (a model) showed with `review-choices-document-on-ssd-is-billed-as-uncached.py` that this fix overbilled preempted flex requests without any fault.
+Later choices fetch a document from the first one's booking instead of reading the SSD again, and so counted stored blocks as in flight. The plan now counts only the
+blocks beyond the stored prefix. `stored_blocks_that_come_from_a_booking_are_not_in_flight` tests that.

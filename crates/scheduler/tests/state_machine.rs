@@ -588,3 +588,19 @@ fn a_plan_counts_the_cached_blocks_that_are_in_flight() {
         assert_eq!([plan.cached_blocks, in_flight_blocks], [expected; 2]);
     }
 }
+
+#[test]
+fn stored_blocks_that_come_from_a_booking_are_not_in_flight() {
+    let mut harness = Harness::new();
+    harness.start_worker(1, Role::Prefill);
+    harness.start_worker(2, Role::Decode);
+    let chain = extend_chain(&[], 1, 64);
+    let event = create_stored_event(&chain, 0, 0..64, Tier::Ssd, true);
+    harness.send_report(2, vec![event]);
+    harness.advance_time(Duration::from_secs(1));
+    for _ in 0..4 {
+        let plan = harness.plan(&chain).unwrap();
+        assert!(plan.cached_blocks > 0);
+        assert_eq!(plan.in_flight_blocks, None);
+    }
+}

@@ -200,6 +200,20 @@ impl<'a> ChainSources<'a> {
         &self.sources[self.first_in_flight..]
     }
 
+    /// Returns how many of the `in_flight_blocks` among the first `cached_blocks` may not be computed yet. A booking
+    /// can also be the source of stored blocks, which its request fetches.
+    pub fn count_uncomputed_blocks(&self, cached_blocks: u32, in_flight_blocks: u32) -> u32 {
+        if in_flight_blocks == 0 {
+            return 0;
+        }
+        let stored = (self.sources.iter()).filter(|source| source.ready_time.is_none());
+        let mut ranges =
+            SmallVec::from_iter(stored.map(|source| (source.blocks.clone(), source.tier)));
+        ranges.sort_unstable_by_key(|(blocks, _): &(BlockRange, Tier)| blocks.start);
+        let stored_blocks = LocalBlocks { ranges }.get_prefix_length();
+        in_flight_blocks.min(cached_blocks.saturating_sub(stored_blocks))
+    }
+
     /// Returns what `worker` holds or is booked to hold.
     pub fn get_local_blocks(&self, worker: WorkerIndex) -> LocalBlocks {
         self.collect_blocks(worker, self.get_in_flight_sources())

@@ -101,11 +101,13 @@ impl KvfleetPolicy {
                 [decode.block_time; 2],
             ),
             cached_blocks: explanation.cached_blocks,
-            in_flight_blocks: count_routed_blocks(
-                draft.routes.iter().filter(|route| route.is_in_flight),
-            )
-            .try_into()
-            .ok(),
+            in_flight_blocks: (context.sources)
+                .count_uncomputed_blocks(
+                    explanation.cached_blocks,
+                    count_routed_blocks(draft.routes.iter().filter(|route| route.is_in_flight)),
+                )
+                .try_into()
+                .ok(),
             history: Default::default(),
             lifetime_copies: Vec::new(),
             service_tier: ServiceTier::Flex,

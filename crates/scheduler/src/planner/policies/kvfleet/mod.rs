@@ -453,7 +453,10 @@ impl KvfleetPolicy {
             ),
             decode: create_assignment(context, decode.worker, &decode_routes, blocks, times),
             cached_blocks: explanation.cached_blocks,
-            in_flight_blocks: explanation.in_flight_blocks.try_into().ok(),
+            in_flight_blocks: (context.sources)
+                .count_uncomputed_blocks(explanation.cached_blocks, explanation.in_flight_blocks)
+                .try_into()
+                .ok(),
             history: Default::default(),
             lifetime_copies: Vec::new(),
             service_tier: Default::default(),
