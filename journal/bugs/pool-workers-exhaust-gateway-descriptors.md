@@ -17,4 +17,4 @@ clients took the descriptors during a partition, and kept them. `absent_workers_
 
 **Test.** `workers_beyond_their_reserve_take_descriptors_from_the_clients` checks the shares. Only the script runs that many workers.
 
-**Cost.** Such a gateway refuses connections earlier.
+**Cost.** Such a gateway refuses connections earlier, and still does so after its workers have left for good (`review-end-scale-down-keeps-client-quota-low.py`).

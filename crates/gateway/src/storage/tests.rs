@@ -211,6 +211,19 @@ async fn a_gateway_that_starts_before_the_mount_confirms_nothing() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the read syncs again")]
+async fn known_issue_a_gateway_reads_its_own_outcome_without_a_sync() {
+    let (records, directory) = create_records();
+    let id = append_turn(&records, History::default(), 0).await.unwrap();
+    let byte_count = get_file(&directory, id, RESPONSE).metadata().unwrap().len();
+    // From now on, every sync fails.
+    std::fs::remove_dir_all(directory.path()).unwrap();
+    let path = get_path("tenant", id, RESPONSE);
+    let result = (records.objects.sync_object(&path, byte_count as usize)).await;
+    assert!(result.is_ok(), "the read syncs again");
+}
+
+#[tokio::test]
 async fn only_the_first_read_of_an_outcome_and_of_its_tombstone_syncs() {
     let (records, directory) = create_records();
     let id = append_turn(&records, History::default(), 0).await.unwrap();

@@ -1,0 +1,11 @@
+# `up` refuses stored responses after the removal of its store and its config
+
+**Found by** an independent tester (a model), area: review of the last fixes. Script: `review-end-up-without-config-refuses-new-store.py`.
+
+**Symptom.** Every stored response got 502 until `responses/conversations` was created. Release 0.5.0 serves them.
+
+**Cause.** `up` recognizes [an earlier run](review-store-local-directories-at-one-path-fail.md) only by `generated-config.toml`, but the schedulers' directories remember the store's path.
+
+**Not fixed.** No fix was tried.
+
+**Test.** `test_up_starts_an_empty_store_without_its_generated_config`, an expected failure.
