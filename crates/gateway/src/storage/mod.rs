@@ -8,7 +8,6 @@ mod commit;
 mod directory;
 mod events;
 mod expiry;
-mod file_threads;
 mod files;
 mod id;
 mod objects;

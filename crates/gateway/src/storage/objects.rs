@@ -17,9 +17,9 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::task::spawn_blocking;
 
 use super::directory::StoreDirectory;
-use super::file_threads::FILE_THREADS;
 use super::{STALL_THRESHOLD, files};
 
 /// Bounds the connections or files that are open for the store.
@@ -124,7 +124,7 @@ impl Objects {
             self.acquire_permit(path).await?,
         );
         // The thread outlives a call that times out, and keeps its permit.
-        let task = FILE_THREADS.run_blocking(move || {
+        let task = spawn_blocking(move || {
             let _permit = permit;
             // While the volume is absent, a miss is false, and a write would be hidden by its return.
             let result = operation(&file_path, directory.check_volume()?);
