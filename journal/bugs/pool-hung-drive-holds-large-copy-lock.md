@@ -11,4 +11,8 @@ drive wrote nothing. Release 0.5.0 has it too.
 
 **Test.** `a_job_waits_for_the_holder_only_until_that_drive_is_lost`, which covers the lock alone. Only the script covers its use by a worker.
 
+**A race in the fix,** found by reading its test (a model). If the holder's drive was lost between a waiting job's two checks, a job of that same drive took the lock
+and made a copy. The test above could fail that way, although it was never seen to. A job now never replaces a holder of its own drive.
+`a_loss_between_two_checks_gives_no_guard_to_a_job_of_the_holders_drive` fails without that.
+
 **Cost.** A hung job keeps its copy beside the next one. The other drives' large jobs still wait until the loss: 30 s for each drive that hangs with the lock.

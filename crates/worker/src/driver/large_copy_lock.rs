@@ -26,7 +26,7 @@ impl LargeCopyLock {
     ) -> Option<LargeCopyGuard<'_>> {
         let mut holder = self.holder.lock();
         while !is_lost(drive) {
-            if holder.is_none_or(&is_lost) {
+            if holder.is_none_or(|index| index != drive && is_lost(index)) {
                 *holder = Some(drive);
                 return Some(LargeCopyGuard(self, drive));
             }
@@ -50,6 +50,13 @@ mod tests {
     use std::sync::mpsc::channel;
 
     use super::*;
+
+    #[test]
+    fn a_loss_between_two_checks_gives_no_guard_to_a_job_of_the_holders_drive() {
+        let (lock, is_lost) = (LargeCopyLock::default(), AtomicBool::new(false));
+        let _hung_guard = lock.acquire(0, |_| false).unwrap();
+        assert!(lock.acquire(0, |_| is_lost.swap(true, Relaxed)).is_none());
+    }
 
     #[test]
     fn a_job_waits_for_the_holder_only_until_that_drive_is_lost() {
