@@ -21,4 +21,5 @@ went from 84 to 84, from 83 to 82, and from 222 to 194; the last varies between 
 - Counting the refusals of either pool in full took the frozen seed 9320012 from 64 to a mean of 55, since it held that fleet at 3+1.
 - Counting a backlog as demand once it has lasted two windows changed nothing for these seeds, and took 22007833 from 127 to 105.
 
-**Test.** `requests_that_are_refused_beside_a_backlog_enlarge_the_prefill_pool`. `small_fleets_recover_from_overlapping_faults` is an expected failure.
+**Test.** `requests_that_are_refused_beside_a_backlog_enlarge_the_prefill_pool`. `seed_32000719_recovers_from_its_faults` and
+`seed_32007819_recovers_from_its_faults` are expected failures. Seed 32002865 has since come to pass, without a fix aimed at it, and is a plain test.

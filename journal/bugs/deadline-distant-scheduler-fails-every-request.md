@@ -21,7 +21,8 @@ because retries spend their time on those. More doublings were not built: they w
 
 **Tests.** `credited_requests_start_with_a_scheduler_round_trip_of_120_milliseconds` and `..._under_400_milliseconds` fail without the fix.
 `credited_requests_do_not_fail_with_a_scheduler_round_trip_of_450_milliseconds` and `credited_requests_do_not_fail_with_a_distant_scheduler_and_silent_standbys` are expected failures.
-The latter has a round trip of 300 ms: with six intervals from 5 ms to 1 s, a request failed at one interval each for 300 and 350 ms, and at none for 200, 250, 260 or 390 ms.
+The latter is a module with a test for each failing case. At 6 intervals and round trips from 50 to 240 ms, a request fails at 210 and 230 ms, so the README says 200 ms.
+At first it had a round trip of 300 ms: with six intervals from 5 ms to 1 s, a request failed at one interval each for 300 and 350 ms, and at none for 200, 250, 260 or 390 ms.
 
 **Cost.** With a distant scheduler and after two backoffs, a request whose plan request is lost waits 400 ms instead of 100 ms for its next attempt. Fault seeds 730000..730600 all pass, before and after
 this fix and [the next](deadline-gateway-prefers-slower-standby.md), with 230,570 and 230,768 verified answers.

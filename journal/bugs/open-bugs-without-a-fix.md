@@ -94,7 +94,7 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | 1,000 workers restart | | None. The cause is the schedulers' CPU time at that size, which the simulator lacks and tests may not assert. `benchmarks/restart_workers.py` measures it. |
 | The scheduler's host pauses | `pauses_of_the_scheduler_at_rated_load_refuse_no_request` | Without a standby. With two, simulated pauses refused at most one request. |
 | Early follow-ups after an outage | `new_arrivals_are_good_10_s_after_an_outage_at_rated_load_with_retries` | |
-| Many overlapping faults | `small_fleets_recover_from_overlapping_faults`, `seed_26009573_recovers_from_its_faults` | |
+| Many overlapping faults | `seed_32000719_recovers_from_its_faults`, `seed_32007819_recovers_from_its_faults`, `seed_26009573_recovers_from_its_faults` | |
 | A retry has no header | `retries_that_their_gateway_does_not_recognize_displace_no_first_attempt` | |
 | Retries on a saturated link | `a_saturated_uplink_sheds_retries_before_first_attempts` | |
 | DNS records are corrected at different times | `a_swap_whose_records_are_corrected_at_different_times_closes_no_connection` | |

@@ -416,17 +416,19 @@ fn a_large_fleet_reports_less_often_and_least_to_a_standby() {
         });
         intervals.last()
     };
-    let mut harness = start_fleet();
-    harness.advance_time(Duration::from_secs(3));
-    assert_eq!(get_interval(&harness), None);
-    (2000..2060).for_each(|port| harness.start_worker(port, Role::Decode));
-    harness.advance_time(Duration::from_secs(2));
-    assert_eq!(get_interval(&harness), Some(200));
-    for _ in 0..4 {
-        harness.plan(&[]).unwrap();
-        harness.advance_time(Duration::from_millis(400));
+    for added_count in [60, 124] {
+        let mut harness = start_fleet();
+        harness.advance_time(Duration::from_secs(3));
+        assert_eq!(get_interval(&harness), None);
+        (2000..2000 + added_count).for_each(|port| harness.start_worker(port, Role::Decode));
+        harness.advance_time(Duration::from_secs(2));
+        assert_eq!(get_interval(&harness), Some(200));
+        for _ in 0..4 {
+            harness.plan(&[]).unwrap();
+            harness.advance_time(Duration::from_millis(400));
+        }
+        assert_eq!(get_interval(&harness), Some(100));
     }
-    assert_eq!(get_interval(&harness), Some(100));
 }
 
 #[test]

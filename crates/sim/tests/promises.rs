@@ -26,13 +26,23 @@ fn requests_that_are_refused_beside_a_backlog_enlarge_the_prefill_pool() {
     check_seed(32_000_825);
 }
 
+#[test]
+fn seed_32002865_recovers_from_its_faults() {
+    check_seed(32_002_865);
+}
+
 /// A known issue: see README.md.
 #[test]
 #[should_panic(expected = "after healing")]
-fn small_fleets_recover_from_overlapping_faults() {
-    for seed in [32_000_719, 32_002_865, 32_007_819] {
-        check_seed(seed);
-    }
+fn seed_32000719_recovers_from_its_faults() {
+    check_seed(32_000_719);
+}
+
+/// A known issue: see README.md.
+#[test]
+#[should_panic(expected = "after healing")]
+fn seed_32007819_recovers_from_its_faults() {
+    check_seed(32_007_819);
 }
 
 /// A known issue: see README.md.

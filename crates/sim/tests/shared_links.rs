@@ -143,13 +143,36 @@ fn a_fleet_with_saturated_zone_links_refuses_the_requests_that_would_be_late() {
     check_admitted_requests(5, 500);
 }
 
-/// A known issue: see README.md.
-#[test]
-#[should_panic(expected = "admitted requests are late")]
-fn a_fleet_whose_zone_links_carry_few_blocks_a_second_refuses_the_requests_that_would_be_late() {
-    // The share varies between histories by several points, and each latency gives another history.
-    for latency_micros in [500, 400, 600, 700, 800] {
-        check_admitted_requests(11, latency_micros);
+/// A known issue: see README.md. Each latency gives another history.
+mod a_fleet_whose_zone_links_carry_few_blocks_a_second_refuses_the_requests_that_would_be_late {
+    #[test]
+    #[should_panic(expected = "admitted requests are late")]
+    fn latency_400_microseconds() {
+        super::check_admitted_requests(11, 400);
+    }
+
+    #[test]
+    #[should_panic(expected = "admitted requests are late")]
+    fn latency_500_microseconds() {
+        super::check_admitted_requests(11, 500);
+    }
+
+    #[test]
+    #[should_panic(expected = "admitted requests are late")]
+    fn latency_600_microseconds() {
+        super::check_admitted_requests(11, 600);
+    }
+
+    #[test]
+    #[should_panic(expected = "admitted requests are late")]
+    fn latency_700_microseconds() {
+        super::check_admitted_requests(11, 700);
+    }
+
+    #[test]
+    #[should_panic(expected = "admitted requests are late")]
+    fn latency_800_microseconds() {
+        super::check_admitted_requests(11, 800);
     }
 }
 

@@ -93,7 +93,11 @@ impl Tiers {
     }
 
     pub fn run_erasure(&mut self) {
-        self.now += std::time::Duration::from_secs(1);
+        self.run_erasure_after(std::time::Duration::from_secs(1));
+    }
+
+    pub fn run_erasure_after(&mut self, delay: std::time::Duration) {
+        self.now += delay;
         self.store.apply_deletions();
         self.store.expire_blocks(self.now);
         if let Some(job) = self.store.begin_erasure(self.now) {

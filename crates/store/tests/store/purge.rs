@@ -683,7 +683,9 @@ fn retries_of_a_write_do_not_grow_a_log_that_cannot_be_compacted() {
 
 #[test]
 fn overlapping_pins_do_not_delay_the_confirmation_after_missed_records() {
-    for cluster in [1, 2] {
+    // Two delays of 400 ms end before the pin timeout of 1 s, so only the unpin can end that round.
+    for (cluster, delay_milliseconds) in [(1, 400), (2, 400), (1, 1000), (2, 1000)] {
+        let delay = Duration::from_millis(delay_milliseconds);
         let directory = tempdir().unwrap();
         let mut tiers = Tiers::open(directory.path(), create_options(100, 100));
         let (mut log, mut pin) = (DeletionLog::default(), Pin::default());
@@ -695,15 +697,19 @@ fn overlapping_pins_do_not_delay_the_confirmation_after_missed_records() {
         send_log(&mut tiers, &log, cluster);
         assert_ne!(tiers.store.get_confirmed_version(), log.get_version());
 
-        // A later request computes the first two blocks again.
+        // A later request computes the first two blocks again. `write_chain` would advance the time by 1 s.
+        tiers.now = tiers.now - Duration::from_secs(1);
         tiers.write_chain(&chain[..2]);
         (tiers.store).pin(tiers.now, &chain, 0..2, &mut Pin::default());
-        tiers.purge();
+        tiers.run_erasure_after(delay);
+        let is_confirmed = tiers.store.get_confirmed_version() == log.get_version();
+        assert_eq!(is_confirmed, delay_milliseconds == 1000);
+        assert_eq!(is_on_disk(directory.path(), &chain[2..]), !is_confirmed);
         assert!(tiers.store.has_covered_blocks(&chain));
         let old_locations = tiers.store.locate(&chain, 2..5);
 
         tiers.store.unpin(tiers.now, pin);
-        tiers.purge();
+        tiers.run_erasure_after(delay);
         assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
         assert!(old_locations.is_empty() && !tiers.store.has_covered_blocks(&chain));
         assert!(!is_on_disk(directory.path(), &chain[2..]));

@@ -114,24 +114,49 @@ fn credit_needs_the_preferred_scheduler_a_tenant_within_its_share_and_a_loose_de
     assert_eq!(tight.events, [REFUSED]);
 }
 
-#[test]
-fn a_gateway_that_stalled_past_the_cutoff_admits_only_within_its_credit() {
+/// Submits two requests after a stall, with credit for one.
+fn submit_after_stall(stall_milliseconds: u64) -> Harness {
     let mut harness = Harness::new();
     grant_credit(&mut harness, 0, 1, &[]);
     let submissions = [REQUEST, RequestId(8)].map(|id| harness.create_submission(id));
-    harness.now += Duration::from_millis(100);
+    harness.now += Duration::from_millis(stall_milliseconds);
     for submission in submissions {
         harness.manager.submit(harness.now, submission, ());
     }
     harness.collect_outputs();
+    harness
+}
+
+#[test]
+fn a_gateway_that_stalled_past_the_cutoff_admits_only_within_its_credit() {
+    let mut harness = submit_after_stall(100);
     assert_eq!(harness.events, [Observed::Admitted]);
-    let request = harness.get_last_plan_request().1;
-    assert!(request.attempt.request == RequestId(8) && !request.is_admitted);
-    harness.advance_milliseconds(40);
-    assert!(matches!(
-        harness.events[..],
-        [Observed::Admitted, Observed::Refused(_)]
-    ));
+    let requests = harness.commands.iter().filter_map(|command| match command {
+        NetworkCommand::Send(_, Message::PlanRequest(request)) => Some((
+            request.attempt.request,
+            request.is_credited,
+            request.is_admitted,
+        )),
+        _ => None,
+    });
+    assert_eq!(
+        Vec::from_iter(requests),
+        [(REQUEST, true, true), (RequestId(8), false, false)]
+    );
+    // A refusal is late already, so the second request gets a new cutoff of 30 ms.
+    harness.advance_milliseconds(29);
+    assert_eq!(harness.events, [Observed::Admitted]);
+    harness.advance_milliseconds(1);
+    let refusal = Observed::Refused(Refusal::GatewayOverload);
+    assert_eq!(harness.events, [Observed::Admitted, refusal]);
+}
+
+#[test]
+fn a_stalled_gateway_refuses_beyond_its_credit_at_once_while_a_refusal_is_timely() {
+    let harness = submit_after_stall(40);
+    let refusal = Observed::Refused(Refusal::GatewayOverload);
+    assert_eq!(harness.events, [Observed::Admitted, refusal]);
+    assert!(harness.get_last_plan_request().1.is_credited);
 }
 
 #[test]

@@ -91,6 +91,7 @@ fn a_fifth_of_the_open_requests_resume_at_a_time() {
     harness.commands.clear();
     harness.handle_event(NetworkEvent::Disconnected(get_decode(0)));
     let is_plan_request = |message: &Message| matches!(message, Message::PlanRequest(_));
+    assert_eq!(harness.find_recipients(is_plan_request).len(), 64);
     let attempt = harness.get_last_plan_request().1.attempt;
     harness.prefill_attempt(attempt, 1);
     // Each plan lets another request ask, until the limit is reached.

@@ -148,18 +148,47 @@ fn credited_requests_do_not_fail_with_a_scheduler_round_trip_of_450_milliseconds
 }
 
 /// Known issue: retries spend their time on standbys that send heartbeats but no replies.
-#[test]
-#[should_panic(expected = "Failed(RetriesExhausted)")]
-fn credited_requests_do_not_fail_with_a_distant_scheduler_and_silent_standbys() {
-    // Whether a request fails depends on the phase of the probes, so one delay and interval can pass by chance.
-    for interval in [250, 20, 50, 100, 500] {
-        for delay in (250..400).step_by(10) {
-            count_started_requests_with_credit(
-                interval,
-                [delay, 1_000_000, 1_000_000],
-                0,
-                Some(100),
-            );
+/// Whether a request fails depends on the phase of the probes, and so on both the interval and the delay.
+mod credited_requests_do_not_fail_with_a_distant_scheduler_and_silent_standbys {
+    fn check_case(interval: u32, delay: u32) {
+        println!("interval {interval} ms, delay {delay} ms");
+        let delays = [delay, 1_000_000, 1_000_000];
+        super::count_started_requests_with_credit(interval, delays, 0, Some(100));
+    }
+
+    macro_rules! define_expected_failures {
+        ($($name:ident: ($interval:literal, $delay:literal),)*) => {
+            const FAILING_CASES: &[(u32, u32)] = &[$(($interval, $delay)),*];
+            $(
+                #[test]
+                #[should_panic(expected = "Failed(RetriesExhausted)")]
+                fn $name() {
+                    check_case($interval, $delay);
+                }
+            )*
+        };
+    }
+
+    define_expected_failures! {
+        interval_100_delay_350: (100, 350),
+        interval_100_delay_370: (100, 370),
+        interval_250_delay_210: (250, 210),
+        interval_250_delay_360: (250, 360),
+        interval_250_delay_370: (250, 370),
+        interval_250_delay_390: (250, 390),
+        interval_500_delay_250: (500, 250),
+        interval_500_delay_350: (500, 350),
+        interval_500_delay_390: (500, 390),
+    }
+
+    #[test]
+    fn other_intervals_and_delays() {
+        for interval in [20, 50, 100, 250, 500] {
+            for delay in (250..400).step_by(10) {
+                if !FAILING_CASES.contains(&(interval, delay)) {
+                    check_case(interval, delay);
+                }
+            }
         }
     }
 }
