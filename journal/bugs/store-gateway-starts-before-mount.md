@@ -29,6 +29,6 @@ in the mount point, which is now the operator's request for an empty store.
 separate directories under one path.
 
 **Open.** Without a record of the path, the directory still counts as new: `known_issue_a_store_that_no_scheduler_knows_waits_for_its_volume`.
-The usage log has no such record.
+The usage log has no such record, and [copies its hidden files](usage-late-mount-hides-records.md) instead.
 
 **Without the fix.** Both Rust tests fail if the gateway ignores the schedulers' record and the error lacks its context.

@@ -15,6 +15,7 @@ import anthropic
 import httpx
 import openai
 import pytest
+from known_issues import FAST_SHUTDOWN
 from tenant_clients import connect_clients, create_key_setting, wait_until
 from test_background_responses import read_first_token
 from test_openai import BINARY, IGNORE_EOS, MODEL, start_cluster
@@ -272,6 +273,71 @@ def test_records_wait_while_their_volume_is_detached(tmp_path):
             )
     finally:
         subprocess.call(["umount", "--lazy", mount_point])
+
+
+def read_lines(directory):
+    paths = directory.glob("*.jsonl")
+    return sorted(line for path in paths for line in path.read_text().splitlines())
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a directory")
+@pytest.mark.parametrize("subdirectory", [".", "usage"])
+@pytest.mark.parametrize("next_event", ["none", "request", "exit"])
+def test_the_records_that_a_mount_hides_are_copied_once(
+    tmp_path, subdirectory, next_event
+):
+    volume, mount_point = tmp_path / "volume", tmp_path / "mount"
+    volume.mkdir()
+    directory = mount_point / subdirectory
+    setting = f"--set=gateway.usage_log={directory}"
+    try:
+        with start_cluster(tmp_path, *FAST_SHUTDOWN, setting) as cluster:
+            client = cluster.client.with_options(max_retries=20)
+            client.completions.create(model=MODEL, prompt="a", max_tokens=1)
+            wait_until(lambda: '"completed"' in "".join(read_lines(directory)))
+            hidden_lines = read_lines(directory)
+            subprocess.check_call(["mount", "--bind", volume, mount_point])
+            if next_event == "request":
+                client.completions.create(model=MODEL, prompt="a", max_tokens=1)
+            if next_event != "exit":
+                wait_until(lambda: set(hidden_lines) <= set(read_lines(directory)))
+    finally:
+        subprocess.call(["umount", "--lazy", mount_point])
+    lines = read_lines(volume / subdirectory)
+    assert [line for line in lines if line in hidden_lines] == hidden_lines
+    completed_count = sum('"completed"' in line for line in lines)
+    assert completed_count == (2 if next_event == "request" else 1)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a directory")
+@pytest.mark.parametrize("operation", ["rename", "remove", "copy", "unmount"])
+def test_collected_records_are_not_copied(tmp_path, operation):
+    volume, directory = tmp_path / "volume", tmp_path / "usage"
+    volume.mkdir()
+    directory.mkdir()
+    mount_argv = ["mount", "--bind", volume, directory]
+    setting = f"--set=gateway.usage_log={directory}"
+    try:
+        if operation == "unmount":
+            subprocess.check_call(mount_argv)
+        with start_cluster(tmp_path, *FAST_SHUTDOWN, setting) as cluster:
+            client = cluster.client.with_options(max_retries=20)
+            client.completions.create(model=MODEL, prompt="a", max_tokens=1)
+            wait_until(lambda: '"completed"' in "".join(read_lines(directory)))
+            expected_lines = read_lines(directory) if operation == "copy" else []
+            if operation == "rename":
+                directory.rename(tmp_path / "collected")
+                directory.mkdir()
+            elif operation == "remove":
+                shutil.rmtree(directory)
+            elif operation == "copy":
+                shutil.copytree(directory, volume, dirs_exist_ok=True)
+                subprocess.check_call(mount_argv)
+            else:
+                subprocess.check_call(["umount", "--lazy", directory])
+        assert read_lines(directory) == expected_lines
+    finally:
+        subprocess.call(["umount", "--lazy", "--quiet", directory])
 
 
 def test_the_memory_of_usage_totals_does_not_grow_with_the_answers(tmp_path):

@@ -1,7 +1,9 @@
 //! The hourly files of the usage log.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::collections::VecDeque;
+use std::fs::{self, File, Metadata};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,10 +11,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
 
-use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags, open, openat, statx};
 
 /// The longest time from a write to the start of its sync, unless an earlier sync still runs.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// New records wait for one chunk of a hidden file.
+const COPY_CHUNK_BYTES: u64 = 256 << 10;
 
 pub(super) struct UsageFile {
     hour: String,
@@ -31,6 +35,61 @@ pub(super) struct UsageDirectory {
     path: PathBuf,
     /// The directory without links, and its mount point.
     volume: Option<(PathBuf, PathBuf)>,
+    /// The directory of the last file, until its path leads elsewhere.
+    written_directory: Option<WrittenDirectory>,
+    hidden_files: VecDeque<HiddenFile>,
+}
+
+struct WrittenDirectory {
+    /// Without links.
+    path: PathBuf,
+    /// Opened with `O_PATH`. It still reaches the files after a mount has hidden them.
+    descriptor: Arc<File>,
+    inode_id: (u64, u64),
+    /// The files of this process.
+    file_names: Vec<String>,
+}
+
+/// A file below a mount. It is never removed, because the mount may not last.
+struct HiddenFile {
+    directory: Arc<File>,
+    name: String,
+    offset: u64,
+    /// The length of an operator's copy on the new volume.
+    visible_bytes: u64,
+}
+
+impl HiddenFile {
+    /// Returns the next complete lines that the new volume lacks, or `None` at the end.
+    fn read_lines(&mut self) -> io::Result<Option<Vec<u8>>> {
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC;
+        let mut reader = match openat(&self.directory, &self.name, flags, Mode::empty()) {
+            // It was collected before the mount.
+            Err(rustix::io::Errno::NOENT) => return Ok(None),
+            result => BufReader::new(File::from(result?)),
+        };
+        if reader.get_ref().metadata()?.len() <= self.offset.max(self.visible_bytes) {
+            return Ok(None);
+        }
+        let mut lines = Vec::new();
+        reader.seek(SeekFrom::Start(self.offset))?;
+        (reader.by_ref().take(COPY_CHUNK_BYTES)).read_to_end(&mut lines)?;
+        reader.read_until(b'\n', &mut lines)?;
+        let visible_bytes = self.visible_bytes.saturating_sub(self.offset);
+        self.offset += lines.len() as u64;
+        lines.truncate(find_line_start(&lines));
+        lines.drain(..find_line_start(&lines[..lines.len().min(visible_bytes as usize)]));
+        Ok(Some(lines))
+    }
+}
+
+/// Returns the offset after the last newline of `bytes`.
+pub(super) fn find_line_start(bytes: &[u8]) -> usize {
+    memchr::memrchr(b'\n', bytes).map_or(0, |index| index + 1)
+}
+
+fn get_inode_id(metadata: Metadata) -> (u64, u64) {
+    (metadata.dev(), metadata.ino())
 }
 
 fn is_mount_point(path: &Path) -> bool {
@@ -40,29 +99,93 @@ fn is_mount_point(path: &Path) -> bool {
 
 impl UsageDirectory {
     pub fn new(path: PathBuf) -> Self {
-        Self { path, volume: None }
+        Self {
+            path,
+            volume: None,
+            written_directory: None,
+            hidden_files: VecDeque::new(),
+        }
     }
 
     /// The name has a random part, so that nothing is appended to an unfinished line, and no collected
     /// file is replaced.
     pub fn create_file(&mut self) -> io::Result<Arc<UsageFile>> {
         let hour = format_current_hour();
-        let path = (self.path).join(format!("{hour}-{:016x}.jsonl", rand::random::<u64>()));
+        let name = format!("{hour}-{:016x}.jsonl", rand::random::<u64>());
+        let path = self.path.join(&name);
         self.check_volume()?;
         fs::create_dir_all(&self.path)?;
-        let file = File::options().create_new(true).append(true).open(&path)?;
         let directory = self.path.canonicalize()?;
+        let descriptor = File::from(open(
+            &directory,
+            OFlags::PATH | OFlags::CLOEXEC,
+            Mode::empty(),
+        )?);
+        let inode_id = get_inode_id(descriptor.metadata()?);
+        let flags =
+            OFlags::CREATE | OFlags::EXCL | OFlags::WRONLY | OFlags::APPEND | OFlags::CLOEXEC;
+        let file = File::from(openat(&descriptor, &name, flags, Mode::from(0o666))?);
         let mount_point = directory.ancestors().find(|path| is_mount_point(path));
         let volume = mount_point.map(|mount_point| (directory.clone(), mount_point.to_owned()));
         // The volume may have been detached since the first check.
         self.check_volume()?;
         self.volume = volume;
+        self.release_directory_if_replaced();
+        let written = match self.written_directory.take() {
+            Some(written) if written.inode_id == inode_id => written,
+            _ => WrittenDirectory {
+                path: directory,
+                descriptor: Arc::new(descriptor),
+                inode_id,
+                file_names: Vec::new(),
+            },
+        };
+        self.written_directory.insert(written).file_names.push(name);
         Ok(Arc::new(UsageFile {
             hour,
             file,
             path,
             is_sync_pending: false.into(),
         }))
+    }
+
+    /// Returns whether the last file's directory has left its path. If a mount is the cause, the files wait for
+    /// [`Self::read_hidden_lines`], so the caller must not append to them.
+    pub fn release_directory_if_replaced(&mut self) -> bool {
+        let is_replaced = |written: &mut WrittenDirectory| match written.path.metadata() {
+            Ok(metadata) => get_inode_id(metadata) != written.inode_id,
+            Err(error) => error.kind() == ErrorKind::NotFound,
+        };
+        let Some(written) = self.written_directory.take_if(is_replaced) else {
+            return false;
+        };
+        // A rename, a removal and an unmount each change the kernel's name for the descriptor. A mount does not.
+        let link = format!("/proc/self/fd/{}", written.descriptor.as_raw_fd());
+        if fs::read_link(link).is_ok_and(|path| path == written.path) {
+            tracing::warn!("a mount hides files of gateway.usage_log; copying their records");
+            (self.hidden_files).extend(written.file_names.into_iter().map(|name| HiddenFile {
+                directory: written.descriptor.clone(),
+                visible_bytes: (written.path.join(&name).metadata()).map_or(0, |file| file.len()),
+                name,
+                offset: 0,
+            }));
+        }
+        true
+    }
+
+    /// Returns `None` if no hidden file remains. After an error, the other files go first.
+    pub fn read_hidden_lines(&mut self) -> io::Result<Option<Vec<u8>>> {
+        while let Some(file) = self.hidden_files.front_mut() {
+            match file.read_lines() {
+                Ok(None) => _ = self.hidden_files.pop_front(),
+                Ok(lines) => return Ok(lines),
+                Err(error) => {
+                    self.hidden_files.rotate_left(1);
+                    return Err(error);
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// The return of a detached volume would hide a file in its mount point. A changed link may lead elsewhere.
@@ -120,6 +243,37 @@ pub(super) fn sync_files(files: &Receiver<Arc<UsageFile>>) {
         });
         if let Err(error) = result {
             tracing::error!(%error, "cannot sync gateway.usage_log");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hidden_file_yields_each_complete_line_that_its_visible_copy_lacks() {
+        let directory = tempfile::tempdir().unwrap();
+        let content = String::from_iter((0..100_000).map(|index| format!("{index:08}\n")));
+        fs::write(
+            directory.path().join("file"),
+            format!("{content}unfinished"),
+        )
+        .unwrap();
+        for visible_bytes in [0, 8, 9, 10, 300_000, 900_000, 900_010] {
+            let mut usage_directory = UsageDirectory::new(directory.path().into());
+            (usage_directory.hidden_files).extend(["collected", "file"].map(|name| HiddenFile {
+                directory: File::open(directory.path()).unwrap().into(),
+                name: name.into(),
+                offset: 0,
+                visible_bytes: visible_bytes as u64,
+            }));
+            let chunks = std::iter::from_fn(|| usage_directory.read_hidden_lines().unwrap());
+            let expected = &content.as_bytes()[content.len().min(visible_bytes / 9 * 9)..];
+            assert!(
+                Vec::from_iter(chunks.flatten()) == expected,
+                "{visible_bytes}"
+            );
         }
     }
 }

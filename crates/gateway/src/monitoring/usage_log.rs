@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
 
-use super::usage_file::{UsageDirectory, UsageFile, sync_files};
+use super::usage_file::{UsageDirectory, UsageFile, find_line_start, sync_files};
 
 const MAX_QUEUED_RECORDS: usize = 1 << 16;
 const MAX_BATCH_RECORDS: usize = 256;
@@ -21,6 +21,8 @@ const MAX_BATCH_RECORDS: usize = 256;
 const STALL_THRESHOLD: Duration = Duration::from_millis(200);
 /// The time between two attempts of a write that fails.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// How often an idle writer checks whether a mount hides its files.
+const MOUNT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a gateway that exits waits for its last records.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -145,7 +147,7 @@ impl Output {
         };
         // A collected file frees its space only when it is closed.
         if self.file.take_if(|file| !file.is_current()).is_some() {
-            *offset = memchr::memrchr(b'\n', &lines[..*offset]).map_or(0, |index| index + 1);
+            *offset = find_line_start(&lines[..*offset]);
         }
         let file = match &self.file {
             Some(file) => file,
@@ -173,12 +175,43 @@ impl Output {
         *self.state.write_started_at.lock() = None;
     }
 
+    /// Copies a chunk of the files that a mount hides, and returns whether there was one. It goes to the
+    /// current file, because the operator may have collected the past hours.
+    fn copy_hidden_lines(&mut self) -> io::Result<bool> {
+        let Some(directory) = &mut self.directory else {
+            return Ok(false);
+        };
+        // These calls can stall like a write.
+        *self.state.write_started_at.lock() = Some(Instant::now());
+        if directory.release_directory_if_replaced() {
+            self.file = None;
+        }
+        let lines = directory.read_hidden_lines();
+        *self.state.write_started_at.lock() = None;
+        Ok(lines?.map(|lines| self.write_lines(&lines)).is_some())
+    }
+
     fn write_records(&mut self, records: &Receiver<Option<QueuedRecord>>) {
-        let (mut lines, mut is_open) = (Vec::new(), true);
-        while is_open && let Ok(first) = records.recv() {
+        let (mut lines, mut is_open, mut has_copy_failed) = (Vec::new(), true, false);
+        loop {
+            let is_copying = self.copy_hidden_lines().unwrap_or_else(|error| {
+                if !std::mem::replace(&mut has_copy_failed, true) {
+                    tracing::error!(%error, "cannot read a hidden file of gateway.usage_log");
+                }
+                false
+            });
+            let timeout = match (is_copying, is_open) {
+                (true, _) => Duration::ZERO,
+                (false, true) => MOUNT_CHECK_INTERVAL,
+                (false, false) => return,
+            };
+            let first = match records.recv_timeout(timeout) {
+                Err(RecvTimeoutError::Timeout) => continue,
+                result => result.ok().flatten(),
+            };
             let queued = std::iter::once(first).chain(records.try_iter());
             let batch = Vec::from_iter(queued.take(MAX_BATCH_RECORDS));
-            is_open = batch.iter().all(Option::is_some);
+            is_open &= batch.iter().all(Option::is_some);
             for queued in batch.iter().flatten() {
                 serde_json::to_writer(&mut lines, &queued.0).expect("the fields are plain data");
                 lines.push(b'\n');
