@@ -6,6 +6,9 @@
 
 **Cause.** A transfer thread's runtime starts at its first use and needs descriptors, and `spawn_transfer` expects that to succeed.
 
-**Not fixed.** No fix was tried. The transfer could use a thread that already runs.
+**Fix.** If the thread cannot start, the transfer goes to a running thread of its class, then of the other class, and last to the control thread.
+The next transfer tries the start again. The other runtimes that need descriptors are built at a node's start, where a failure is an ordinary error.
 
-**Test.** `test_a_worker_without_a_free_descriptor_survives_its_first_transfer`, an expected failure.
+**Test.** `test_a_worker_without_a_free_descriptor_survives_its_first_transfer`, for both roles. It also checks that requests succeed afterwards.
+
+**Cost.** While descriptors are short, a large transfer can delay small ones or heartbeats.

@@ -57,8 +57,6 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | Reads of one drive hang | `a_hung_drive_leaves_the_read_rate_of_the_others` | Cause only. |
 | A pod cannot read its replicas | `test_a_scaled_away_worker_that_cannot_read_its_replicas_leaves_the_roster` | |
 | Workers take a gateway's descriptors | `known_issue_many_workers_leave_descriptors_for_the_response_store` | Cause only, and only the store. |
-| A worker has no descriptor | `test_a_worker_without_a_free_descriptor_survives_its_first_transfer` | |
-| A gateway reaches a thread limit | | None. The limit does not apply to root, and counts all of another user's processes. |
 | A container has a new store directory | `known_issue_a_new_container_starts_its_own_store_at_a_used_path` | |
 | `up` lacks its store and its config | `test_up_starts_an_empty_store_without_its_generated_config` | |
 | **Admitted requests that fail or are late** | | |

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use kvfleet_config::{ConfigArgs, NodeOptions};
+use kvfleet_transport::retain_blocking_thread;
 
 use crate::allocator::commit_arenas_on_demand;
 use crate::process::watch_shutdown_signals;
@@ -27,6 +28,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
+    retain_blocking_thread(runtime.handle());
     let result = runtime.block_on(async {
         reload_on_hangup(&args.config, &config, &args.node)?;
         kvfleet_gateway::run_gateway(

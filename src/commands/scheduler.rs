@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use kvfleet_config::{ConfigArgs, NodeOptions};
+use kvfleet_transport::retain_blocking_thread;
 
 use crate::allocator::keep_freed_memory;
 use crate::process::watch_shutdown_signals;
@@ -26,6 +27,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .worker_threads(2)
         .enable_all()
         .build()?;
+    retain_blocking_thread(runtime.handle());
     let result = runtime.block_on(async {
         reload_on_hangup(&args.config, &config, &args.node)?;
         let shutdown = watch_shutdown_signals()?;

@@ -2,6 +2,7 @@
 
 use kvfleet_config::{ConfigArgs, NodeOptions};
 use kvfleet_model::EngineKind;
+use kvfleet_transport::retain_blocking_thread;
 use kvfleet_worker::driver::vllm::{VllmServer, run_vllm_worker};
 use kvfleet_worker::driver::{DriverOptions, run_worker};
 
@@ -32,6 +33,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
+    retain_blocking_thread(runtime.handle());
     runtime.spawn(collect_heap_periodically());
     let result = runtime.block_on(async {
         reload_on_hangup(&args.config, &config, &args.node)?;

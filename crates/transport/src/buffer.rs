@@ -77,17 +77,18 @@ struct Slot {
 /// A thread that gives retired slots new pages, so that their next owners take no fault.
 static PAGE_REPLACER: LazyLock<mpsc::Sender<Buffer>> = LazyLock::new(|| {
     let (sender, retired_buffers) = mpsc::channel::<Buffer>();
-    std::thread::spawn(move || {
-        for mut buffer in retired_buffers {
-            match discard_pages(buffer.as_mut()) {
-                Ok(()) => touch_pages(buffer.as_mut(), get_page_bytes()),
-                // The slot stays out of use.
-                Err(_) => std::mem::forget(buffer),
-            }
-        }
-    });
+    // After an error, each `send` returns its buffer.
+    _ = std::thread::Builder::new().spawn(move || retired_buffers.iter().for_each(replace_pages));
     sender
 });
+
+fn replace_pages(mut buffer: Buffer) {
+    match discard_pages(buffer.as_mut()) {
+        Ok(()) => touch_pages(buffer.as_mut(), get_page_bytes()),
+        // The slot stays out of use.
+        Err(_) => std::mem::forget(buffer),
+    }
+}
 
 impl BufferPool {
     /// Returns a pool that keeps unused memory for as long as its total is within `retained_bytes`.
@@ -431,7 +432,9 @@ impl Drop for Slot {
                 addresses: address..address + slab.slot_bytes,
             };
             drop(guard);
-            (PAGE_REPLACER.send(Buffer(Storage::Slot(whole_slot)))).expect("the thread never ends");
+            if let Err(error) = PAGE_REPLACER.send(Buffer(Storage::Slot(whole_slot))) {
+                replace_pages(error.0);
+            }
             return;
         }
         let free_count = slab.free_addresses.len() + slab.trimmed.total_bytes / slab.slot_bytes + 1;

@@ -6,6 +6,7 @@
 mod advertised_address;
 mod authority_file;
 mod block_memory;
+mod blocking_pool;
 mod buffer;
 mod certificates;
 mod cipher;
@@ -50,6 +51,7 @@ mod trust;
 
 pub use authority_file::AuthorityFileVerifier;
 pub use block_memory::BlockMemory;
+pub use blocking_pool::retain_blocking_thread;
 pub use buffer::{Buffer, BufferPool, MIN_SLOT_BYTES};
 pub use certificates::write_certificates;
 pub use cipher::PlaintextReader;

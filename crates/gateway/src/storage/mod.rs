@@ -24,6 +24,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use kvfleet_config::GatewayConfig;
 use kvfleet_protocol::{BlockKey, DeploymentId};
+use kvfleet_transport::retain_blocking_thread;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
@@ -81,6 +82,7 @@ impl ResponseStore {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
+        retain_blocking_thread(runtime.handle());
         runtime.spawn(expiry::remove_expired_periodically(records.clone()));
         let owners = Owners::new();
         runtime.spawn(owners.clone().exchange_heartbeats(records.clone()));

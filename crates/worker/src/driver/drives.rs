@@ -13,7 +13,7 @@ use kvfleet_protocol::{Block, Timestamp};
 use kvfleet_store::{
     DiskError, DriveIndex, FileDisk, RecoveredDisk, SsdRead, Store, StoreOptions, is_drive_failure,
 };
-use kvfleet_transport::BlockMemory;
+use kvfleet_transport::{BlockMemory, retain_blocking_thread};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
@@ -80,9 +80,11 @@ impl RunningJobs {
 impl Drive {
     fn new(directory: &Path) -> io::Result<Self> {
         let threads = Builder::new_current_thread()
-            .max_blocking_threads(MAX_DRIVE_THREADS)
+            // The additional one is the retained thread.
+            .max_blocking_threads(MAX_DRIVE_THREADS + 1)
             .thread_name("disk")
             .build()?;
+        retain_blocking_thread(threads.handle());
         Ok(Self {
             directory: directory.to_owned(),
             disk: Mutex::default(),

@@ -50,6 +50,10 @@ pub(super) fn create_simulated_engine(
         executors,
     } = resources;
     let model = Arc::new(RealBlocks::with_memory(&config.model, memory));
+    if executors.has_large_blocks {
+        // This starts an engine thread, which a limit on threads may prevent later.
+        executors.spawn_compute(crate::priority::Priority::HIGHEST, || {});
+    }
     let run_job: JobRunner<SimulatedEngine<Block>> = Box::new(move |job| {
         if !executors.has_large_blocks || job.get_byte_count() <= MAX_INLINE_JOB_BYTES {
             return Some(job.run(&*model));

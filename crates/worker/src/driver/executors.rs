@@ -4,13 +4,16 @@
 //! kernel balances the threads over the cores (journal/bulk-transfer.md).
 
 use std::collections::VecDeque;
+use std::io;
 use std::num::NonZeroUsize;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::time::Duration;
 
 use kvfleet_transport::{MAX_INTERACTIVE_BYTES, deprioritize_current_thread};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::AbortHandle;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::priority::Priority;
 
@@ -32,9 +35,43 @@ pub(super) enum TransferClass {
 
 #[derive(Default)]
 struct TransferThread {
-    runtime: OnceLock<Runtime>,
+    /// The thread exits when the guard is dropped.
+    runtime: OnceLock<(Handle, DropGuard)>,
     /// Each task holds a clone, so the reference count is the thread's load.
     load: Arc<()>,
+}
+
+impl TransferThread {
+    /// Fails without a free file descriptor, or at a limit on threads, where a multi-thread runtime would panic.
+    fn ensure_started(&self, name: &str, prepare_thread: fn()) -> io::Result<()> {
+        if self.runtime.get().is_some() {
+            return Ok(());
+        }
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let (handle, stop) = (runtime.handle().clone(), CancellationToken::new());
+        let stop_guard = stop.clone().drop_guard();
+        // A failed `spawn` drops its closure, and a task must not drop a runtime.
+        let (sender, receiver) = mpsc::channel::<Runtime>();
+        let result = std::thread::Builder::new()
+            .name(name.into())
+            .spawn(move || {
+                prepare_thread();
+                if let Ok(runtime) = receiver.recv() {
+                    runtime.block_on(stop.cancelled());
+                }
+            });
+        if let Err(error) = sender.send(runtime) {
+            error.0.shutdown_background();
+        }
+        result?;
+        // After a concurrent start, this drops the guard.
+        _ = self.runtime.set((handle, stop_guard));
+        Ok(())
+    }
+
+    fn get_load(&self) -> usize {
+        Arc::strong_count(&self.load)
+    }
 }
 
 type ComputeJob = Box<dyn FnOnce() + Send>;
@@ -83,28 +120,35 @@ impl Executors {
     }
 
     /// Runs a transfer on the thread of `class` with the fewest tasks, which starts on its first use.
+    /// If it cannot start, a running thread takes the transfer, and the control thread is the last choice.
     pub fn spawn_transfer(
         &self,
         class: TransferClass,
         task: impl Future<Output: Send> + Send + 'static,
     ) -> AbortHandle {
-        let (threads, name) = match class {
+        let (threads, name, prepare_thread): (_, _, fn()) = match class {
             TransferClass::Control => return self.control.spawn(task).abort_handle(),
-            TransferClass::Interactive => (&self.interactive_threads, "interactive"),
-            TransferClass::Bulk => (&self.bulk_threads, "bulk"),
+            TransferClass::Interactive => (&self.interactive_threads, "interactive", || {}),
+            TransferClass::Bulk => (&self.bulk_threads, "bulk", self.prepare_bulk_thread),
         };
-        let thread = (threads.iter())
-            .min_by_key(|thread| Arc::strong_count(&thread.load))
+        let mut thread = (threads.iter())
+            .min_by_key(|thread| thread.get_load())
             .expect("each class has a thread for each core");
+        if let Err(error) = thread.ensure_started(name, prepare_thread) {
+            tracing::debug!(%error, "a running thread takes a transfer");
+            let candidates = [threads, &self.bulk_threads, &self.interactive_threads];
+            let running_thread = candidates.into_iter().find_map(|threads| {
+                (threads
+                    .iter()
+                    .filter(|thread| thread.runtime.get().is_some()))
+                .min_by_key(|thread| thread.get_load())
+            });
+            thread = running_thread.unwrap_or(thread);
+        }
+        let Some((runtime, _)) = thread.runtime.get() else {
+            return self.control.spawn(task).abort_handle();
+        };
         let load = thread.load.clone();
-        let runtime = thread.runtime.get_or_init(|| {
-            let mut builder = Builder::new_multi_thread();
-            builder.worker_threads(1).thread_name(name).enable_all();
-            if class == TransferClass::Bulk {
-                builder.on_thread_start(self.prepare_bulk_thread);
-            }
-            (builder.build()).expect("cannot start a thread for transfers")
-        });
         let counted_task = async move {
             let _load = load;
             task.await
@@ -118,6 +162,8 @@ impl Executors {
             let runtime = Builder::new_current_thread()
                 .max_blocking_threads(self.core_count)
                 .thread_name("engine")
+                // At a limit on threads, `spawn_blocking` panics in a pool that has none.
+                .thread_keep_alive(Duration::MAX)
                 .on_thread_start(self.prepare_bulk_thread)
                 .build();
             runtime.expect("a runtime without drivers needs no resources")
@@ -137,21 +183,14 @@ impl Executors {
 impl Drop for Executors {
     /// A runtime's own `drop` blocks, which Tokio forbids in a task.
     fn drop(&mut self) {
-        let runtimes = (self.interactive_threads.iter_mut())
-            .chain(&mut self.bulk_threads)
-            .map(|thread| &mut thread.runtime);
-        runtimes
-            .chain([&mut self.compute])
-            .filter_map(OnceLock::take)
-            .for_each(Runtime::shutdown_background);
+        if let Some(runtime) = self.compute.take() {
+            runtime.shutdown_background();
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::mpsc;
-    use std::time::Duration;
-
     use kvfleet_protocol::Timestamp;
 
     use super::*;

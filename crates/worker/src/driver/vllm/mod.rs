@@ -15,6 +15,7 @@ use anyhow::{Context, Result, ensure};
 use http::StatusCode;
 use kvfleet_config::{Config, NodeOptions};
 use kvfleet_protocol::Role;
+use kvfleet_transport::retain_blocking_thread;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
@@ -59,6 +60,7 @@ pub async fn run_vllm_worker(
         .thread_name("vllm")
         .enable_all()
         .build()?;
+    retain_blocking_thread(runtime.handle());
     let engine = VllmEngine::new(&config, description.settings.max_sequences)
         .with_speculation(description.settings.is_speculative);
     let engine_timeout = config.worker.engine_timeout;
