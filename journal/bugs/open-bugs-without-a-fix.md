@@ -58,7 +58,6 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | A pod cannot read its replicas | `test_a_scaled_away_worker_that_cannot_read_its_replicas_leaves_the_roster` | |
 | Workers take a gateway's descriptors | `known_issue_many_workers_leave_descriptors_for_the_response_store` | Cause only, and only the store. |
 | A container has a new store directory | `known_issue_a_new_container_starts_its_own_store_at_a_used_path` | |
-| `up` lacks its store and its config | `test_up_starts_an_empty_store_without_its_generated_config` | |
 | **Admitted requests that fail or are late** | | |
 | Every scheduler dies | `a_request_that_follows_the_death_of_every_scheduler_is_refused_or_waits` | |
 | The schedulers pause, with several versions | `test_a_background_response_with_two_versions_outlasts_a_pause_of_the_schedulers` | |

@@ -6,6 +6,6 @@
 
 **Cause.** `up` recognizes [an earlier run](review-store-local-directories-at-one-path-fail.md) only by `generated-config.toml`, but the schedulers' directories remember the store's path.
 
-**Not fixed.** No fix was tried.
+**Fix.** A scheduler's `traffic-rules.json`, which has that record, counts as an earlier run too. A first run has neither file, and still leaves the store unused.
 
-**Test.** `test_up_starts_an_empty_store_without_its_generated_config`, an expected failure.
+**Test.** `test_up_starts_an_empty_store_after_the_removal_of_its_own`, whose case without the config fails without the fix.

@@ -50,7 +50,7 @@ impl StateDirectory {
             _temporary_directory: temporary_directory,
         };
         // A first run leaves the store unused until its first write, so a volume can still replace it.
-        let has_earlier_run = directory.path.join(CONFIG_FILE_NAME).exists();
+        let has_earlier_run = directory.has_earlier_run();
         directory.write_config(config)?;
         record_requested_security(&directory.path, &config.security)?;
         if has_earlier_run && config.gateway.response_store.is_none() {
@@ -58,6 +58,14 @@ impl StateDirectory {
             _ = directory.create_response_store();
         }
         Ok(directory)
+    }
+
+    /// An operator may delete the config file, while the schedulers' rules still record the store as used.
+    fn has_earlier_run(&self) -> bool {
+        (0..MAX_SCHEDULERS)
+            .map(|index| format!("scheduler-{index}/traffic-rules.json"))
+            .chain([CONFIG_FILE_NAME.to_owned()])
+            .any(|name| self.path.join(name).exists())
     }
 
     /// Fails if the store's directory exists, which may be a mount point. The gateways take one without
