@@ -17,4 +17,9 @@ clients took the descriptors during a partition, and kept them. `absent_workers_
 
 **Test.** `workers_beyond_their_reserve_take_descriptors_from_the_clients` checks the shares. Only the script runs that many workers.
 
-**Cost.** Such a gateway refuses connections earlier, and still does so after its workers have left for good (`review-end-scale-down-keeps-client-quota-low.py`).
+**Cost.** Such a gateway refuses connections earlier.
+
+**A regression.** An independent tester (a model) of the last fixes showed with `review-end-scale-down-keeps-client-quota-low.py` that it still did so after its workers
+had left for good, since the highest number never fell. A gateway cannot tell a scale-down from a partition, so the reserve now falls to the highest number of a
+5-minute period below it. The period starts at an accepted connection, and ends early if no worker is connected. Workers that return later are like those that join later.
+`the_reserve_shrinks_only_after_a_lasting_decrease` tests that.

@@ -2,8 +2,10 @@
 //! connection would wait in the listener's backlog, and get neither a 429 nor `/health`.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 
 /// The connections to workers, schedulers and the admin port get a third of the descriptors, up to
@@ -15,6 +17,33 @@ const MAX_REFUSAL_DESCRIPTORS: usize = 1024;
 /// For the connections to schedulers and the admin port, beyond those of the gateway's start.
 const SPARE_CLUSTER_DESCRIPTORS: usize = 8;
 
+/// How long absent workers keep their descriptors. A gateway cannot tell a scale-down from a partition.
+const WORKER_RESERVE_TIMEOUT: Duration = Duration::from_secs(300);
+
+#[derive(Default)]
+struct WorkerReserve {
+    count: usize,
+    /// Since when the worker count has been below `count`, and its maximum since then.
+    decrease: Option<(Instant, usize)>,
+}
+
+impl WorkerReserve {
+    fn update_count(&mut self, now: Instant, worker_count: usize) -> usize {
+        // A gateway without any worker is cut off, and has no use for more clients.
+        if worker_count >= self.count || worker_count == 0 {
+            (self.count, self.decrease) = (self.count.max(worker_count), None);
+            return self.count;
+        }
+        let (started_at, max_count) = self.decrease.get_or_insert((now, worker_count));
+        *max_count = worker_count.max(*max_count);
+        if now - *started_at >= WORKER_RESERVE_TIMEOUT {
+            self.count = *max_count;
+            self.decrease = (worker_count < self.count).then_some((now, worker_count));
+        }
+        self.count
+    }
+}
+
 pub(super) struct DescriptorLimit {
     limit: usize,
     /// The descriptors that are neither for clients nor for workers.
@@ -24,7 +53,7 @@ pub(super) struct DescriptorLimit {
     pub permit_count: Arc<AtomicI64>,
     /// The permits whose descriptors the workers have taken.
     withheld_permit_count: AtomicI64,
-    max_worker_count: AtomicUsize,
+    worker_reserve: Mutex<WorkerReserve>,
 }
 
 impl DescriptorLimit {
@@ -37,7 +66,7 @@ impl DescriptorLimit {
             max_connections,
             permit_count: Arc::default(),
             withheld_permit_count: AtomicI64::new(0),
-            max_worker_count: AtomicUsize::new(0),
+            worker_reserve: Mutex::default(),
         };
         let max_count = limit.count_permits(0);
         if max_connections > max_count {
@@ -48,9 +77,9 @@ impl DescriptorLimit {
         limit
     }
 
-    /// Returns the highest count so far, because clients would keep the descriptors of absent workers.
+    /// Returns the highest recent count, because clients would keep the descriptors of absent workers.
     pub fn record_worker_count(&self, count: usize) -> usize {
-        count.max(self.max_worker_count.fetch_max(count, Ordering::Relaxed))
+        (self.worker_reserve.lock()).update_count(Instant::now(), count)
     }
 
     /// Returns the most open client connections, those beyond `gateway.max_connections` included.
@@ -86,6 +115,33 @@ mod tests {
         let limit = DescriptorLimit::new(16_384);
         let counts = [50, 0, 60].map(|count| limit.record_worker_count(count));
         assert_eq!(counts, [50, 50, 60]);
+    }
+
+    #[test]
+    fn the_reserve_shrinks_only_after_a_lasting_decrease() {
+        let (mut reserve, start_time) = (WorkerReserve::default(), Instant::now());
+        for (seconds, worker_count, expected) in [
+            (0, 50, 50),
+            // A partition from every worker, and a short one from some.
+            (1, 0, 50),
+            (1000, 0, 50),
+            (1001, 10, 50),
+            (1300, 10, 50),
+            (1301, 50, 50),
+            // A scale-down in two steps.
+            (2000, 20, 50),
+            (2299, 4, 50),
+            (2300, 4, 20),
+            (2600, 4, 4),
+            (2601, 30, 30),
+        ] {
+            let now = start_time + Duration::from_secs(seconds);
+            assert_eq!(
+                reserve.update_count(now, worker_count),
+                expected,
+                "at {seconds} s"
+            );
+        }
     }
 
     #[test]
