@@ -125,5 +125,4 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | Headers exceed 64 KiB | `an_http2_431_beyond_the_announced_size_has_a_request_id` | |
 | A disconnect follows extra bytes | `known_issue_a_disconnect_after_extra_bytes_cancels_the_work` | |
 | An error precedes its save | `test_an_error_that_precedes_its_save_has_the_number_of_its_replay` | |
-| A pool client gets a [corrupt reply](pool-corrupt-reply-is-rejection.md) | `a_corrupt_reply_of_a_scheduler_is_a_retryable_error` | Without TLS. |
 | A pool client has few descriptors | `connections_that_fit_in_the_free_descriptors_are_kept` | |

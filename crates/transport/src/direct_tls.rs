@@ -28,8 +28,20 @@ const MAX_RECORD_BYTES: usize = RECORD_HEADER_BYTES + MAX_CONTENT_BYTES + TRAILE
 /// The records that one AES-GCM key may protect (RFC 8446, section 5.5).
 const MAX_RECORD_COUNT: u64 = 1 << 24;
 
+/// It ends one connection, and says nothing about the peer's settings.
+#[derive(Debug)]
+pub(crate) struct RecordError(String);
+
+impl std::fmt::Display for RecordError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "a TLS record {}", self.0)
+    }
+}
+
+impl std::error::Error for RecordError {}
+
 fn create_record_error(reason: &str) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, format!("a TLS record {reason}"))
+    io::Error::new(io::ErrorKind::InvalidData, RecordError(reason.to_owned()))
 }
 
 /// The key and the buffered records of one direction.

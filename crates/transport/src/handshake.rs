@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use kvfleet_config::{Config, KeyAccess};
-use kvfleet_protocol::{Location, NodeId, NodeInfo};
+use kvfleet_protocol::{FrameError, Location, NodeId, NodeInfo};
 use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use crate::cluster_identity::{ClusterGuard, ClusterIdentity};
 use crate::connection::Connection;
 use crate::credentials::{Credentials, CurrentCredentials, PoolGrant};
+use crate::direct_tls::RecordError;
 use crate::model_identity::ModelIdentity;
 use crate::quota::TenantQuota;
 use crate::record_socket::RecordSocket;
@@ -138,6 +139,9 @@ impl Connector {
                     _ => tls.connect(name, socket),
                 });
                 let stream = stream.await.map_err(|error| {
+                    if is_corruption(&error) {
+                        return error;
+                    }
                     let message = format!(
                         "TLS handshake failed (the peer must use certificates of the same \
                          authority): {error}"
@@ -190,6 +194,23 @@ pub fn is_mismatch(error: &io::Error) -> bool {
         error.kind(),
         io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied
     )
+}
+
+/// Returns whether bytes were changed in transit, so that a new connection can succeed despite [`is_mismatch`].
+pub fn is_corruption(error: &io::Error) -> bool {
+    use FrameError::{ChecksumMismatch, LengthMismatch, TooLarge};
+    use rustls::AlertDescription::BadRecordMac;
+    use rustls::Error::{AlertReceived, DecryptError};
+
+    error.get_ref().is_some_and(|cause| {
+        matches!(
+            cause.downcast_ref(),
+            Some(ChecksumMismatch | LengthMismatch { .. } | TooLarge { .. })
+        ) || matches!(
+            cause.downcast_ref(),
+            Some(DecryptError | AlertReceived(BadRecordMac))
+        ) || cause.is::<RecordError>()
+    })
 }
 
 /// An authenticated peer.

@@ -60,7 +60,7 @@ pub use credentials::{ApiKeyIndex, list_tenants};
 pub use data_client::DataClient;
 pub use endpoint::Endpoint;
 pub use fetch::FetchStream;
-pub use handshake::{Connector, HandshakeRequest, HandshakeResponse, is_mismatch};
+pub use handshake::{Connector, HandshakeRequest, HandshakeResponse, is_corruption, is_mismatch};
 pub use listener::DataConnection;
 pub use mesh::{FetchMesh, IncomingFetch, OutgoingFetch};
 pub use model_identity::ModelIdentity;

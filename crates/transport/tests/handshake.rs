@@ -8,10 +8,11 @@ use std::time::Duration;
 use kvfleet_config::{ApiKey, Config};
 use kvfleet_protocol::{DEFAULT_MODEL_NAME, PROTOCOL_VERSION, Role, decode_frame};
 use kvfleet_transport::{
-    Connector, Endpoint, HandshakeRequest, HandshakeResponse, ModelIdentity, is_mismatch,
-    load_https_config, write_certificates,
+    Connector, Endpoint, HandshakeRequest, HandshakeResponse, ModelIdentity, is_corruption,
+    is_mismatch, load_https_config, write_certificates,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use common::*;
 
@@ -28,7 +29,7 @@ async fn perform_handshake(
             .await
     };
     handshake.await.map_err(|error| {
-        assert!(is_mismatch(&error), "{error:?}");
+        assert!(is_mismatch(&error) && !is_corruption(&error), "{error:?}");
         error.to_string()
     })
 }
@@ -285,6 +286,55 @@ async fn a_pool_client_trusts_the_last_valid_content_of_its_authority_file() {
                 .await
                 .err();
             assert_eq!(error.is_none(), is_trusted, "{expected:?}: {error:?}");
+        }
+    }
+}
+
+/// Forwards one connection, and changes the last byte of the listener's encrypted record with `record_index`.
+async fn corrupt_record(
+    proxy: TcpListener,
+    listener: TcpStream,
+    record_index: usize,
+) -> std::io::Result<()> {
+    const ENCRYPTED_RECORD_TYPE: u8 = 23;
+    let (mut from_dialer, mut to_dialer) = proxy.accept().await?.0.into_split();
+    let (mut from_listener, mut to_listener) = listener.into_split();
+    tokio::spawn(async move { tokio::io::copy(&mut from_dialer, &mut to_listener).await });
+    let mut indices = 0..;
+    loop {
+        let mut record = vec![0; 5];
+        from_listener.read_exact(&mut record).await?;
+        record.resize(
+            5 + usize::from(u16::from_be_bytes([record[3], record[4]])),
+            0,
+        );
+        from_listener.read_exact(&mut record[5..]).await?;
+        if record[0] == ENCRYPTED_RECORD_TYPE && indices.next() == Some(record_index) {
+            *record.last_mut().unwrap() ^= 1;
+        }
+        to_dialer.write_all(&record).await?;
+    }
+}
+
+#[tokio::test]
+async fn a_changed_tls_record_counts_as_corruption_during_and_after_the_tls_handshake() {
+    let (config, directory) = create_tls_config();
+    let connector = Connector::for_pool_client(Some(directory.path())).unwrap();
+    for record_index in 0.. {
+        let listener = bind_endpoint(&config, Role::Scheduler, &[]).await;
+        let _queries = listener.accept_pool_queries();
+        let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = proxy.local_addr().unwrap();
+        let socket = TcpStream::connect(listener.get_listen_address()).await;
+        tokio::spawn(corrupt_record(proxy, socket.unwrap(), record_index));
+        let handshake = async {
+            let request = HandshakeRequest::Pool { api_key: None };
+            let mut connection = connector.connect(address, &request).await?;
+            connection.read_handshake_response().await
+        };
+        match handshake.await {
+            Ok(_) => return assert!(record_index >= 2),
+            Err(error) => assert!(is_corruption(&error), "{record_index}: {error:?}"),
         }
     }
 }

@@ -306,7 +306,10 @@ impl Directory {
                         *self.current.lock() = Some((rank, address));
                         return Ok(result);
                     }
-                    Err(error) if kvfleet_transport::is_mismatch(&error) => {
+                    Err(error)
+                        if kvfleet_transport::is_mismatch(&error)
+                            && !kvfleet_transport::is_corruption(&error) =>
+                    {
                         rejection.get_or_insert(PoolError::Rejected {
                             address: name.clone(),
                             reason: error.to_string(),
