@@ -1,5 +1,7 @@
 """A `--worker-cls` that raises in a request's first step, as vLLM's GPU runner does at its limits."""
 
+import time
+
 from vllm.v1.worker.cpu_worker import CPUWorker
 
 FATAL_TOKEN = 7777
@@ -9,6 +11,8 @@ SAMPLER_FAULT_TOKEN = 7779
 
 
 def raise_sampler_error(_):
+    # Meanwhile the connector saves the step's blocks.
+    time.sleep(1)
     raise ValueError(f"the prompt has the token {SAMPLER_FAULT_TOKEN}")
 
 

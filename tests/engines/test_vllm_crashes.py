@@ -1,7 +1,6 @@
 """Requests that crash their engines."""
 
 import os
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -10,9 +9,8 @@ import pytest
 from crashing_worker import DEVICE_FAULT_TOKEN, FATAL_TOKEN, SAMPLER_FAULT_TOKEN
 from harness import (
     MODEL,
-    is_healthy,
+    post_json,
     start_vllm_cluster,
-    wait_until,
 )
 from small_engines import (
     CLUSTER_FLAGS,
@@ -40,7 +38,7 @@ def crash_outcomes(
             client = openai.OpenAI(base_url=f"{cluster.get_url()}/v1", api_key="unused")
             engines, outcomes = cluster.read_manifest()["engines"], {}
             for token in (FATAL_TOKEN, SAMPLER_FAULT_TOKEN, DEVICE_FAULT_TOKEN):
-                engines = [engine for engine in engines if is_healthy(engine["url"])]
+                engines = list(filter(can_generate, engines))
                 # Only the decode engine gets the tokens after the last full block.
                 prompt = [token, *PROMPT] if role == "prefill" else [*PROMPT, token]
                 with pytest.raises(openai.APIStatusError) as failure:
@@ -48,18 +46,21 @@ def crash_outcomes(
                 answer = client.completions.create(
                     model=MODEL, prompt=PROMPT, max_tokens=1
                 )
-                # The error can precede the end of the engine.
-                wait_until("an engine has crashed", partial(count_crashes, engines))
                 outcomes[token] = (
                     failure.value.code,
-                    count_crashes(engines),
+                    sum(not can_generate(engine) for engine in engines),
                     answer.usage.completion_tokens,
                 )
             return outcomes
 
 
-def count_crashes(engines: list[dict[str, Any]]) -> int:
-    return sum(not is_healthy(engine["url"]) for engine in engines)
+def can_generate(engine: dict[str, Any]) -> bool:
+    """`/health` can still pass after a crash has failed a request."""
+    try:
+        post_json(f"{engine['url']}/v1/completions", {"prompt": [1], "max_tokens": 1})
+    except OSError:
+        return False
+    return True
 
 
 def test_a_request_stops_after_it_has_crashed_two_engines(crash_outcomes) -> None:

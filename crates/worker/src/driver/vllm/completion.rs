@@ -154,7 +154,8 @@ impl CompletionRunner {
         });
     }
 
-    /// Returns the blocks up to `end_index` as the engine saves them, also before its only token.
+    /// Returns the blocks up to `end_index` as the engine saves them. The last waits for the only
+    /// token, so that a request that crashes the sampler does not start on a decode engine.
     async fn stream_prefill(
         &self,
         id: CompletionId,
@@ -169,7 +170,9 @@ impl CompletionRunner {
                 () = saved.receive_block() => {}
                 stream = &mut response => break stream.map(drop)?,
             }
-            while let Some(block) = saved.seal_next_block(prompt) {
+            while saved.next_index + 1 < end_index
+                && let Some(block) = saved.seal_next_block(prompt)
+            {
                 self.send_block(id, prompt, &saved, block);
             }
         }
