@@ -35,6 +35,9 @@ def test_a_probe_finds_that_a_slow_engine_has_recovered(
     with start_vllm_cluster(
         tmp_path,
         "--schedulers=1",
+        # A scheduler weights each step by this time. With a measured one under 3 ms, 30 slow steps
+        # would not raise its prediction above the deadline.
+        "--set=hardware.decode_step_base=10ms",
         "--set=worker.engine_timeout=120s",
         "--set=requests.token_interval_target=10s",
         "--set=requests.worker_timeout=3s",

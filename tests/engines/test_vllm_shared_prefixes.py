@@ -44,6 +44,8 @@ def test_more_readers_run_than_unshared_memory_holds(tmp_path: Path) -> None:
                 cluster.get_url(),
                 [{"role": "user", "content": content}],
                 sample_running_count,
+                # Only a deadline beyond the latency targets permits admission on credit.
+                deadline_seconds=1000,
                 **OPTIONS,
             )
 
