@@ -14,5 +14,4 @@ None covers the offloaded input.
 
 **Cost.** One `HEAD` at the end of each background response, which was not timed. After connection resets, the first save has the 3 attempts of every conditional write.
 
-**Open.** A restart must replace the prompt, so that write is not conditional: `known_issue_a_late_replacement_of_a_deleted_prompt_leaves_no_text`.
-Its gateway checks for a deletion afterwards, unless it has timed out.
+A restart's replacement of the prompt has [its own fix](review-end-late-prompt-keeps-deleted-turn.md).

@@ -16,8 +16,6 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | SGLang attached the back end late, or runs tools | `test_a_deletion_covers_a_request_that_only_an_unpatched_api_server_has` | Only the attachment. |
 | LiteLLM drops the salt | `test_a_deletion_by_salt_covers_the_requests_of_litellm` | |
 | A version stops after a turn was deleted | `test_a_response_changes_its_version_after_an_earlier_turn_was_deleted` | |
-| A restarting response is deleted on a slow store | `known_issue_a_late_replacement_of_a_deleted_prompt_leaves_no_text` | Only the restart. |
-| A failed creation is saved late | `test_a_late_write_of_a_failed_creation_leaves_no_text` | |
 | A gateway starts before an unrecorded store is mounted | `known_issue_a_store_that_no_scheduler_knows_waits_for_its_volume`, `known_issue_a_scheduler_with_an_empty_disk_still_lacks_the_rules_after_a_restart` | |
 | A gateway starts and exits before its usage volume is mounted | `test_the_usage_records_of_a_gateway_that_starts_before_the_mount_are_kept` | Needs root. |
 | A gateway is killed, with usage records | `test_the_open_answer_of_a_killed_gateway_has_a_usage_record` | Only the kill. |

@@ -10,4 +10,10 @@
 The script then exited 0 in 2 of 2 runs. But the same tester showed a regression (`review-store-tombstone-backlog-delays-recovery.py`): after 6,000 failed creations, their deletions
 filled one pass of the recovery, and an accepted response of a lost gateway failed at its deadline.
 
-**Open.** `test_a_late_write_of_a_failed_creation_leaves_no_text` is expected to fail. A fix could delete only after a save that has timed out, with a bounded number of such entries in each pass.
+**Fix.** In a bucket, the recovery writes three tombstones instead of removing three objects, which takes as many round trips. In a directory, a write whose call has
+ended stops once it has created its temporary file, and the recovery removes those files first, so it needs no sync. A pass takes the accepted responses first, and at most 512 failed creations.
+
+**Tests.** `test_a_late_write_of_a_failed_creation_leaves_no_text`, `a_write_to_a_directory_does_not_start_after_its_call_has_timed_out` and
+`a_backlog_of_failed_creations_does_not_lengthen_a_pass`. The two scripts were not kept, so neither was run again.
+
+**Cost.** A failed creation leaves three more empty objects in a bucket until it expires, and its entry stays while the bucket rejects writes.

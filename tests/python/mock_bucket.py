@@ -19,6 +19,7 @@ class Write:
     key: str
     content: bytes
     is_exclusive: bool
+    expected_etag: str | None
 
 
 class Bucket:
@@ -31,6 +32,11 @@ class Bucket:
     def apply_write(self, write: Write) -> int:
         with self.lock:
             if write.is_exclusive and write.key in self.objects:
+                return 412
+            if write.expected_etag not in (
+                None,
+                str(hash(self.objects.get(write.key))),
+            ):
                 return 412
             self.objects[write.key] = write.content
             return 200
@@ -67,7 +73,8 @@ class BucketHandler(BaseHTTPRequestHandler):
         status, content = 200, b""
         if self.command == "PUT":
             is_exclusive = "if-none-match" in self.headers
-            status = bucket.handle_write(Write(key, body, is_exclusive))
+            write = Write(key, body, is_exclusive, self.headers.get("if-match"))
+            status = bucket.handle_write(write)
         elif self.command in ("POST", "DELETE"):
             keys = re.findall("<Key>(.*?)</Key>", body.decode()) or [key]
             for key in keys:

@@ -1,15 +1,24 @@
 """Writes that a bucket applies after it has answered them with an error."""
 
+import os
+import signal
+from contextlib import ExitStack
 from pathlib import Path
 from threading import Event
 
 import openai
 import pytest
-from known_issues import check_promise, expect_failure
 from mock_bucket import STORE_FLAG, Write, serve_bucket
 from tenant_clients import wait_until
-from test_background_responses import create_response
+from test_background_recovery import get_object_path
+from test_background_responses import (
+    create_response,
+    start_gateways,
+    wait_for_outcome,
+)
+from test_flex import start_new_version
 from test_openai import start_cluster
+from test_stored_responses import ask_question
 
 ENTRY_PATTERN = "^owners/.*resp_"
 
@@ -39,7 +48,6 @@ def test_a_late_write_does_not_undo_a_deletion(
         assert [key for key, content in objects.items() if content] == []
 
 
-@expect_failure
 def test_a_late_write_of_a_failed_creation_leaves_no_text(tmp_path: Path) -> None:
     with serve_bucket() as bucket, start_cluster(tmp_path, STORE_FLAG) as cluster:
         late_writes: dict[str, Write] = {}
@@ -71,4 +79,66 @@ def test_a_late_write_of_a_failed_creation_leaves_no_text(tmp_path: Path) -> Non
         for write in list(late_writes.values()):
             bucket.apply_write(write)
         objects = bucket.find_objects(r"\.(input|prompt|pending)$")
-        check_promise(not any(objects.values()), "the request stays in the store")
+        assert not any(objects.values()), "the request stays in the store"
+
+
+@pytest.mark.parametrize("fault", ["first write", "cleanup", "restart", "no If-Match"])
+def test_a_prompt_does_not_outlive_the_deletion_of_an_earlier_turn(
+    tmp_path: Path, fault: str
+) -> None:
+    flags = (STORE_FLAG, "--set=model.version=v1")
+    with (
+        serve_bucket() as bucket,
+        start_cluster(tmp_path, *flags) as cluster,
+        ExitStack() as stack,
+    ):
+        late_writes: dict[str, Write] = {}
+
+        def defer_one_write(write: Write) -> int:
+            if fault == "no If-Match":
+                return 412 if write.expected_etag else bucket.apply_write(write)
+            is_affected = {
+                "first write": write.is_exclusive,
+                "cleanup": not write.content,
+                "restart": write.content and not write.is_exclusive,
+            }[fault] and write.key.endswith(".prompt")
+            if is_affected and late_writes.setdefault(write.key, write) is write:
+                # The S3 client does not repeat a write after 403.
+                return 503 if write.content else 403
+            return bucket.apply_write(write)
+
+        bucket.handle_write = defer_one_write
+        client = cluster.client.with_options(max_retries=20).responses
+        parent = ask_question(client, "Hello")
+        is_restarted = fault in ("restart", "no If-Match")
+        token_count = 150 if is_restarted else 1
+        response = create_response(client, token_count, previous_response_id=parent.id)
+        if is_restarted:
+            for role in ("prefill", "decode"):
+                os.kill(cluster.process_ids[f"{role}-0"], signal.SIGKILL)
+                worker = stack.enter_context(start_new_version(cluster, role, tmp_path))
+                stack.callback(worker.kill)
+        assert wait_for_outcome(client, response.id).status == "incomplete"
+        wait_until(lambda: not bucket.find_objects(ENTRY_PATTERN))
+        client.delete(parent.id)
+        assert late_writes or fault == "no If-Match"
+        for write in late_writes.values():
+            if write.content:
+                bucket.apply_write(write)
+        assert not any(bucket.find_objects(rf"{response.id}\.prompt").values())
+
+
+def test_a_gateway_that_is_lost_during_a_first_save_leaves_no_text(
+    tmp_path: Path,
+) -> None:
+    with start_gateways(tmp_path) as (clients, signal_node):
+        response_id = create_response(clients[0], 5000).id
+        # The save has written the input, and has not renamed the other two files.
+        paths = [get_object_path(tmp_path, response_id, "input")]
+        for kind in ("pending", "prompt"):
+            path = get_object_path(tmp_path, response_id, kind)
+            paths.append(path.rename(f"{path}#1"))
+        for name in ("decode-0", "gateway-0"):
+            signal_node(name, signal.SIGKILL)
+        wait_until(lambda: not list(tmp_path.glob("responses/owners/*/resp_*")))
+        assert [path for path in paths if path.exists()] == []

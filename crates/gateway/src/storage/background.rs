@@ -10,8 +10,8 @@ use object_store::PutPayload;
 use super::checksum::{VerifiedObject, append_checksums};
 use super::objects::ObjectPath;
 use super::records::{
-    CACHED_TOKENS, EVENTS, INPUT, Outcome, PENDING, PROMPT, RESPONSE, Records, TURN, get_path,
-    log_cleanup_error,
+    CACHED_TOKENS, EVENTS, INPUT, Outcome, PENDING, PROMPT, REPLACED, RESPONSE, Records, TURN,
+    get_path, log_cleanup_error,
 };
 use super::turn::{Turn, encode_turn};
 use super::{ResponseId, ResponseStore, STORE_TIMEOUT, StoredInput};
@@ -68,27 +68,86 @@ impl Records {
             ))
         };
         if is_pending().await? {
-            for (kind, content) in [(PROMPT, prompt), (PENDING, record)] {
-                self.objects
-                    .put(
-                        &get_path(tenant, id, kind),
-                        append_checksums(id, content, &[]),
-                    )
+            let replacing = async {
+                if self.objects.directory.is_some() {
+                    (self
+                        .objects
+                        .put(&get_path(tenant, id, REPLACED), PutPayload::new()))
                     .await?;
-            }
+                }
+                let fence = get_path(tenant, id, RESPONSE);
+                for (kind, content) in [(PROMPT, prompt), (PENDING, record)] {
+                    let (path, payload) = (
+                        get_path(tenant, id, kind),
+                        append_checksums(id, content, &[]),
+                    );
+                    self.objects.replace_object(&path, payload, &fence).await?;
+                }
+                Ok(true)
+            };
+            // An outcome makes the replacement fail.
+            let result = replacing.await;
             // Whoever writes an outcome after this check deletes the record after that write.
             if is_pending().await? {
-                return Ok(true);
+                return result;
             }
             self.delete_pending(tenant, id).await?;
         }
         Ok(false)
     }
 
+    /// Follows the outcome, and precedes the erasure of the prompt and the record. The marker spares most responses
+    /// the listing of their conversation. A replacement whose marker this misses finds the outcome.
+    pub async fn cancel_replacements(&self, tenant: &str, id: ResponseId) -> Result<()> {
+        if self.objects.directory.is_some()
+            && (self.read_content(&get_path(tenant, id, REPLACED)).await?).is_some()
+        {
+            self.objects
+                .cancel_writes(&get_path(tenant, id, ""))
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Follows the outcome. The prompt includes the earlier turns, whose deletions do not look for it, so no late
+    /// write may put it back. A write to a bucket cannot be cancelled, and only a tombstone rejects it.
     pub async fn delete_pending(&self, tenant: &str, id: ResponseId) -> Result<()> {
+        self.cancel_replacements(tenant, id).await?;
         let paths = [INPUT, PROMPT, PENDING].map(|kind| get_path(tenant, id, kind));
-        try_join_all(paths.iter().map(|path| self.delete_object(path))).await?;
+        let [input_path, prompt_path, pending_path] = &paths;
+        let erase_prompt = async {
+            match self.objects.directory {
+                Some(_) => self.delete_object(prompt_path).await,
+                None => self.objects.put(prompt_path, PutPayload::new()).await,
+            }
+        };
+        futures::try_join!(
+            self.delete_object(input_path),
+            erase_prompt,
+            self.delete_object(pending_path)
+        )?;
         self.restore_tombstones(tenant, id, &paths).await
+    }
+
+    /// Like [`Self::delete_pending`], for a response whose first save or cleanup may have been interrupted.
+    /// Without `has_outcome`, no client has its id.
+    pub async fn discard_pending(
+        &self,
+        tenant: &str,
+        id: ResponseId,
+        has_outcome: bool,
+        now: u64,
+    ) -> Result<()> {
+        self.objects
+            .cancel_writes(&get_path(tenant, id, ""))
+            .await?;
+        if has_outcome || self.objects.directory.is_some() {
+            return self.delete_pending(tenant, id).await;
+        }
+        self.mark_tombstone(tenant, id, now).await?;
+        let paths = [INPUT, PROMPT, PENDING].map(|kind| get_path(tenant, id, kind));
+        let write_tombstone = |path| self.objects.put(path, PutPayload::new());
+        (try_join_all(paths.iter().map(write_tombstone)).await).map(drop)
     }
 
     /// Follows the removal of `paths`. If the response is deleted, their tombstones must stay to reject
@@ -306,10 +365,19 @@ impl ResponseStore {
         .await
     }
 
-    /// The response must have an outcome, or an id that no client has.
-    pub async fn delete_pending(&self, tenant: String, id: ResponseId) -> Result<(), ApiError> {
+    pub async fn has_prompt(&self, tenant: String, id: ResponseId) -> Result<bool, ApiError> {
+        Ok(self.load_size(tenant, id, PROMPT).await? > Some(0))
+    }
+
+    /// See [`Records::discard_pending`].
+    pub async fn discard_pending(
+        &self,
+        tenant: String,
+        id: ResponseId,
+        has_outcome: bool,
+    ) -> Result<(), ApiError> {
         self.run_task(STORE_TIMEOUT, move |records| async move {
-            records.delete_pending(&tenant, id).await
+            (records.discard_pending(&tenant, id, has_outcome, get_unix_time())).await
         })
         .await
     }

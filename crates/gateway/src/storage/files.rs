@@ -4,7 +4,7 @@
 //! can leave text that no deletion finds.
 
 use std::fs::{self, DirBuilder, File, Metadata, Permissions};
-use std::io::{ErrorKind, Read, Result, Write};
+use std::io::{Error, ErrorKind, Read, Result, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Component, Path, PathBuf};
 
@@ -92,18 +92,19 @@ pub(super) fn list_files(directory: &Path) -> Result<Vec<(String, Metadata)>> {
 }
 
 /// Writes `path` atomically. Returns false if `mode` is `Create` and `path` exists. It is durable either way.
-/// See [`create_directory`] for `required_directory`.
+/// See [`create_directory`] for `required_directory`, and [`write_and_rename`] for `is_fenced`.
 pub(super) fn write_file(
     path: &Path,
     required_directory: &Path,
     payload: &PutPayload,
     mode: &PutMode,
+    is_fenced: impl Fn() -> Result<bool>,
 ) -> Result<bool> {
     let is_exclusive = *mode == PutMode::Create;
     let result = write_in_directory(get_parent(path), required_directory, || {
         match payload.content_length() {
             0 => write_empty_file(path, is_exclusive),
-            _ => write_and_rename(path, payload, is_exclusive),
+            _ => write_and_rename(path, payload, is_exclusive, &is_fenced),
         }
     });
     let is_written = match result {
@@ -147,7 +148,13 @@ fn write_empty_file(path: &Path, is_exclusive: bool) -> Result<()> {
     .sync_all()
 }
 
-fn write_and_rename(path: &Path, payload: &PutPayload, is_exclusive: bool) -> Result<()> {
+/// Once `is_fenced` holds, [`remove_temporary_files`] keeps this write from taking effect later.
+fn write_and_rename(
+    path: &Path,
+    payload: &PutPayload,
+    is_exclusive: bool,
+    is_fenced: impl Fn() -> Result<bool>,
+) -> Result<()> {
     let mut name = path.file_name().unwrap_or_default().to_owned();
     name.push(format!("{TEMPORARY_SEPARATOR}{}", rand::random::<u64>()));
     let mut file = (tempfile::Builder::new().prefix(&name).rand_bytes(0))
@@ -156,6 +163,11 @@ fn write_and_rename(path: &Path, payload: &PutPayload, is_exclusive: bool) -> Re
     // A deletion creates `path` and then removes the temporary files. So it finds this one, or precedes this check.
     if is_exclusive && path.try_exists()? {
         return Err(ErrorKind::AlreadyExists.into());
+    }
+    if is_fenced()? {
+        return Err(Error::other(
+            "the write was cancelled, or its response has an outcome",
+        ));
     }
     payload.iter().try_for_each(|part| file.write_all(part))?;
     file.as_file().sync_all()?;
@@ -166,7 +178,7 @@ fn write_and_rename(path: &Path, payload: &PutPayload, is_exclusive: bool) -> Re
     Ok(())
 }
 
-/// Durably removes the temporary files of every path that starts with `prefix`, in its directory.
+/// Removes the temporary files of every path that starts with `prefix`, in its directory.
 pub(super) fn remove_temporary_files(prefix: &Path) -> Result<()> {
     let name_prefix = prefix.file_name().unwrap_or_default().to_string_lossy();
     for entry in get_parent(prefix).read_dir()? {
@@ -178,7 +190,7 @@ pub(super) fn remove_temporary_files(prefix: &Path) -> Result<()> {
             ignore_not_found(fs::remove_file(entry.path()))?;
         }
     }
-    sync_parent(prefix)
+    Ok(())
 }
 
 fn get_parent(path: &Path) -> &Path {

@@ -15,9 +15,10 @@ use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
+use tokio_util::sync::CancellationToken;
 
 use super::directory::StoreDirectory;
 use super::{STALL_THRESHOLD, files};
@@ -240,6 +241,65 @@ impl Objects {
         self.write_object(path, payload, PutMode::Create).await
     }
 
+    /// Overwrites `path`, unless it is absent or a tombstone. However late the store applies this write, it does
+    /// not undo the creation of `fence` followed by [`Self::cancel_writes`] and the erasure of `path`.
+    pub async fn replace_object(
+        &self,
+        path: &ObjectPath,
+        payload: PutPayload,
+        fence: &ObjectPath,
+    ) -> Result<()> {
+        if let Some(directory) = &self.directory {
+            let fence = directory.root.join(fence.path.as_ref());
+            let writing = self.run_on_volume(path, move |path, required_directory| {
+                files::write_file(
+                    path,
+                    required_directory,
+                    &payload,
+                    &PutMode::Overwrite,
+                    || fence.try_exists(),
+                )
+            });
+            return writing.await.map(drop);
+        }
+        for delay in RETRY_DELAYS {
+            match self.replace_in_bucket(path, payload.clone()).await {
+                Err(_) => tokio::time::sleep(delay).await,
+                result => return result,
+            }
+        }
+        self.replace_in_bucket(path, payload).await
+    }
+
+    async fn replace_in_bucket(&self, path: &ObjectPath, payload: PutPayload) -> Result<()> {
+        let _permit = self.acquire_permit(path).await?;
+        let ObjectMeta {
+            size,
+            e_tag,
+            version,
+            ..
+        } = self.store.head(&path.path).await?;
+        ensure!(size > 0, "{} was erased before its replacement", path.path);
+        let mode = PutMode::Update(UpdateVersion {
+            e_tag: e_tag.clone(),
+            version,
+        });
+        match self
+            .store
+            .put_opts(&path.path, payload.clone(), mode.into())
+            .await
+        {
+            // A server that rejects the current ETag does not support `If-Match`.
+            Err(object_store::Error::Precondition { .. })
+                if self.store.head(&path.path).await?.e_tag == e_tag =>
+            {
+                self.store.put(&path.path, payload).await?
+            }
+            result => result?,
+        };
+        Ok(())
+    }
+
     async fn write_object(
         &self,
         path: &ObjectPath,
@@ -247,8 +307,13 @@ impl Objects {
         mode: PutMode,
     ) -> Result<bool> {
         let (content, file_mode) = (payload.clone(), mode.clone());
+        // The thread outlives a call that times out, and must not undo the cleanup that follows.
+        let cancellation = CancellationToken::new();
+        let _guard = cancellation.clone().drop_guard();
         let writing = self.run_on_volume(path, move |path, required_directory| {
-            files::write_file(path, required_directory, &content, &file_mode)
+            files::write_file(path, required_directory, &content, &file_mode, || {
+                Ok(cancellation.is_cancelled())
+            })
         });
         if let Some(is_written) = writing.await? {
             return Ok(is_written);
@@ -280,12 +345,21 @@ impl Objects {
         (remaining, result)
     }
 
-    /// Removes what interrupted writes have left of the objects whose names start with `prefix`.
+    /// Durably removes what interrupted writes have left of the objects whose names start with `prefix`.
     pub async fn delete_temporary_files(&self, prefix: &ObjectPath) -> Result<()> {
-        (self
-            .run_on_file(prefix, files::remove_temporary_files)
-            .await)
-            .map(drop)
+        let remove = |prefix: &std::path::Path| {
+            files::remove_temporary_files(prefix)?;
+            files::sync_parent(prefix)
+        };
+        self.run_on_file(prefix, remove).await.map(drop)
+    }
+
+    /// Like [`Self::delete_temporary_files`], without a sync. The writes that have those files then fail.
+    pub async fn cancel_writes(&self, prefix: &ObjectPath) -> Result<()> {
+        let remove = |prefix: &std::path::Path| {
+            files::ignore_not_found(files::remove_temporary_files(prefix))
+        };
+        self.run_on_file(prefix, remove).await.map(drop)
     }
 
     /// Removes a local directory with its temporary files. Returns false for a bucket, which has neither.

@@ -6,6 +6,7 @@
 //! | `conversations/NAME/ID.response` | The body of `GET /v1/responses/ID`, and the checksums of it and of its events |
 //! | `conversations/NAME/ID.events` | The events of a completed or failed background response, without the last. Those of a completed one follow a comment line with its `ID.response`. |
 //! | `conversations/NAME/ID.pending`, `ID.input`, `ID.prompt` | The options, the input and the tokenized prompt of a background response, until its outcome. Another response can have the input too. |
+//! | `conversations/NAME/ID.replaced` | Nothing. In a directory, it precedes every replacement of `ID.prompt` or `ID.pending`. |
 //! | `conversations/NAME/ID.cached-tokens` | The count of the first attempt of a background response, if it differs from that in `ID.prompt` |
 //! | `conversations/NAME/ID.expiry` | The expiry of a background response whose save was repeated after its turn was written |
 //! | `conversations/NAME/ID.claim-N` | The kind and the owner of the [`crate::requests::Claim`] that took fencing token N |
@@ -53,6 +54,7 @@ pub(super) const CACHED_TOKENS: &str = "cached-tokens";
 pub(super) const PENDING: &str = "pending";
 pub(super) const INPUT: &str = "input";
 pub(super) const PROMPT: &str = "prompt";
+pub(super) const REPLACED: &str = "replaced";
 
 /// The request's part of a turn.
 #[derive(Debug, PartialEq)]
@@ -413,6 +415,7 @@ impl Records {
         erase(TURN).await?;
         erase(RESPONSE).await?;
         if id.is_background() {
+            self.cancel_replacements(tenant, id).await?;
             try_join_all([PENDING, INPUT, PROMPT, EVENTS, CACHED_TOKENS].map(erase)).await?;
         } else if id.byte_count as usize >= super::MIN_OFFLOADED_BYTES {
             erase(INPUT).await?;

@@ -306,7 +306,8 @@ async fn a_write_that_is_open_at_a_detachment_creates_nothing() {
             }
             let path = directory.path().join(parent).join("name/object");
             let mode = object_store::PutMode::Create;
-            files::write_file(&path, required_directory, &"a".into(), &mode).unwrap_err();
+            files::write_file(&path, required_directory, &"a".into(), &mode, || Ok(false))
+                .unwrap_err();
             let entry_count = directory.path().read_dir().map(Iterator::count);
             assert_eq!(entry_count.ok(), is_mount_point.then_some(0));
         }
@@ -1201,8 +1202,7 @@ async fn a_first_save_that_follows_the_deletion_and_its_cleanup_leaves_no_text()
 
 /// A restart replaces the prompt, and its gateway times out before it has checked for a deletion again.
 #[tokio::test]
-#[should_panic(expected = "ID.prompt outlives the deletion")]
-async fn known_issue_a_late_replacement_of_a_deleted_prompt_leaves_no_text() {
+async fn a_late_replacement_of_a_deleted_prompt_leaves_no_text() {
     let (bucket, (id, input, _)) = (Arc::new(InMemory::new()), create_background_response());
     let write_latency = Duration::from_millis(20);
     let [records, slow_records] = [Duration::ZERO, write_latency].map(|latency| {
@@ -1223,8 +1223,69 @@ async fn known_issue_a_late_replacement_of_a_deleted_prompt_leaves_no_text() {
     assert!(records.delete_response("tenant", id, 0).await.unwrap());
     records.delete_pending("tenant", id).await.unwrap();
     sleep(2 * write_latency).await;
-    // The write of the prompt ends, and that of the record starts.
+    // The write of the prompt ends.
     assert!(futures::poll!(replacing).is_pending());
     let prompt = records.read_object(&get_path("tenant", id, PROMPT)).await;
     assert!(prompt.unwrap().is_none(), "ID.prompt outlives the deletion");
+}
+
+/// Returns the number of files of the response `id`, temporary ones included, that contain `text`.
+fn count_files_with_text(directory: &tempfile::TempDir, id: ResponseId, text: &str) -> usize {
+    let entries = get_file(directory, id, PROMPT).parent().unwrap().read_dir();
+    (entries.unwrap())
+        .map(|entry| std::fs::read_to_string(entry.unwrap().path()).unwrap())
+        .filter(|content| content.contains(text))
+        .count()
+}
+
+#[tokio::test]
+async fn a_replacement_in_a_directory_leaves_no_prompt_after_the_outcome_or_the_deletion() {
+    for is_deleted in [false, true] {
+        let ((records, directory), (id, input, output)) =
+            (create_records(), create_background_response());
+        let (text, prompt) = ("earlier turn", || Bytes::from("earlier turn"));
+        let writing = records.write_pending("tenant", id, &input, "{}".into(), prompt());
+        writing.await.unwrap();
+        let replacing = records.replace_pending("tenant", id, "{}".into(), prompt(), 0);
+        assert!(replacing.await.unwrap());
+        // Another replacement is stalled before its rename.
+        std::fs::write(
+            get_file(&directory, id, PROMPT).with_extension("prompt#1"),
+            text,
+        )
+        .unwrap();
+        if is_deleted {
+            records.delete_response("tenant", id, 0).await.unwrap();
+        } else {
+            (records
+                .write_response("tenant", id, &input, output, 0)
+                .await)
+                .unwrap();
+        }
+        // A third one was stalled before it created its temporary file.
+        let [path, fence] = [PROMPT, RESPONSE].map(|kind| get_path("tenant", id, kind));
+        let replacing = records.objects.replace_object(&path, text.into(), &fence);
+        replacing.await.unwrap_err();
+        assert_eq!(count_files_with_text(&directory, id, text), 0);
+    }
+}
+
+#[test]
+fn a_write_to_a_directory_does_not_start_after_its_call_has_timed_out() {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(1)
+        .build()
+        .unwrap();
+    let ((records, directory), (id, ..)) = (create_records(), create_background_response());
+    let path = get_path("tenant", id, PROMPT);
+    runtime.block_on(async {
+        let (sender, receiver) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || receiver.recv());
+        let mut writing = Box::pin(records.objects.put_if_absent(&path, "text".into()));
+        assert!(futures::poll!(&mut writing).is_pending());
+        drop((writing, sender));
+        // The only thread runs this after the write.
+        tokio::task::spawn_blocking(|| ()).await.unwrap();
+    });
+    assert_eq!(count_files_with_text(&directory, id, "text"), 0);
 }

@@ -126,8 +126,14 @@ impl BackgroundTask {
             let fencing_token = get_claimed_token(&choices);
             drop(choices);
             let finishing = saver.finish_response(failure, fencing_token, record);
-            if Box::pin(finishing).await {
-                saver.unsaved.store.end_ownership(ownership).await;
+            let UnsavedResponse {
+                store, tenant, id, ..
+            } = &*saver.unsaved;
+            // After a failed cleanup the entry becomes an orphan, whose recovery repeats that.
+            if Box::pin(finishing).await
+                && matches!(store.has_prompt(tenant.clone(), *id).await, Ok(false))
+            {
+                store.end_ownership(ownership).await;
             }
             drop(charge);
         });

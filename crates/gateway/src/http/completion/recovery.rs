@@ -16,6 +16,8 @@ use crate::requests::{Failure, LeasePresence};
 use crate::storage::{ClaimHolder, OrphanEntry, ResponseState};
 
 const CONCURRENT_RECOVERIES: usize = 32;
+/// An outage of the store leaves an entry for each failed creation, and accepted responses wait for the whole pass.
+const MAX_UNPUBLISHED_PER_PASS: usize = 16 * CONCURRENT_RECOVERIES;
 /// A response fails this long after its deadline on this gateway's wall clock, whoever may have it.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(3600);
 /// A worker drops a lease within this time after its deadline.
@@ -23,8 +25,17 @@ const LEASE_EXPIRY_DELAY: Duration = Duration::from_secs(1);
 /// A gateway's heartbeat shows an overdue save within this time after the deadline.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(2500);
 
+/// Moves the unpublished `entries` to the end, and leaves those above the limit for a later pass.
+fn limit_unpublished_entries<T>(entries: &mut Vec<T>, is_unpublished: impl Fn(&T) -> bool) {
+    entries.sort_by_key(&is_unpublished);
+    entries.truncate(
+        entries.partition_point(|entry| !is_unpublished(entry)) + MAX_UNPUBLISHED_PER_PASS,
+    );
+}
+
 impl CompletionHandler {
-    /// Looks once at each entry that has no task, and returns how many remain. `create_record` takes the tenant.
+    /// Looks once at the entries that have no task, and returns how many of those remain.
+    /// `create_record` takes the tenant.
     pub(in crate::http) async fn recover_orphans(
         self: &Arc<Self>,
         create_record: &(impl Fn(&str) -> Result<RequestRecord, ApiError> + Sync),
@@ -35,6 +46,7 @@ impl CompletionHandler {
         let mut orphans = store.list_orphans().await;
         // All gateways have the same list, and share the work by starting at different entries.
         orphans.shuffle(&mut rand::rng());
+        limit_unpublished_entries(&mut orphans, |entry| entry.is_unpublished);
         let recover_entry = async |entry: OrphanEntry| {
             let Some(tenant) = store.load_entry_tenant(&entry).await? else {
                 return Ok(true);
@@ -81,10 +93,16 @@ impl StoredResponse<'_> {
                 .map(|()| true);
         }
         let state = store.load_state(tenant.clone(), id).await?;
+        let has_outcome = match state {
+            ResponseState::Absent => store.has_outcome(tenant.clone(), id).await?,
+            ResponseState::Pending(_) => false,
+            ResponseState::Final(_) => true,
+        };
+        let discard_pending = async |has_outcome| {
+            (store.discard_pending(tenant.clone(), id, has_outcome).await).map(|()| true)
+        };
         // No client could delete what an adoption has written.
-        if entry.is_unpublished
-            && (state != ResponseState::Absent || store.has_outcome(tenant.clone(), id).await?)
-        {
+        if entry.is_unpublished && (state != ResponseState::Absent || has_outcome) {
             return store
                 .delete_response(tenant.clone(), id)
                 .await
@@ -92,17 +110,8 @@ impl StoredResponse<'_> {
         }
         let pending = match state {
             ResponseState::Pending(record) => PendingResponse::parse(&record)?,
-            ResponseState::Absent
-                if !entry.is_unpublished && !store.has_outcome(tenant.clone(), id).await? =>
-            {
-                return Ok(!entry.may_be_incomplete);
-            }
-            _ => {
-                return store
-                    .delete_pending(tenant.clone(), id)
-                    .await
-                    .map(|()| true);
-            }
+            _ if !has_outcome && entry.may_be_incomplete => return Ok(false),
+            _ => return discard_pending(has_outcome).await,
         };
         let holder = self.find_holder(&pending).await?;
         if holder.owner.is_some_and(|owner| owner != entry.owner)
@@ -115,11 +124,12 @@ impl StoredResponse<'_> {
             return Ok(false);
         }
         if (store.finish_interrupted_save(tenant.clone(), id).await?).is_some() {
-            return Ok(true);
+            return discard_pending(true).await;
         }
         if pending.get_remaining_time().is_zero() {
             let error = Failure::DeadlineExceeded.into();
-            return (self.abort_response(&pending, Some(&error)).await).map(|_| true);
+            self.abort_response(&pending, Some(&error)).await?;
+            return discard_pending(true).await;
         }
         // A gateway of release 0.5.0 has no heartbeat and no entry, and leaves the prompt in the store.
         if holder.owner.is_none() {
@@ -178,5 +188,20 @@ impl StoredResponse<'_> {
             fencing_token: 0,
             owner: pending.owner,
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_of_failed_creations_does_not_lengthen_a_pass() {
+        let mut entries = [true, true, false].repeat(3000);
+        limit_unpublished_entries(&mut entries, |entry| *entry);
+        assert_eq!(
+            entries,
+            [vec![false; 3000], vec![true; MAX_UNPUBLISHED_PER_PASS]].concat()
+        );
     }
 }
