@@ -18,6 +18,7 @@ from urllib.parse import urlsplit
 import openai
 import pytest
 from event_streams import pause_processes
+from known_issues import FAST_SHUTDOWN
 from openai.resources.responses import Responses
 from test_background_responses import (
     create_response,
@@ -648,3 +649,23 @@ def test_the_inputs_of_running_responses_may_exceed_the_body_memory(
         assert ask_question(clients[1], "Why?", response).output_text == expected
         wait_until(lambda: not list(tmp_path.glob("responses/conversations/*/*.input")))
         assert count_document_copies(tmp_path) == 1
+
+
+def test_a_background_response_with_two_versions_outlasts_a_pause_of_the_schedulers(
+    tmp_path: Path,
+) -> None:
+    flags = ["--prefill", "2", "--decode", "2", f"--models={MODEL}@v1:50,{MODEL}@v2:50"]
+    with start_cluster(tmp_path, *FAST_SHUTDOWN, *flags) as cluster:
+        client = cluster.client.with_options(max_retries=10).responses
+        single_client = cluster.client.with_options(max_retries=0, timeout=5).responses
+        fields = {"model": MODEL, "input": "Hello", "max_output_tokens": 20}
+        for _ in range(30):
+            client.create(**fields)
+            response = None
+            with pause_processes(cluster.process_ids["scheduler-0"]):
+                with suppress(openai.APIError):
+                    response = single_client.create(**fields, background=True)
+                time.sleep(1.5)
+            if response:
+                outcome = wait_for_outcome(client, response.id)
+                assert outcome.status != "failed", outcome.error

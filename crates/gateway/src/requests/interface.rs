@@ -56,6 +56,8 @@ pub struct Submission {
     pub resumption: Option<Resumption>,
     /// Present if another gateway may attach to the answer, or revoke it.
     pub lease: Option<LeaseTerms>,
+    /// It is a background response, whose `lease` follows the choice of its version.
+    pub expects_background_lease: bool,
     /// How often the client has sent the request before, if it says so.
     pub retry_count: Option<u32>,
 }
@@ -79,7 +81,7 @@ impl Submission {
     }
 
     pub(super) fn is_background(&self) -> bool {
-        self.lease.as_ref().is_some_and(LeaseTerms::is_background)
+        self.expects_background_lease || self.lease.as_ref().is_some_and(LeaseTerms::is_background)
     }
 
     /// Returns how many further choices wait for this one's version, and may be admitted by its admission.

@@ -194,12 +194,18 @@ impl<C> RequestManager<C> {
     }
 
     fn apply_refusal_backoff(&mut self, now: Timestamp, slot: usize, refusal: Refusal) {
+        let are_schedulers_lost =
+            (self.schedulers).are_all_lost(now, self.workers.grace_period.ends_at);
+        // The id of a background response needs a version, which no scheduler will choose.
+        if are_schedulers_lost && self.requests[slot].submission.is_background() {
+            self.announce_admission(now, slot);
+        }
         let request = &mut self.requests[slot];
         match refusal {
             // No work is lost with a request that has not started, and its client can retry elsewhere.
             _ if request.history.started_attempt_count == 0
                 && !request.submission.is_background()
-                && (self.schedulers).are_all_lost(now, self.workers.grace_period.ends_at) =>
+                && are_schedulers_lost =>
             {
                 return self.fail_request(now, slot, Failure::RetriesExhausted);
             }

@@ -100,6 +100,7 @@ impl Clients {
             is_streaming: true,
             resumption: None,
             lease: client.lease.clone(),
+            expects_background_lease: false,
             retry_count: match client.state.get_resumed_after(now) {
                 Some(_) => Some(0),
                 None => (self.plan.retry_policy).get_announced_count(client.record.count_retries()),

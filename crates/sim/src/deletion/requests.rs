@@ -125,6 +125,7 @@ impl Requests {
             timeout: Duration::from_secs(60),
             has_stop_condition: false,
             lease: None,
+            expects_background_lease: false,
             is_streaming: true,
             resumption: None,
             retry_count: Some(0),

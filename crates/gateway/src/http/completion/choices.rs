@@ -563,6 +563,7 @@ impl ChoiceSubmitter<'_> {
             resumption: self.head.resumption,
             retry_count: self.head.retry_count,
             lease,
+            expects_background_lease: options.is_background,
             timeout: self.get_timeout(model, options, longest_limits),
         };
         let deltas = (self.handler.body_memory).create_delta_queue(&self.head.tenant, options);

@@ -316,6 +316,7 @@ impl Harness {
             other_versions: Vec::new(),
             resumption: None,
             lease: None,
+            expects_background_lease: false,
             retry_count: Some(0),
             id,
             choice_index: 0,

@@ -84,6 +84,18 @@ fn a_request_that_is_admitted_on_credit_offers_every_version_until_it_fails() {
 }
 
 #[test]
+fn a_background_response_takes_the_credited_version_and_waits_if_every_scheduler_is_lost() {
+    let mut harness = Harness::new();
+    let mut submission = harness.create_submission(REQUEST);
+    submission.expects_background_lease = true;
+    let credited_version = submit_with_other_version(&mut harness, submission);
+    for milliseconds in [1000, 11_000] {
+        harness.advance_milliseconds(milliseconds);
+        assert_eq!(get_admitted_version(&harness), credited_version);
+    }
+}
+
+#[test]
 fn a_plan_for_another_version_than_the_announced_one_is_not_accepted() {
     let mut harness = Harness::new();
     let other_version = submit_two_versions(&mut harness);
