@@ -14,7 +14,7 @@ from known_issues import check_promise, expect_failure
 from mock_bucket import STORE_FLAG, Write, serve_bucket
 from tenant_clients import wait_until
 from test_background_recovery import read_metric
-from test_background_responses import create_response, wait_for_outcome
+from test_background_responses import create_response
 from test_openai import MODEL, start_cluster
 from test_usage_records import read_usage
 
@@ -45,31 +45,6 @@ def test_the_usage_records_of_a_gateway_that_starts_before_the_mount_are_kept(
         check_promise(any(mount_point.iterdir()), "the mount hides the records")
     finally:
         subprocess.call(["umount", "--lazy", mount_point])
-
-
-def test_a_response_that_is_deleted_during_its_commit_is_billed_as_completed(
-    tmp_path: Path,
-) -> None:
-    usage_directory, is_deleted = tmp_path / "usage", Event()
-    flags = (STORE_FLAG, f"--set=gateway.usage_log={usage_directory}")
-    with serve_bucket() as bucket, start_cluster(tmp_path, *flags) as cluster:
-
-        def lose_commit_reply(write: Write) -> int:
-            status = bucket.apply_write(write)
-            if write.key.endswith(".response") and write.content and status == 200:
-                is_deleted.wait(60)
-                return 503
-            return status
-
-        bucket.handle_write = lose_commit_reply
-        client = cluster.client.with_options(max_retries=20).responses
-        response = wait_for_outcome(client, create_response(client, 1).id)
-        assert response.status == "incomplete"
-        client.delete(response.id)
-        is_deleted.set()
-        wait_until(lambda: not bucket.find_objects(f"^owners/.*{response.id}"))
-    is_completed = ("completed", "length") in list_outcomes(usage_directory)
-    check_promise(is_completed, "its outcome is `cancelled`")
 
 
 def test_a_creation_that_fails_together_with_its_fence_is_not_billed(

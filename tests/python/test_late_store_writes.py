@@ -19,6 +19,7 @@ from test_background_responses import (
 from test_flex import start_new_version
 from test_openai import start_cluster
 from test_stored_responses import ask_question
+from test_usage_records import read_usage
 
 ENTRY_PATTERN = "^owners/.*resp_"
 
@@ -142,3 +143,37 @@ def test_a_gateway_that_is_lost_during_a_first_save_leaves_no_text(
             signal_node(name, signal.SIGKILL)
         wait_until(lambda: not list(tmp_path.glob("responses/owners/*/resp_*")))
         assert [path for path in paths if path.exists()] == []
+
+
+@pytest.mark.parametrize("is_committed", [True, False])
+def test_a_response_that_is_deleted_during_its_commit_is_billed_by_its_outcome(
+    tmp_path: Path, is_committed: bool
+) -> None:
+    usage_directory, is_sent, is_deleted = tmp_path / "usage", Event(), Event()
+    flags = (STORE_FLAG, f"--set=gateway.usage_log={usage_directory}")
+    with serve_bucket() as bucket, start_cluster(tmp_path, *flags) as cluster:
+
+        def lose_commit_reply(write: Write) -> int:
+            if is_deleted.is_set() or not (
+                write.key.endswith(".response") and write.content
+            ):
+                return bucket.apply_write(write)
+            if is_committed:
+                bucket.apply_write(write)
+            is_sent.set()
+            is_deleted.wait(60)
+            return 503
+
+        bucket.handle_write = lose_commit_reply
+        client = cluster.client.with_options(max_retries=20).responses
+        response_id = create_response(client, 1).id
+        assert is_sent.wait(60)
+        expected_status = "incomplete" if is_committed else "in_progress"
+        assert client.retrieve(response_id).status == expected_status
+        client.delete(response_id)
+        is_deleted.set()
+        wait_until(lambda: not bucket.find_objects(f"^owners/.*{response_id}"))
+        assert not any(bucket.find_objects(response_id).values())
+    records = read_usage(usage_directory, "--records")
+    outcomes = [record["outcome"] for record in records if record["output_tokens"]]
+    assert outcomes == ["completed" if is_committed else "cancelled"]

@@ -10,8 +10,8 @@ use object_store::PutPayload;
 use super::checksum::{VerifiedObject, append_checksums};
 use super::objects::ObjectPath;
 use super::records::{
-    CACHED_TOKENS, EVENTS, INPUT, Outcome, PENDING, PROMPT, REPLACED, RESPONSE, Records, TURN,
-    get_path, log_cleanup_error,
+    CACHED_TOKENS, COMPLETION_MARKER, EVENTS, INPUT, Outcome, PENDING, PROMPT, REPLACED, RESPONSE,
+    Records, TURN, get_path, log_cleanup_error,
 };
 use super::turn::{Turn, encode_turn};
 use super::{ResponseId, ResponseStore, STORE_TIMEOUT, StoredInput};
@@ -330,6 +330,11 @@ impl ResponseStore {
         id: ResponseId,
     ) -> Result<bool, ApiError> {
         Ok(self.load_size(tenant, id, RESPONSE).await? > Some(0))
+    }
+
+    /// Returns whether the deleted background response was complete.
+    pub async fn was_completed(&self, tenant: String, id: ResponseId) -> Result<bool, ApiError> {
+        Ok((self.load_size(tenant, id, COMPLETION_MARKER).await?).is_some())
     }
 
     pub async fn load_events_size(

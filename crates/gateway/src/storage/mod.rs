@@ -160,16 +160,24 @@ impl ResponseStore {
     }
 
     /// Returns the JSON of the background response once it is durable. After a failure of the store, it must
-    /// be repeated.
+    /// be repeated. See [`Records::write_response_with_callback`] for `on_events`.
     pub async fn save_response(
         &self,
         tenant: String,
         id: ResponseId,
         (input, output): (StoredInput, StoredOutput),
+        on_events: impl FnOnce() + Send + 'static,
     ) -> Result<Bytes, ApiError> {
         let saving = self.run_task(STORE_TIMEOUT, move |records| async move {
             records
-                .write_response(&tenant, id, &input, output, get_unix_time())
+                .write_response_with_callback(
+                    &tenant,
+                    id,
+                    &input,
+                    output,
+                    get_unix_time(),
+                    on_events,
+                )
                 .await
         });
         saving.await?.ok_or(Failure::Revoked.into())

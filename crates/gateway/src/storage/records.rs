@@ -7,6 +7,7 @@
 //! | `conversations/NAME/ID.events` | The events of a completed or failed background response, without the last. Those of a completed one follow a comment line with its `ID.response`. |
 //! | `conversations/NAME/ID.pending`, `ID.input`, `ID.prompt` | The options, the input and the tokenized prompt of a background response, until its outcome. Another response can have the input too. |
 //! | `conversations/NAME/ID.replaced` | Nothing. In a directory, it precedes every replacement of `ID.prompt` or `ID.pending`. |
+//! | `conversations/NAME/ID.completed` | Nothing. It precedes the tombstones of a background response that was complete. |
 //! | `conversations/NAME/ID.cached-tokens` | The count of the first attempt of a background response, if it differs from that in `ID.prompt` |
 //! | `conversations/NAME/ID.expiry` | The expiry of a background response whose save was repeated after its turn was written |
 //! | `conversations/NAME/ID.claim-N` | The kind and the owner of the [`crate::requests::Claim`] that took fencing token N |
@@ -54,6 +55,7 @@ pub(super) const CACHED_TOKENS: &str = "cached-tokens";
 pub(super) const PENDING: &str = "pending";
 pub(super) const INPUT: &str = "input";
 pub(super) const PROMPT: &str = "prompt";
+pub(super) const COMPLETION_MARKER: &str = "completed";
 pub(super) const REPLACED: &str = "replaced";
 
 /// The request's part of a turn.
@@ -156,11 +158,28 @@ impl Records {
         output: StoredOutput,
         now: u64,
     ) -> Result<Option<Bytes>> {
+        (self.write_response_with_callback(tenant, id, input, output, now, || {})).await
+    }
+
+    /// Calls `on_events` once the store has the events of `output`. No other answer can then complete the response.
+    pub async fn write_response_with_callback(
+        &self,
+        tenant: &str,
+        id: ResponseId,
+        input: &StoredInput,
+        output: StoredOutput,
+        now: u64,
+        on_events: impl FnOnce(),
+    ) -> Result<Option<Bytes>> {
         check_write_time(id, now)?;
         let object = append_checksums(id, output.response.clone(), &output.events);
-        if id.is_background() && !(self.create_events(tenant, id, &object, output.events)).await?
-            || !(self.write_turn(tenant, id, input, &output.items, now)).await?
-        {
+        if id.is_background() {
+            if !(self.create_events(tenant, id, &object, output.events)).await? {
+                return Ok(None);
+            }
+            on_events();
+        }
+        if !(self.write_turn(tenant, id, input, &output.items, now)).await? {
             return Ok(None);
         }
         let response = match (self.create_object(&get_path(tenant, id, RESPONSE), object)).await? {
@@ -393,9 +412,28 @@ impl Records {
         // The fence of a closed stream has no turn beside it, and is no deletion.
         let is_first_deletion =
             response_size != Some(0) || self.objects.read_size(&turn_path).await?.is_none();
+        if id.is_background() && response_size != Some(0) {
+            // It only affects a bill, and must not prevent the deletion.
+            if let Err(error) = self.mark_completion(tenant, id).await {
+                tracing::warn!("cannot mark a deleted response as completed: {error:#}");
+            }
+        }
         // A repetition completes an interrupted deletion.
         self.erase_objects(tenant, id).await?;
         Ok(is_first_deletion)
+    }
+
+    /// A tombstone does not show what it has replaced, and the gateway that sent the commit may not know its result.
+    async fn mark_completion(&self, tenant: &str, id: ResponseId) -> Result<()> {
+        if let Some(object) = self.read_object(&get_path(tenant, id, RESPONSE)).await?
+            && ResponseStatus::parse(&object)?.is_complete()
+        {
+            (self
+                .objects
+                .put(&get_path(tenant, id, COMPLETION_MARKER), PutPayload::new()))
+            .await?;
+        }
+        Ok(())
     }
 
     /// Precedes the tombstone of a response that may have no other object, so that it expires.

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::future::{pending, poll_fn};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -82,6 +83,8 @@ struct AnswerSaver {
     unsaved: Box<UnsavedResponse>,
     log: watch::Sender<AnswerLog>,
     handler: Arc<CompletionHandler>,
+    /// The store has had the events of this answer.
+    has_stored_events: Arc<AtomicBool>,
 }
 
 impl BackgroundTask {
@@ -113,6 +116,7 @@ impl BackgroundTask {
             unsaved,
             log,
             handler,
+            has_stored_events: Arc::default(),
         };
         tokio::spawn(async move {
             let failure = tokio::select! {
@@ -521,7 +525,11 @@ impl AnswerSaver {
         let mut saved = Err(Failure::Revoked.into());
         if let Some(input) = input {
             let content = (input, writer.build_stored_output(events.clone()));
-            saved = store.save_response(tenant.clone(), *id, content).await;
+            let has_stored_events = self.has_stored_events.clone();
+            let on_events = move || has_stored_events.store(true, Ordering::Relaxed);
+            saved = store
+                .save_response(tenant.clone(), *id, content, on_events)
+                .await;
         }
         let response = match saved {
             Err(error) if error.is_failure(Failure::Revoked) => {
@@ -541,6 +549,13 @@ impl AnswerSaver {
                             && store.load_events(tenant.clone(), *id).await? == Some(events) =>
                     {
                         response
+                    }
+                    // A client has deleted this answer after a commit whose reply was lost.
+                    ResponseState::Absent | ResponseState::Final(_)
+                        if self.has_stored_events.load(Ordering::Relaxed)
+                            && store.was_completed(tenant.clone(), *id).await? =>
+                    {
+                        writer.build_stored_output(Bytes::new()).response
                     }
                     _ => return Err(self.explain_other_outcome().await),
                 }
