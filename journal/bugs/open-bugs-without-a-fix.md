@@ -57,7 +57,7 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | A container has a new store directory | `known_issue_a_new_container_starts_its_own_store_at_a_used_path` | |
 | **Admitted requests that fail or are late** | | |
 | Every scheduler dies | `a_request_that_follows_the_death_of_every_scheduler_is_refused_or_waits` | |
-| First reads with a slow `fsync` | `known_issue_a_gateway_reads_its_own_outcome_without_a_sync` | Cause only. |
+| First reads with a slow `fsync` | `known_issue_a_gateway_reads_the_outcome_of_another_without_a_sync` | Cause only. |
 | A worker gets no CPU for 350 ms | `a_worker_that_stalls_for_350_milliseconds_keeps_its_requests` | |
 | A truncation updates very many values | `a_truncation_updates_a_bounded_number_of_values_in_one_step` | Cause only. |
 | Over 8 s of prefill must be repeated | `a_large_backlog_of_interrupted_answers_goes_before_new_requests` | |

@@ -153,8 +153,7 @@ impl Objects {
     /// Makes the object at `path` durable. A file can be read before its writer has synced its directory.
     /// The object must have been read with `byte_count` bytes, and only a tombstone may ever replace it.
     pub async fn sync_object(&self, path: &ObjectPath, byte_count: usize) -> Result<()> {
-        let hash = self.hasher.hash_one((&path.path, byte_count));
-        let slot = &self.synced_hashes[hash as usize % SYNCED_HASH_COUNT];
+        let (slot, hash) = self.find_sync_slot(path, byte_count);
         if self.directory.is_none() || slot.load(Ordering::Relaxed) == hash {
             return Ok(());
         }
@@ -162,6 +161,17 @@ impl Objects {
         self.run_on_file(path, sync).await?;
         slot.store(hash, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// Follows a write of `byte_count` bytes to `path`, which is as good as [`Self::sync_object`].
+    pub fn record_sync(&self, path: &ObjectPath, byte_count: usize) {
+        let (slot, hash) = self.find_sync_slot(path, byte_count);
+        slot.store(hash, Ordering::Relaxed);
+    }
+
+    fn find_sync_slot(&self, path: &ObjectPath, byte_count: usize) -> (&AtomicU64, u64) {
+        let hash = self.hasher.hash_one((&path.path, byte_count));
+        (&self.synced_hashes[hash as usize % SYNCED_HASH_COUNT], hash)
     }
 
     async fn observe_read<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T> {

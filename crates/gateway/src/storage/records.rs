@@ -264,6 +264,10 @@ impl Records {
         payload: PutPayload,
     ) -> Result<Option<Bytes>> {
         if self.objects.put_if_absent(path, payload.clone()).await? {
+            // Reads sync only outcomes, which other objects would evict.
+            if path.path.extension() == Some(RESPONSE) {
+                self.objects.record_sync(path, payload.content_length());
+            }
             return Ok(None);
         }
         let content = (self.read_content(path).await?)
@@ -452,6 +456,7 @@ impl Records {
         };
         erase(TURN).await?;
         erase(RESPONSE).await?;
+        self.objects.record_sync(&get_path(tenant, id, RESPONSE), 0);
         if id.is_background() {
             self.cancel_replacements(tenant, id).await?;
             try_join_all([PENDING, INPUT, PROMPT, EVENTS, CACHED_TOKENS].map(erase)).await?;

@@ -211,22 +211,47 @@ async fn a_gateway_that_starts_before_the_mount_confirms_nothing() {
 }
 
 #[tokio::test]
+async fn a_gateway_reads_its_own_outcome_and_tombstone_without_a_sync() {
+    for is_deleted in [false, true] {
+        let (records, directory) = create_records();
+        let id = append_turn(&records, History::default(), 0).await.unwrap();
+        if is_deleted {
+            records.delete_response("tenant", id, 0).await.unwrap();
+        }
+        assert!(!needs_sync(&records, directory, id).await);
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "the read syncs again")]
-async fn known_issue_a_gateway_reads_its_own_outcome_without_a_sync() {
+async fn known_issue_a_gateway_reads_the_outcome_of_another_without_a_sync() {
     let (records, directory) = create_records();
     let id = append_turn(&records, History::default(), 0).await.unwrap();
+    let reader = open_directory(&directory);
+    assert!(
+        !needs_sync(&reader, directory, id).await,
+        "the read syncs again"
+    );
+}
+
+async fn needs_sync(records: &Records, directory: tempfile::TempDir, id: ResponseId) -> bool {
     let byte_count = get_file(&directory, id, RESPONSE).metadata().unwrap().len();
     // From now on, every sync fails.
-    std::fs::remove_dir_all(directory.path()).unwrap();
+    directory.close().unwrap();
     let path = get_path("tenant", id, RESPONSE);
-    let result = (records.objects.sync_object(&path, byte_count as usize)).await;
-    assert!(result.is_ok(), "the read syncs again");
+    (records
+        .objects
+        .sync_object(&path, byte_count as usize)
+        .await)
+        .is_err()
 }
 
 #[tokio::test]
 async fn only_the_first_read_of_an_outcome_and_of_its_tombstone_syncs() {
     let (records, directory) = create_records();
     let id = append_turn(&records, History::default(), 0).await.unwrap();
+    // The writer of an outcome needs no sync.
+    let records = open_directory(&directory);
     assert!(is_stored(&records, id, 0).await);
     let byte_count = get_file(&directory, id, RESPONSE).metadata().unwrap().len();
     // From now on, every sync fails.
