@@ -65,6 +65,10 @@ impl Turn {
             (header.checksum).is_none_or(|checksum| checksum == header.compute_checksum([&items])),
             anyhow!("a turn does not match its checksum").context(DamagedObject)
         );
+        // Release 0.5.0 writes a comma before each output item, even after an empty input.
+        if header.checksum.is_none() && items.starts_with(b"[,") {
+            items = [b"[", &items["[,".len()..]].concat().into();
+        }
         Ok(Self {
             salt: header.salt,
             ancestors: header.ancestors,
@@ -110,4 +114,22 @@ pub(super) fn encode_turn(
     header.checksum = Some(header.compute_checksum(&items));
     let header = Bytes::from(serde_json::to_string(&header)? + "\n");
     Ok(std::iter::once(header).chain(items).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_turn_without_input_from_the_previous_release_is_valid_json() {
+        for (stored, expected) in [
+            (r#"[,{"a":1},{"b":2}]"#, r#"[{"a":1},{"b":2}]"#),
+            (r#"[{"a":"[,"}]"#, r#"[{"a":"[,"}]"#),
+            ("[]", "[]"),
+        ] {
+            let header = r#"{"version":1,"salt":7,"ancestors":[]}"#;
+            let turn = Turn::decode(format!("{header}\n{stored}").into()).unwrap();
+            assert_eq!(turn.items, expected);
+        }
+    }
 }
