@@ -8,6 +8,7 @@ import random
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any
 
 import anthropic
@@ -53,6 +54,16 @@ TRUNCATING_TEMPLATE = (
     "{% for part in message.content %}{{ part.text }}|{% endfor %}"
     "{% endif %}{% endfor %}[assistant]"
 )
+# Like Mistral NeMo's, it prints the system message only within a final user's message.
+FINAL_USER_TEMPLATE = (
+    "{% set has_system = messages[0].role == 'system' %}"
+    "{% for message in (messages[1:] if has_system else messages) %}"
+    "{% if message.role == 'system' %}{{ raise_exception('a late system') }}{% endif %}"
+    "[{{ message.role }}]"
+    "{% if has_system and loop.last and message.role == 'user' %}"
+    "{{ messages[0].content + '\\n\\n' }}{% endif %}"
+    "{{ message.content }}{% endfor %}[assistant]"
+)
 QUESTION = {"role": "user", "content": "Who pays?"}
 
 
@@ -84,6 +95,13 @@ def truncating_client(
     tmp_path_factory: pytest.TempPathFactory,
 ) -> Iterator[openai.OpenAI]:
     yield from start_client(tmp_path_factory, TRUNCATING_TEMPLATE)
+
+
+@pytest.fixture(scope="module")
+def final_user_client(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> Iterator[openai.OpenAI]:
+    yield from start_client(tmp_path_factory, FINAL_USER_TEMPLATE)
 
 
 def request_answer(client: openai.OpenAI, path: str, body: Json) -> tuple[str, int]:
@@ -344,6 +362,56 @@ def test_no_instruction_is_lost_to_a_template_that_prints_only_the_first(
     assert request_answer(truncating_client, "/responses", body) == expected
 
 
+@pytest.mark.parametrize("texts", [["Be brief."], ["Be brief.", "Cite."]])
+def test_instructions_are_kept_after_a_tool_result(
+    final_user_client: openai.OpenAI, texts: list[str]
+) -> None:
+    function = {"name": "find", "arguments": "{}"}
+    tool_call = {"id": "call", "type": "function", "function": function}
+    earlier = [QUESTION, {"role": "assistant", "content": "The buyer."}]
+    later = [
+        {"role": "assistant", "tool_calls": [tool_call]},
+        {"role": "tool", "tool_call_id": "call", "content": "7"},
+    ]
+    user = QUESTION | {"content": "\n\n".join([*texts, QUESTION["content"]])}
+    chat = {"messages": [*earlier, user, *later]}
+    expected = request_answer(final_user_client, "/chat/completions", chat)
+    instructions = [{"role": "system", "content": text} for text in texts]
+    items = [
+        {"type": "function_call", "call_id": "call", **function},
+        {"type": "function_call_output", "call_id": "call", "output": "7"},
+    ]
+    for messages in [[*instructions, *earlier], [*earlier, *instructions]]:
+        body = {"input": [*messages, QUESTION, *items]}
+        assert request_answer(final_user_client, "/responses", body) == expected
+
+
+def test_instructions_are_kept_before_a_prefill(
+    final_user_client: openai.OpenAI,
+) -> None:
+    def request_chat(*messages: Json) -> tuple[str, int]:
+        options = {"continue_final_message": True, "add_generation_prompt": False}
+        body = options | {"messages": [*messages, prefill]}
+        return request_answer(final_user_client, "/chat/completions", body)
+
+    prefill = {"role": "assistant", "content": "The"}
+    expected = request_chat(QUESTION | {"content": "Be brief.\n\nWho pays?"})
+    body = {"system": "Be brief.", "messages": [QUESTION, prefill]}
+    assert request_answer(final_user_client, "/messages", body) == expected
+    # A chat has vLLM's prompt.
+    system = {"role": "system", "content": "Be brief."}
+    assert request_chat(system, QUESTION) == request_chat(QUESTION)
+
+
+def test_instructions_are_kept_without_a_user_message(
+    final_user_client: openai.OpenAI,
+) -> None:
+    chat = {"messages": [QUESTION]}
+    expected = request_answer(final_user_client, "/chat/completions", chat)
+    body = {"input": [QUESTION | {"role": "system"}]}
+    assert request_answer(final_user_client, "/responses", body) == expected
+
+
 def test_a_later_developer_message_keeps_its_position(client: openai.OpenAI) -> None:
     later = {"role": "developer", "content": "Cite."}
     chat = {"messages": [QUESTION, later | {"role": "system"}, QUESTION]}
@@ -363,6 +431,23 @@ def test_a_later_developer_message_is_merged_for_a_strict_template(
     messages = [QUESTION, {"role": "developer", "content": "Cite."}]
     chat = request_answer(strict_client, "/chat/completions", {"messages": messages})
     assert request_answer(strict_client, "/responses", {"input": messages}) == chat
+
+
+def test_a_developer_message_is_merged_for_a_template_that_allows_it_only_first(
+    tmp_path: Path,
+) -> None:
+    template = STRICT_TEMPLATE.replace("['system', ", "['system', 'developer', ")
+    setting = f"api.chat_template={json.dumps(template)}"
+    with start_cluster(tmp_path, "--set", setting) as cluster:
+        client = cluster.client.with_options(max_retries=10)
+        merged = {"role": "system", "content": "Be brief.\n\nCite."}
+        chat = {"messages": [merged, QUESTION]}
+        expected = request_answer(client, "/chat/completions", chat)
+        messages = [QUESTION, {"role": "developer", "content": "Cite."}]
+        body = {"instructions": "Be brief.", "input": messages}
+        assert request_answer(client, "/responses", body) == expected
+        body = {"system": "Be brief.", "messages": messages}
+        assert request_answer(client, "/messages", body) == expected
 
 
 def test_the_tool_runner_works_at_its_defaults(strict_client: openai.OpenAI) -> None:

@@ -238,6 +238,9 @@ impl ChatTemplate {
             roles::merge_messages(&mut messages, has_parts, continues_final_message);
         }
         if let Some(omissions) = omissions {
+            if omissions.lacks_required_user_message(&messages) {
+                roles::move_system_text_to_user(&mut messages, has_parts, continues_final_message);
+            }
             roles::merge_parts(&mut messages, &omissions.truncated_roles);
         }
         let mut marked_count = 0;

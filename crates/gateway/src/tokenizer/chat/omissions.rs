@@ -4,14 +4,17 @@
 use serde_json::{Map, Value, json};
 
 use super::ChatTemplate;
+use super::roles::is_user;
 use crate::clock::LocalTime;
 use crate::tokenizer::control_tokens::ControlTokens;
 use crate::tokenizer::{Conversation, MergePolicy, Message};
 
 /// The roles of each probe's messages. A template may reject any role, so some probes have few.
-const PROBES: [&[&str]; 8] = [
+const PROBES: [&[&str]; 10] = [
     &["user"],
+    &["system"],
     &["system", "user"],
+    &["system", "user", "assistant"],
     &["user", "assistant", "user"],
     &["system", "user", "assistant", "user"],
     &["system", "system", "user"],
@@ -28,6 +31,10 @@ pub(super) struct Omissions {
     omits_system_messages: bool,
     /// A text can be missing if there is a developer message.
     omits_developer_messages: bool,
+    /// The system message is missing if there is no user's message.
+    needs_user_message: bool,
+    /// The system message is missing unless the last message is a user's.
+    needs_final_user_message: bool,
 }
 
 impl Omissions {
@@ -39,6 +46,12 @@ impl Omissions {
                 .any(|message| message["role"] == "developer")
         };
         self.omits_system_messages || (self.omits_developer_messages && has_developer())
+    }
+
+    /// Returns whether the template prints the system message only within a user's message that `messages` lacks.
+    pub fn lacks_required_user_message(&self, messages: &[Message]) -> bool {
+        (self.needs_user_message && !messages.iter().any(is_user))
+            || (self.needs_final_user_message && !messages.last().is_some_and(is_user))
     }
 }
 
@@ -94,7 +107,11 @@ pub(super) fn find_omissions(
                 [false, _] if role != "user" && roles.contains(&"developer") => {
                     omissions.omits_developer_messages = true
                 }
-                [false, _] if role == "system" => omissions.omits_system_messages = true,
+                [false, _] if role == "system" => match roles {
+                    [_] => omissions.needs_user_message = true,
+                    [.., "user"] => omissions.omits_system_messages = true,
+                    _ => omissions.needs_final_user_message = true,
+                },
                 _ => {}
             }
         }

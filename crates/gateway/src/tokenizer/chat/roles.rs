@@ -88,6 +88,43 @@ pub(super) fn merge_instructions(
     }
 }
 
+/// Moves the leading system messages to the start of the last user's message, where Mistral's templates print
+/// them if that message is the final one. Without a user's message, they become one.
+pub(super) fn move_system_text_to_user(
+    messages: &mut Vec<Message>,
+    has_parts: bool,
+    continues_final_message: bool,
+) {
+    let leading_count = messages
+        .iter()
+        .take_while(|message| is_system(message))
+        .count();
+    if leading_count == 0 || (continues_final_message && leading_count == messages.len()) {
+        return;
+    }
+    let texts: Vec<_> = (messages.drain(..leading_count))
+        .map(|mut message| join_parts(message["content"].take(), true))
+        .collect();
+    let text = texts.join("\n\n");
+    match (messages.iter_mut().rfind(|message| is_user(message))).map(|user| &mut user["content"]) {
+        Some(Value::Array(parts)) => {
+            parts.insert(0, json!({"type": "text", "text": text + "\n\n"}))
+        }
+        Some(content) => *content = (text + "\n\n" + &join_parts(content.take(), true)).into(),
+        None => {
+            let fields = [
+                ("role".into(), "user".into()),
+                ("content".into(), build_content(text, has_parts)),
+            ];
+            messages.insert(0, Message::from_iter(fields));
+        }
+    }
+}
+
+pub(super) fn is_user(message: &Message) -> bool {
+    message["role"] == "user"
+}
+
 fn is_instruction(message: &Message) -> bool {
     is_system(message) || message["role"] == "developer"
 }
@@ -152,7 +189,7 @@ pub(super) fn merge_messages(
     has_parts: bool,
     continues_final_message: bool,
 ) {
-    merge_system_messages(messages, has_parts);
+    merge_instructions(messages, has_parts, continues_final_message);
     let continued_message = messages.pop_if(|_| continues_final_message);
     messages.dedup_by(|later, earlier| is_empty_answer(earlier, later));
     messages.extend(continued_message);
