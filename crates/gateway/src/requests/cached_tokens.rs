@@ -17,8 +17,22 @@ pub(super) struct ComputedPrompt {
     /// The token indices that unfinished prefills may have computed, by their start. Each has its attempt's
     /// number and its worker.
     abandoned_ranges: Vec<(u32, NodeId, Range<u32>)>,
+    /// What all choices of the response had computed by this one's last report. See [`ResponsePrefills`].
+    response_tokens: u32,
     /// The cached tokens of the request that began the answer, if that was another one.
     pub max_cached_tokens: Option<u32>,
+}
+
+/// The prefills of the choices of one response. Choices can divide the blocks that their plans expected from other
+/// prefills, and a response has the least cached tokens of its choices. So the last to report counts the work of all.
+#[derive(Default)]
+pub(super) struct ResponsePrefills {
+    /// The slots of the choices.
+    pub slots: Vec<usize>,
+    /// The sum of the reports, in whole blocks.
+    block_count: u32,
+    /// The longest suffix that the choices may have divided. It is 0 until one computes a block beyond its plan.
+    max_tokens: u32,
 }
 
 impl ComputedPrompt {
@@ -35,7 +49,8 @@ impl ComputedPrompt {
             abandoned_tokens += end.saturating_sub(range.start.max(counted_end));
             counted_end = counted_end.max(end);
         }
-        (self.suffix_tokens + abandoned_tokens).saturating_add(self.unplanned_tokens)
+        ((self.suffix_tokens + abandoned_tokens).max(self.response_tokens))
+            .saturating_add(self.unplanned_tokens)
     }
 }
 
@@ -70,7 +85,12 @@ impl<C> Request<C> {
     }
 
     /// Accounts for the `token_count` tokens that one prefill worker of the live attempt has computed.
-    pub fn count_reported_prefill(&mut self, worker: NodeId, token_count: u32) {
+    fn count_reported_prefill(
+        &mut self,
+        worker: NodeId,
+        token_count: u32,
+        mut prefills: Option<&mut ResponsePrefills>,
+    ) {
         let Some(placement) = &mut self.attempt.placement else {
             return;
         };
@@ -86,7 +106,21 @@ impl<C> Request<C> {
             // The choices may have divided the blocks in flight, and a response reports only its least count.
             let range = placement.get_in_flight_range(block_tokens);
             unplanned_count = unplanned_count.saturating_sub(range.len() as u32);
-            computed.insert_abandoned_range(self.attempt.id.number, worker, range);
+            match &mut prefills {
+                Some(prefills) => {
+                    let prompt_tokens = self.submission.count_prompt_tokens();
+                    let suffix_tokens = prompt_tokens.saturating_sub(range.start);
+                    prefills.max_tokens = prefills.max_tokens.max(suffix_tokens);
+                }
+                None => computed.insert_abandoned_range(self.attempt.id.number, worker, range),
+            }
+        }
+        if let Some(prefills) = prefills {
+            prefills.block_count += token_count / block_tokens;
+            let tail_tokens = self.submission.count_prompt_tokens() % block_tokens;
+            computed.response_tokens = (prefills.block_count.saturating_mul(block_tokens))
+                .saturating_add(tail_tokens)
+                .min(prefills.max_tokens);
         }
         computed.unplanned_tokens = computed.unplanned_tokens.saturating_add(unplanned_count);
         // An attempt's prompt ends with the answer so far, which is no part of the client's prompt.
@@ -146,6 +180,30 @@ impl<C> Request<C> {
 }
 
 impl<C> RequestManager<C> {
+    pub(super) fn record_prefill_report(&mut self, slot: usize, worker: NodeId, token_count: u32) {
+        let (request, mut prefills) = self.requests.get_with_prefills(slot);
+        let previous_max_tokens = prefills.as_ref().map(|prefills| prefills.max_tokens);
+        request.count_reported_prefill(worker, token_count, prefills.as_deref_mut());
+        let Some(prefills) =
+            prefills.filter(|prefills| Some(prefills.max_tokens) != previous_max_tokens)
+        else {
+            return;
+        };
+        // The client can disconnect before the other choices report, so until then they count the whole suffix.
+        let max_cached_tokens =
+            (request.submission.count_prompt_tokens()).saturating_sub(prefills.max_tokens);
+        for slot in prefills.slots.clone() {
+            let request = &self.requests[slot];
+            if request.phase == Phase::Prefilling
+                && request.attempt.has_pending_participant()
+                && request.output.is_empty()
+            {
+                let cached_tokens = request.predict_cached_tokens().min(max_cached_tokens);
+                (self.requests).push_event(slot, QueuedEvent::CacheUsage(cached_tokens));
+            }
+        }
+    }
+
     /// Follows the start and the end of a prefill, for a choice that has no token yet.
     pub(super) fn announce_cache_usage(&mut self, slot: usize) {
         let request = &self.requests[slot];

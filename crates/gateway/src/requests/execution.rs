@@ -33,7 +33,8 @@ impl<C> RequestManager<C> {
             return;
         };
         if std::mem::take(&mut request.attempt.participants[index].is_pending) {
-            request.count_reported_prefill(worker, computed_tokens);
+            self.record_prefill_report(slot, worker, computed_tokens);
+            let request = &mut self.requests[slot];
             if !request.attempt.has_pending_participant() {
                 let is_booked = (request.attempt.placement.as_ref()).is_some_and(|placement| {
                     (self.schedulers).has_booking(request.attempt.asked_at, placement)

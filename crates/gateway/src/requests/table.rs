@@ -8,6 +8,7 @@ use kvfleet_protocol::{AttemptId, FinishReason, RequestId, Timestamp};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use super::cached_tokens::ResponsePrefills;
 use super::request::{Phase, Request};
 use super::{Failure, Output, Refusal, RequestEvent};
 
@@ -30,6 +31,8 @@ pub(super) enum QueuedEvent {
 pub(super) struct RequestTable<C> {
     requests: Slab<Request<C>>,
     open_slots: FxHashMap<RequestId, usize>,
+    /// Of the responses with several choices, by their `response_nonce`. A request without one has no entry.
+    response_prefills: FxHashMap<u64, ResponsePrefills>,
     timers: BTreeSet<(Timestamp, RequestId)>,
     events: VecDeque<(usize, QueuedEvent)>,
     /// The slot whose terminal event `poll_event` returned last.
@@ -41,6 +44,7 @@ impl<C> RequestTable<C> {
         Self {
             requests: Slab::new(),
             open_slots: FxHashMap::default(),
+            response_prefills: FxHashMap::default(),
             timers: BTreeSet::new(),
             events: VecDeque::new(),
             delivered_slot: None,
@@ -48,10 +52,33 @@ impl<C> RequestTable<C> {
     }
 
     pub fn insert(&mut self, request: Request<C>) -> usize {
-        let id = request.submission.id;
+        let (id, nonce) = (request.submission.id, request.response_nonce);
+        let has_other_choices = request.submission.choice_count > 1;
         let slot = self.requests.insert(request);
         self.open_slots.insert(id, slot);
+        if has_other_choices && nonce != 0 {
+            (self.response_prefills.entry(nonce).or_default().slots).push(slot);
+        }
         slot
+    }
+
+    fn remove_request(&mut self, slot: usize) {
+        let nonce = self.requests.remove(slot).response_nonce;
+        if let Some(prefills) = self.response_prefills.get_mut(&nonce) {
+            prefills.slots.retain(|&other| other != slot);
+            if prefills.slots.is_empty() {
+                self.response_prefills.remove(&nonce);
+            }
+        }
+    }
+
+    pub fn get_with_prefills(
+        &mut self,
+        slot: usize,
+    ) -> (&mut Request<C>, Option<&mut ResponsePrefills>) {
+        let request = &mut self.requests[slot];
+        let prefills = self.response_prefills.get_mut(&request.response_nonce);
+        (request, prefills)
     }
 
     /// Queues the terminal `event`. No lookup finds the request afterwards.
@@ -92,7 +119,7 @@ impl<C> RequestTable<C> {
 
     #[cfg(test)]
     pub fn is_empty(&self) -> bool {
-        self.requests.is_empty()
+        self.requests.is_empty() && self.response_prefills.is_empty()
     }
 
     #[inline]
@@ -147,11 +174,11 @@ impl<C> RequestTable<C> {
     #[inline]
     pub fn poll_event(&mut self) -> Option<Output<'_, C>> {
         if let Some(slot) = self.delivered_slot.take() {
-            self.requests.remove(slot);
+            self.remove_request(slot);
         }
         let (slot, event) = loop {
             match self.events.pop_front()? {
-                (slot, QueuedEvent::Cancelled) => drop(self.requests.remove(slot)),
+                (slot, QueuedEvent::Cancelled) => self.remove_request(slot),
                 (slot, _) if self.requests[slot].phase == Phase::Cancelled => {}
                 entry => break entry,
             }

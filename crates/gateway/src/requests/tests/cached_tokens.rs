@@ -200,6 +200,64 @@ fn blocks_in_flight_that_a_choice_may_have_computed_are_not_cached() {
 }
 
 #[test]
+fn choices_count_only_the_blocks_in_flight_that_they_have_computed() {
+    const PROMPT_LENGTH: u32 = 6 * 512 + 1;
+    // Both plans expect one stored block, and five from other prefills.
+    for (computed_blocks, expected_blocks) in [
+        ([0, 0], [6, 6]),
+        ([1, 0], [5, 5]),
+        ([0, 1], [6, 5]),
+        ([1, 2], [5, 3]),
+        ([2, 3], [4, 1]),
+        // Each has computed all five, on its own worker.
+        ([5, 5], [1, 1]),
+    ] {
+        let mut harness = Harness::new();
+        (harness.cached_blocks, harness.in_flight_blocks) = (6, 5);
+        let attempts = [0, 1].map(|choice_index| {
+            let id = RequestId(REQUEST.0 + u64::from(choice_index));
+            let prompt = Prompt {
+                request_nonce: 7,
+                ..build_prompt(Namespace::default(), &[7; PROMPT_LENGTH as usize], 512)
+            };
+            let submission = Submission {
+                choice_index,
+                choice_count: 2,
+                prompt: prompt.into(),
+                ..harness.create_submission(id)
+            };
+            harness.manager.submit(harness.now, submission, ());
+            harness.collect_outputs();
+            let attempt = AttemptId {
+                request: id,
+                ..get_attempt(1)
+            };
+            harness.accept_attempt(attempt, 0);
+            attempt
+        });
+        for (index, attempt) in attempts.into_iter().enumerate() {
+            harness.prefill_cached_tokens.clear();
+            let message = Message::PrefillFinished {
+                attempt,
+                computed_tokens: computed_blocks[index] * 512 + 1,
+            };
+            harness.receive(get_prefill(0), message);
+            harness.receive_tokens(0, attempt, 0, &[9], true);
+            let (event, expected) = (harness.events.last().unwrap(), expected_blocks[index] * 512);
+            assert!(
+                matches!(event, &Observed::Completed { cached_tokens, .. } if cached_tokens == expected),
+                "choice {index} of {computed_blocks:?}: {event:?}"
+            );
+            // Until it reports, the second choice may have computed all other blocks in flight.
+            let pending_count = (index == 0 && computed_blocks[0] > 0).then_some(512);
+            let expected_counts = Vec::from_iter(pending_count.into_iter().chain([expected]));
+            assert_eq!(harness.prefill_cached_tokens, expected_counts);
+        }
+        assert!(harness.manager.requests.is_empty());
+    }
+}
+
+#[test]
 fn one_of_several_choices_reports_its_prefill_before_its_first_token() {
     for (choice_count, expected) in [(1, &[][..]), (2, &[0, PROMPT_TOKENS - 100])] {
         let mut harness = Harness::new();
