@@ -18,8 +18,13 @@ pub struct Args {
     records: bool,
 }
 
-/// Returns a usage file under `directory` that none of `input_paths` covers: one in a subdirectory, or one
-/// with a further suffix. It ignores hidden entries and unreadable directories, such as `lost+found`,
+const ARCHIVE_EXTENSIONS: [&str; 16] = [
+    "7z", "br", "bz2", "gz", "lz", "lz4", "lzma", "rar", "tar", "tbz2", "tgz", "txz", "tzst", "xz",
+    "zip", "zst",
+];
+
+/// Returns a usage file under `directory` that none of `input_paths` covers: one in a subdirectory, one
+/// with a further suffix, or an archive. It ignores hidden entries and unreadable directories, such as `lost+found`,
 /// and symbolic links to an ancestor. `visited_paths` has the canonical paths of the searched directories.
 fn find_omitted_file(
     directory: &Path,
@@ -43,9 +48,12 @@ fn find_omitted_file(
             }
             return find_omitted_file(&target, input_paths, visited_paths);
         }
+        let is_archive = path.extension().is_some_and(|extension| {
+            (ARCHIVE_EXTENSIONS.iter()).any(|known| extension.eq_ignore_ascii_case(known))
+        });
         let is_omitted = match name.ends_with(".jsonl") {
             true => !input_paths.contains(directory),
-            false => name.contains(".jsonl"),
+            false => is_archive || name.contains(".jsonl"),
         };
         is_omitted.then_some(path)
     })

@@ -380,6 +380,19 @@ def test_usage_fails_instead_of_omitting_a_file(tmp_path):
         assert exit_code == 1 and str(compressed) in error and "decompress" in error
 
 
+@pytest.mark.parametrize("name", ["2027-01-09.tar.gz", "a.tgz", "A.ZIP", "old/a.tar"])
+def test_usage_fails_instead_of_omitting_an_archive(tmp_path, name):
+    (tmp_path / "old").mkdir()
+    (tmp_path / "a.jsonl").touch()
+    (tmp_path / "notes.txt").touch()
+    assert read_usage(tmp_path) == []
+    (tmp_path / name).touch()
+    argv = [BINARY, "usage", tmp_path]
+    result = subprocess.run(argv, capture_output=True, text=True, check=False)
+    assert result.returncode == 1 and str(tmp_path / name) in result.stderr
+    assert read_usage(tmp_path / "a.jsonl") == []
+
+
 def test_usage_detects_dated_files_and_ends_beside_link_cycles(tmp_path):
     def run_usage():
         argv = [BINARY, "usage", tmp_path / "usage"]
