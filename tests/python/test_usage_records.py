@@ -340,6 +340,60 @@ def test_collected_records_are_not_copied(tmp_path, operation):
         subprocess.call(["umount", "--lazy", "--quiet", directory])
 
 
+def send_completions(cluster, request_count):
+    client = cluster.client.with_options(max_retries=20)
+    for _ in range(request_count):
+        client.completions.create(model=MODEL, prompt="a", max_tokens=1)
+
+
+def count_completed_requests(directory):
+    rows = read_usage(directory)
+    return sum(row["requests"] for row in rows if row["outcome"] == "completed")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a tmpfs")
+def test_records_go_to_a_new_volume_with_the_same_inode_numbers(tmp_path):
+    volumes = mount_point, new_volume = tmp_path / "mount", tmp_path / "new"
+    directory = mount_point / "usage"
+    setting = f"--set=gateway.usage_log={directory}"
+    try:
+        # Each tmpfs numbers its inodes from 1.
+        for volume in volumes:
+            volume.mkdir()
+            subprocess.check_call(["mount", "-t", "tmpfs", "tmpfs", volume])
+        with start_cluster(tmp_path, *FAST_SHUTDOWN, setting) as cluster:
+            send_completions(cluster, 1)
+            wait_until(lambda: count_completed_requests(directory) == 1)
+            shutil.copytree(directory, new_volume / "usage")
+            subprocess.check_call(["umount", "--lazy", mount_point])
+            subprocess.check_call(["mount", "--bind", new_volume, mount_point])
+            send_completions(cluster, 2)
+        assert count_completed_requests(directory) == 3
+    finally:
+        subprocess.call(["umount", "--lazy", *volumes])
+
+
+def start_faulty_cluster(tmp_path, monkeypatch):
+    """See usage_faults.c for the files in `tmp_path` that cause faults."""
+    library, source = tmp_path / "faults.so", Path(__file__).with_name("usage_faults.c")
+    subprocess.check_call(["cc", "-shared", "-fPIC", source, "-o", library])
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    monkeypatch.setenv("USAGE_FAULT_DIRECTORY", str(tmp_path))
+    setting = f"--set=gateway.usage_log={tmp_path}/usage"
+    return start_cluster(tmp_path, *FAST_SHUTDOWN, setting)
+
+
+def test_records_go_to_a_new_file_after_a_write_error(tmp_path, monkeypatch):
+    directory = tmp_path / "usage"
+    with start_faulty_cluster(tmp_path, monkeypatch) as cluster:
+        send_completions(cluster, 1)
+        wait_until(lambda: count_completed_requests(directory) == 1)
+        for path in directory.iterdir():
+            (tmp_path / path.name).touch()
+        send_completions(cluster, 2)
+        wait_until(lambda: count_completed_requests(directory) == 3)
+
+
 def test_the_memory_of_usage_totals_does_not_grow_with_the_answers(tmp_path):
     directory = tmp_path / "usage"
     with start_cluster(tmp_path, f"--set=gateway.usage_log={directory}") as cluster:

@@ -210,9 +210,13 @@ impl UsageFile {
     }
 
     pub fn is_in_place(&self) -> bool {
-        let inodes =
-            [self.path.metadata(), self.file.metadata()].map(|file| Some(file.ok()?.ino()));
-        inodes[0].is_some() && inodes[0] == inodes[1]
+        let inode_ids =
+            [self.path.metadata(), self.file.metadata()].map(|file| file.ok().map(get_inode_id));
+        inode_ids[0].is_some() && inode_ids[0] == inode_ids[1]
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.file.metadata().is_ok_and(|file| file.len() == 0)
     }
 
     pub fn write_bytes(

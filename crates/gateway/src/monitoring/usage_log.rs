@@ -36,6 +36,13 @@ struct WriterState {
     write_started_at: Mutex<Option<Instant>>,
 }
 
+fn is_volume_full(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+    )
+}
+
 pub(crate) struct UsageLog {
     pub gateway_name: String,
     /// `None` ends the threads.
@@ -60,14 +67,7 @@ impl UsageLog {
             .transpose()
         {
             // Unlike a wrong path, this can pass, and records wait for that.
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    ErrorKind::StorageFull | ErrorKind::QuotaExceeded
-                ) =>
-            {
-                None
-            }
+            Err(error) if is_volume_full(&error) => None,
             result => {
                 result.with_context(|| format!("cannot write to gateway.usage_log {location}"))?
             }
@@ -168,6 +168,10 @@ impl Output {
             if let Err(error) = self.write_part(lines, &mut offset) {
                 if !std::mem::replace(&mut has_failed, true) {
                     tracing::error!(%error, "cannot write to gateway.usage_log; records wait in memory");
+                }
+                // The error may last as long as the descriptor. An empty file stays, or each attempt would add one.
+                if !is_volume_full(&error) && self.file.take_if(|file| !file.is_empty()).is_some() {
+                    offset = find_line_start(&lines[..offset]);
                 }
                 std::thread::sleep(RETRY_INTERVAL);
             }
