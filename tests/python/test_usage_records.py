@@ -394,6 +394,24 @@ def test_records_go_to_a_new_file_after_a_write_error(tmp_path, monkeypatch):
         wait_until(lambda: count_completed_requests(directory) == 3)
 
 
+@pytest.mark.parametrize("fault_name", ["discard", "keep"])
+@pytest.mark.parametrize("next_event", ["none", "exit"])
+def test_the_records_of_a_failed_sync_are_billed_once(
+    tmp_path, monkeypatch, fault_name, next_event
+):
+    directory, fault_path = tmp_path / "usage", tmp_path / fault_name
+    fault_path.touch()
+    with start_faulty_cluster(tmp_path, monkeypatch) as cluster:
+        send_completions(cluster, 5)
+        # Two further syncs fail, without another request.
+        failure_count = fault_path.stat().st_size + 2
+        wait_until(lambda: fault_path.stat().st_size >= failure_count)
+        fault_path.unlink()
+        if next_event == "none":
+            wait_until(lambda: count_completed_requests(directory) == 5)
+    assert count_completed_requests(directory) == 5
+
+
 def test_the_memory_of_usage_totals_does_not_grow_with_the_answers(tmp_path):
     directory = tmp_path / "usage"
     with start_cluster(tmp_path, f"--set=gateway.usage_log={directory}") as cluster:

@@ -1,5 +1,6 @@
 // In LD_PRELOAD, fails calls on usage files with EIO, while a file of this name is in USAGE_FAULT_DIRECTORY:
 // - the usage file's own name: write fails.
+// - `discard` or `keep`: fdatasync fails, and the usage file loses or keeps its bytes.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -31,4 +32,12 @@ static int trigger_fault(int descriptor, const char *fault_name) {
 
 ssize_t write(int descriptor, const void *bytes, size_t byte_count) {
     return trigger_fault(descriptor, NULL) ? -1 : syscall(SYS_write, descriptor, bytes, byte_count);
+}
+
+int fdatasync(int descriptor) {
+    if (trigger_fault(descriptor, "discard")) {
+        syscall(SYS_ftruncate, descriptor, 0L);
+        return -1;
+    }
+    return trigger_fault(descriptor, "keep") ? -1 : syscall(SYS_fdatasync, descriptor);
 }

@@ -9,6 +9,7 @@ mod tenants;
 mod tracer;
 mod usage_file;
 mod usage_log;
+mod usage_sync;
 
 pub(crate) use attempt_spans::AttemptSpans;
 pub(crate) use reporter::{REPORT_INTERVAL, Reporter};

@@ -7,14 +7,10 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{Receiver, Sender};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags, open, openat, statx};
 
-/// The longest time from a write to the start of its sync, unless an earlier sync still runs.
-const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 /// New records wait for one chunk of a hidden file.
 const COPY_CHUNK_BYTES: u64 = 256 << 10;
 
@@ -22,8 +18,8 @@ pub(super) struct UsageFile {
     hour: String,
     path: PathBuf,
     file: File,
-    /// Whether the thread of [`sync_files`] has been told of the last write.
-    is_sync_pending: AtomicBool,
+    is_name_synced: AtomicBool,
+    has_sync_failed: AtomicBool,
 }
 
 fn format_current_hour() -> String {
@@ -145,7 +141,8 @@ impl UsageDirectory {
             hour,
             file,
             path,
-            is_sync_pending: false.into(),
+            is_name_synced: false.into(),
+            has_sync_failed: false.into(),
         }))
     }
 
@@ -219,35 +216,46 @@ impl UsageFile {
         self.file.metadata().is_ok_and(|file| file.len() == 0)
     }
 
-    pub fn write_bytes(
-        self: &Arc<Self>,
-        bytes: &[u8],
-        syncs: &Sender<Arc<Self>>,
-    ) -> io::Result<usize> {
-        let byte_count = (&self.file).write(bytes)?;
-        if !self.is_sync_pending.swap(true, Ordering::AcqRel) {
-            _ = syncs.send(self.clone());
-        }
-        Ok(byte_count)
+    pub fn write_bytes(&self, bytes: &[u8]) -> io::Result<usize> {
+        (&self.file).write(bytes)
     }
-}
 
-/// Syncs the written `files` on the caller's thread, so that a slow sync delays no write. It ends with the channel.
-pub(super) fn sync_files(files: &Receiver<Arc<UsageFile>>) {
-    let (mut next_file, mut listed_path) = (None, PathBuf::new());
-    while let Some(file) = next_file.or_else(|| files.recv().ok()) {
-        next_file = files.recv_timeout(SYNC_INTERVAL).ok();
-        file.is_sync_pending.swap(false, Ordering::AcqRel);
-        let result = file.file.sync_data().and_then(|()| {
-            if let Some(directory) = file.path.parent().filter(|_| file.path != listed_path) {
-                File::open(directory)?.sync_all()?;
-                listed_path.clone_from(&file.path);
-            }
-            Ok(())
-        });
-        if let Err(error) = result {
+    pub fn has_sync_failed(&self) -> bool {
+        self.has_sync_failed.load(Relaxed)
+    }
+
+    /// Returns false if written bytes may be lost. That is final, because the kernel reports a lost page only once.
+    pub fn sync_file(&self) -> bool {
+        if !self.has_sync_failed()
+            && let Err(error) = self.file.sync_data().and_then(|()| self.sync_directory())
+        {
             tracing::error!(%error, "cannot sync gateway.usage_log");
+            // Some file systems have no sync, and another attempt would fail too.
+            let is_unsupported = matches!(
+                error.kind(),
+                ErrorKind::InvalidInput | ErrorKind::Unsupported
+            );
+            self.has_sync_failed.store(!is_unsupported, Relaxed);
         }
+        !self.has_sync_failed()
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        if let Some(path) = self
+            .path
+            .parent()
+            .filter(|_| !self.is_name_synced.load(Relaxed))
+        {
+            match File::open(path) {
+                Ok(directory) => {
+                    directory.sync_all()?;
+                    self.is_name_synced.store(true, Relaxed);
+                }
+                // This is no sign of a loss: the operator may have collected the directory.
+                Err(error) => tracing::error!(%error, "cannot open gateway.usage_log to sync it"),
+            }
+        }
+        Ok(())
     }
 }
 

@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
 
-use super::usage_file::{UsageDirectory, UsageFile, find_line_start, sync_files};
+use super::usage_file::{UsageDirectory, UsageFile, find_line_start};
+use super::usage_sync::{SyncQueue, count_lines};
 
 const MAX_QUEUED_RECORDS: usize = 1 << 16;
 const MAX_BATCH_RECORDS: usize = 256;
@@ -21,7 +22,7 @@ const MAX_BATCH_RECORDS: usize = 256;
 const STALL_THRESHOLD: Duration = Duration::from_millis(200);
 /// The time between two attempts of a write that fails.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// How often an idle writer checks whether a mount hides its files.
+/// How often an idle writer checks whether a mount hides its files, or a sync has failed.
 const MOUNT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a gateway that exits waits for its last records.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -48,6 +49,7 @@ pub(crate) struct UsageLog {
     /// `None` ends the threads.
     queue: Sender<Option<QueuedRecord>>,
     state: Arc<WriterState>,
+    syncs: Arc<SyncQueue>,
     /// Disconnects after the last sync.
     thread_end: Mutex<Receiver<()>>,
     dropped_records: Counter,
@@ -73,25 +75,27 @@ impl UsageLog {
             }
         };
         let (queue, records) = mpsc::channel();
-        let (syncs, written_files) = mpsc::channel();
+        let syncs = Arc::new(SyncQueue::new(dropped_records.clone()));
         let (end_sender, thread_end) = mpsc::channel();
         let state = Arc::<WriterState>::default();
         let mut output = Output {
             directory,
             file,
-            syncs,
+            syncs: syncs.clone(),
             state: state.clone(),
         };
         let build_thread = |name: &str| std::thread::Builder::new().name(name.into());
-        build_thread("usage").spawn(move || output.write_records(&records))?;
-        build_thread("usage-sync").spawn(move || {
-            sync_files(&written_files);
+        build_thread("usage").spawn(move || {
+            output.write_records(&records);
             drop(end_sender);
         })?;
+        let thread_syncs = syncs.clone();
+        build_thread("usage-sync").spawn(move || thread_syncs.sync_files())?;
         Ok(Self {
             gateway_name: gateway_name.to_owned(),
             queue,
             state,
+            syncs,
             thread_end: thread_end.into(),
             dropped_records,
         })
@@ -119,7 +123,8 @@ impl UsageLog {
     pub fn close(&self) {
         _ = self.queue.send(None);
         if self.thread_end.lock().recv_timeout(CLOSE_TIMEOUT) == Err(RecvTimeoutError::Timeout) {
-            let record_count = self.state.unwritten_count.load(Relaxed);
+            let record_count =
+                self.state.unwritten_count.load(Relaxed) + self.syncs.count_pending_records();
             self.dropped_records.inc_by(record_count as u64);
             tracing::error!(
                 record_count,
@@ -133,7 +138,7 @@ struct Output {
     /// `None` for standard output.
     directory: Option<UsageDirectory>,
     file: Option<Arc<UsageFile>>,
-    syncs: Sender<Arc<UsageFile>>,
+    syncs: Arc<SyncQueue>,
     state: Arc<WriterState>,
 }
 
@@ -153,10 +158,12 @@ impl Output {
             Some(file) => file,
             None => self.file.insert(directory.create_file()?),
         };
-        let byte_count = file.write_bytes(&lines[*offset..], &self.syncs)?;
+        let byte_count = file.write_bytes(&lines[*offset..])?;
         // A file that was collected during a stalled write may lack these bytes. A repeated record is harmless.
         if file.is_in_place() {
+            let start = find_line_start(&lines[..*offset]);
             *offset += byte_count;
+            (self.syncs).add_lines(file, &lines[start..find_line_start(&lines[..*offset])]);
         }
         Ok(())
     }
@@ -195,9 +202,22 @@ impl Output {
         Ok(lines?.map(|lines| self.write_lines(&lines)).is_some())
     }
 
+    /// Repeats the records of failed syncs in another file. Readers merge a record that the first file has kept.
+    fn rewrite_failed_lines(&mut self) {
+        if let Some(lines) = self.syncs.take_failed_lines() {
+            self.file.take_if(|file| file.has_sync_failed());
+            let record_count = count_lines(&lines);
+            self.state.unwritten_count.fetch_add(record_count, Relaxed);
+            self.write_lines(&lines);
+            self.state.unwritten_count.fetch_sub(record_count, Relaxed);
+        }
+    }
+
     fn write_records(&mut self, records: &Receiver<Option<QueuedRecord>>) {
         let (mut lines, mut is_open, mut has_copy_failed) = (Vec::new(), true, false);
+        let mut has_close_failed = false;
         loop {
+            self.rewrite_failed_lines();
             let is_copying = self.copy_hidden_lines().unwrap_or_else(|error| {
                 if !std::mem::replace(&mut has_copy_failed, true) {
                     tracing::error!(%error, "cannot read a hidden file of gateway.usage_log");
@@ -207,7 +227,14 @@ impl Output {
             let timeout = match (is_copying, is_open) {
                 (true, _) => Duration::ZERO,
                 (false, true) => MOUNT_CHECK_INTERVAL,
-                (false, false) => return,
+                (false, false) if self.syncs.try_close() => return,
+                (false, false) => {
+                    // The first attempt is immediate, because the volume may have returned long ago.
+                    if std::mem::replace(&mut has_close_failed, true) {
+                        std::thread::sleep(RETRY_INTERVAL);
+                    }
+                    Duration::ZERO
+                }
             };
             let first = match records.recv_timeout(timeout) {
                 Err(RecvTimeoutError::Timeout) => continue,
@@ -262,7 +289,7 @@ mod tests {
         let mut output = Output {
             directory: Some(UsageDirectory::new(directory.path().into())),
             file: None,
-            syncs: mpsc::channel().0,
+            syncs: Arc::default(),
             state: Arc::default(),
         };
         let (lines, mut offset) = (b"first\nsecond\n", 0);
