@@ -1,8 +1,8 @@
 # The test of speed probes fails on a fast CPU
 
 **Found by** a reviewer (a model) who read the engine tests after CI had failed in one of them. The end of CI's output did not name the
-test, so `.ci/engines` now prints the failures last. [A race between two engines](sampler-crash-reaches-decode-engine.md) is the other
-possible cause.
+test, so `.ci/engines` now prints the failures last. The races of [a decode engine](sampler-crash-reaches-decode-engine.md) and
+[a crash's report](crash-report-follows-failed-handoff.md) are the other possible causes.
 
 **Symptom.** With `hardware.decode_step_base=2ms`, `test_a_probe_finds_that_a_slow_engine_has_recovered` fails its precondition: the
 request with a deadline of 15 s is admitted. It was not seen without that setting. `up` measured 3.5 to 14.4 ms in four runs on a loaded host.

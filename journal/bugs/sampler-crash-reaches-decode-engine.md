@@ -1,7 +1,7 @@
 # A request that crashes a prefill engine's sampler can also crash a decode engine
 
 **Found by** repeating the engine tests after CI had failed in one of them. The end of CI's output did not name the test, so this bug is a
-possible cause of that failure, as is [the probe test's](probe-test-depends-on-cpu-speed.md). Release 0.5.0 has the same order of events.
+possible cause of that failure, as are [a second race](crash-report-follows-failed-handoff.md) and [the probe test's](probe-test-depends-on-cpu-speed.md). Release 0.5.0 has the same order of events.
 
 **Symptom.** `test_a_request_that_raises_an_input_error_crashes_one_engine[prefill]` counted two crashed engines in 1 of 3 runs. The
 logs showed the same exception in a prefill engine and a decode engine, within about 35 ms.

@@ -60,6 +60,8 @@ pub(super) struct Attempt {
     pub is_resuming: bool,
     /// It is resuming, and has no plan yet.
     pub is_planning_resumption: bool,
+    /// Its handoff failed during a prefill on a real engine, whose worker may yet report the cause.
+    pub is_awaiting_engine_report: bool,
     pub placement: Option<Box<Placement>>,
     /// The decode worker, then the prefill workers that have not been released.
     pub participants: SmallVec<[Participant; 2]>,

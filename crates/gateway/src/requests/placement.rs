@@ -56,6 +56,7 @@ impl<C> RequestManager<C> {
             Arc::new(prompt)
         };
         request.attempt.id.number += 1;
+        request.attempt.is_awaiting_engine_report = false;
         request.attempt.offset = request.output.len() as u32;
         request.history.unplaced_attempt_count += 1;
         request.attempt.asked_at = now;

@@ -31,6 +31,9 @@ const EARLY_FAILURE_TOKENS: usize = 16;
 /// The score at which a request fails. One that crashes every engine at once stops after two, and
 /// the streams that were running on the first of them survive both.
 const MAX_ENGINE_FAILURE_SCORE: u32 = 4;
+/// A prefill engine's failure also ends the handoff, which the decode worker may report first. The
+/// next attempt waits this long, so that a request that crashed the engine does not reach another.
+const ENGINE_REPORT_TIMEOUT: Duration = Duration::from_millis(100);
 /// A resumption waits this long for its plan. A scheduler drops a plan request that is older.
 const RESUMPTION_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -65,6 +68,9 @@ impl<C> RequestManager<C> {
             return;
         }
         tracing::debug!(request_id = %attempt.request, %worker, ?reason, "attempt aborted");
+        request.attempt.is_awaiting_engine_report |= reason == AbortReason::BlocksUnavailable
+            && request.attempt.has_pending_participant()
+            && request.submission.prompt.engine_input.is_some();
         match reason {
             AbortReason::OutOfMemory | AbortReason::Draining => {
                 request.history.avoided_workers.push(worker)
@@ -80,7 +86,9 @@ impl<C> RequestManager<C> {
             }
             AbortReason::BlocksUnavailable => request.history.avoided_workers = vec![worker],
             // Without a task on that engine, the request had no part in its failure.
-            AbortReason::EngineFailed if request.has_engine_task(worker) => {
+            AbortReason::EngineFailed
+                if request.has_engine_task(worker) || request.attempt.is_awaiting_engine_report =>
+            {
                 let token_count = request.output.len() - request.attempt.offset as usize;
                 request.history.engine_failure_score +=
                     1 + u32::from(token_count < EARLY_FAILURE_TOKENS);
@@ -166,10 +174,13 @@ impl<C> RequestManager<C> {
                 request.history.is_refused,
             ) = (now, 0, false);
             self.counters.migration_count += 1;
-            let backoff = (request.history.starts_without_token.checked_sub(2))
+            let mut backoff = (request.history.starts_without_token.checked_sub(2))
                 .map_or(Duration::ZERO, |count| {
                     RESTART_BACKOFF.compute_delay(count, 0.0)
                 });
+            if request.attempt.is_awaiting_engine_report {
+                backoff = backoff.max(ENGINE_REPORT_TIMEOUT);
+            }
             self.schedule_retry(now, slot, backoff);
         }
     }

@@ -160,6 +160,7 @@ impl<C> Request<C> {
                 asked_at: submission.arrived_at,
                 is_resuming: false,
                 is_planning_resumption: false,
+                is_awaiting_engine_report: false,
                 placement: None,
                 participants: SmallVec::new(),
             },

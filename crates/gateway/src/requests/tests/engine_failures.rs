@@ -31,6 +31,36 @@ fn a_request_that_crashes_engines_reaches_only_two() {
 }
 
 #[test]
+fn a_prefill_engines_failure_counts_if_the_decode_worker_aborts_first() {
+    for (reason, attempt_count) in [
+        (Some(AbortReason::CrashedEngine), 1),
+        (Some(AbortReason::EngineFailed), 2),
+        (None, 2),
+    ] {
+        let mut harness = Harness::new();
+        let mut submission = harness.create_submission(REQUEST);
+        Arc::make_mut(&mut submission.prompt).engine_input = Some(Default::default());
+        harness.manager.submit(harness.now, submission, ());
+        for (number, index) in (1..=attempt_count).zip(0..) {
+            let attempt = get_attempt(number);
+            harness.accept_attempt(attempt, index);
+            let message = Message::Aborted(attempt, AbortReason::BlocksUnavailable);
+            harness.receive(get_decode(index), message);
+            harness.advance_milliseconds(50);
+            if let Some(reason) = reason {
+                harness.receive(get_prefill(index), Message::Aborted(attempt, reason));
+            }
+            harness.advance_milliseconds(51);
+        }
+        let failure = Observed::Failed(Failure::EngineFailed);
+        assert_eq!(harness.events.contains(&failure), reason.is_some());
+        let expected_number = attempt_count + u32::from(reason.is_none());
+        let number = harness.get_last_plan_request().1.attempt.number;
+        assert_eq!(number, expected_number, "{reason:?}");
+    }
+}
+
+#[test]
 fn a_running_stream_survives_two_engine_failures_but_not_four() {
     for (token_counts, is_failed) in [(&[16, 1][..], false), (&[16; 3], false), (&[16; 4], true)] {
         let mut harness = Harness::new();
