@@ -60,10 +60,14 @@ impl StateDirectory {
         Ok(directory)
     }
 
-    /// An operator may delete the config file, while the schedulers' rules still record the store as used.
+    /// An operator may delete the config file, while the schedulers' files still record the store as used.
+    /// A restored backup has only the log.
     fn has_earlier_run(&self) -> bool {
         (0..MAX_SCHEDULERS)
-            .map(|index| format!("scheduler-{index}/traffic-rules.json"))
+            .flat_map(|index| {
+                ["traffic-rules.json", "kvfleet-v3.log"]
+                    .map(|name| format!("scheduler-{index}/{name}"))
+            })
             .chain([CONFIG_FILE_NAME.to_owned()])
             .any(|name| self.path.join(name).exists())
     }
