@@ -2,8 +2,8 @@
 
 **Found by** repeating `test_vllm_crashes.py` on a loaded host, after the fix of [another race](sampler-crash-reaches-decode-engine.md).
 
-**Symptom.** In 2 of 7 runs, a request with an input error crashed two prefill engines instead of one. The gateway's debug log of the second
-run had `BlocksUnavailable` for the first attempt, and no `CrashedEngine`.
+**Symptom.** In 3 of 7 runs, a request with an input error crashed two prefill engines instead of one. Two of them had a debug log, with
+`BlocksUnavailable` for the first attempt, and no `CrashedEngine`.
 
 **Cause.** The prefill worker reports the crash to the gateway, and ends its stream to the decode worker. If the decode worker's abort arrives
 first, the gateway starts the next attempt at once, and ignores the report of the earlier one. `EngineFailed` was lost in the same way, so a

@@ -16,6 +16,7 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | SGLang attached the back end late, or runs tools | `test_a_deletion_covers_a_request_that_only_an_unpatched_api_server_has` | Only the attachment. |
 | LiteLLM drops the salt | `test_a_deletion_by_salt_covers_the_requests_of_litellm` | |
 | A version stops after a turn was deleted | `test_a_response_changes_its_version_after_an_earlier_turn_was_deleted` | |
+| [A response is read during a restore](operator-restore-read-fences-response.md) | `test_a_read_during_a_restore_leaves_the_response_restorable` | |
 | A gateway starts before an unrecorded store is mounted | `known_issue_a_store_that_no_scheduler_knows_waits_for_its_volume`, `known_issue_a_scheduler_with_an_empty_disk_still_lacks_the_rules_after_a_restart` | |
 | A gateway starts and exits before its usage volume is mounted | `test_the_usage_records_of_a_gateway_that_starts_before_the_mount_are_kept` | Needs root. |
 | A gateway is killed, with usage records | `test_the_open_answer_of_a_killed_gateway_has_a_usage_record` | Only the kill. |
@@ -31,7 +32,7 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | A template calls `repr` on new characters | `test_repr_in_a_template_follows_the_unicode_version_of_the_engine` | Skipped on Python 3.12. |
 | A message has text and a tool call | `test_the_text_beside_a_tool_call_is_in_the_prompt` | |
 | An event id is forged | `test_an_early_position_does_not_restart_a_choice_that_has_lost_its_lease` | |
-| A prefill of several choices is abandoned | `a_hit_after_an_abandoned_prefill_counts_with_several_choices` | |
+| A prefill of several choices is abandoned | `a_hit_after_an_abandoned_prefill_counts_with_several_choices` | Not the shared prefill. |
 | **Security** | | |
 | API keys without certificates | `a_listener_on_the_port_of_a_node_receives_no_api_key` | |
 | Admin traffic or a disk is read | `test_the_admin_token_of_a_cluster_with_certificates_needs_tls`, `test_a_stored_response_is_encrypted` | None for SSD blocks, or for a revocation, which has no interface. |

@@ -12,6 +12,7 @@ import pytest
 from event_streams import EventStream
 from known_issues import FAST_SHUTDOWN, check_promise, expect_failure
 from tenant_clients import connect_clients, create_key_setting, wait_until
+from test_background_recovery import get_object_path
 from test_openai import BINARY, MODEL, start_cluster
 from test_openai import pytestmark as deprecation_filter
 from test_stored_responses import DOCUMENT, ask_question, count_document_copies
@@ -117,3 +118,17 @@ def test_one_tenant_cannot_fill_the_response_store(tmp_path: Path) -> None:
             check_promise(is_kept, "the other tenant gets store_failed")
     finally:
         subprocess.call(["umount", "--lazy", volume])
+
+
+def test_a_read_during_a_restore_leaves_the_response_restorable(tmp_path: Path) -> None:
+    with start_cluster(tmp_path, *FAST_SHUTDOWN) as cluster:
+        client = cluster.client.with_options(max_retries=5).responses
+        response_id = ask_question(client, "Hello").id
+        path = get_object_path(tmp_path, response_id, "response")
+        backup_path = path.rename(tmp_path / "backup")
+        url = f"{cluster.url}/v1/responses/{response_id}"
+        wait_until(lambda: httpx.get(url, timeout=60).status_code == 404)
+        # A restore that overwrote files would undo the deletions since its backup.
+        if not path.exists():
+            backup_path.rename(path)
+        check_promise(httpx.get(url, timeout=60).is_success, "the response is lost")
