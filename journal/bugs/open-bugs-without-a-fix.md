@@ -24,6 +24,7 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | A response of 0.5.0 is damaged | `test_a_damaged_response_of_release_0_5_0_is_not_returned` | |
 | A slow save of 0.5.0 is adopted | `known_issue_release_0_5_0_can_repeat_the_save_of_a_background_response` | |
 | A first save and its fence fail | `test_a_creation_that_fails_together_with_its_fence_is_not_billed` | |
+| A gateway is [killed during a last save](history-completed-response-billed-as-cancelled.md) | `test_a_response_whose_gateway_is_killed_after_its_commit_is_billed_as_completed` | |
 | A response in progress is read | `test_a_404_is_final_at_a_gateway_whose_clock_is_past_the_deadline` | Only the clock. |
 | A node's addresses lead to another cluster | `known_issue_a_starting_node_with_one_address_refuses_another_cluster` | |
 | A stream is resumed across a partition | `test_a_stream_that_is_resumed_across_a_partition_has_one_answer` | |

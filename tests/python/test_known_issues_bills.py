@@ -1,6 +1,7 @@
 """Open bugs of usage records while a volume is absent or the response store fails."""
 
 import os
+import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -84,3 +85,28 @@ def test_a_creation_that_fails_together_with_its_fence_is_not_billed(
         wait_until(lambda: not bucket.find_objects(r"\.pending$"))
     is_billed = ("completed", "length") in list_outcomes(usage_directory)
     check_promise(not is_billed, "a request that got 502 is billed as completed")
+
+
+def test_a_response_whose_gateway_is_killed_after_its_commit_is_billed_as_completed(
+    tmp_path: Path,
+) -> None:
+    usage_directory, is_created = tmp_path / "usage", Event()
+    flags = (STORE_FLAG, f"--set=gateway.usage_log={usage_directory}", "--gateways=2")
+    with serve_bucket() as bucket, start_cluster(tmp_path, *flags) as cluster:
+
+        def kill_gateway_at_commit(write: Write) -> int:
+            if write.key.endswith(".response") and write.content:
+                is_created.wait(60)
+                bucket.handle_write = bucket.apply_write
+                bucket.apply_write(write)
+                os.kill(cluster.process_ids["gateway-0"], signal.SIGKILL)
+            return bucket.apply_write(write)
+
+        bucket.handle_write = kill_gateway_at_commit
+        # An upload has no lease, so no other gateway adopts and bills it.
+        create_response(cluster.client.with_options(max_retries=20).responses, 0)
+        is_created.set()
+        wait_until(lambda: bucket.find_objects(r"\.response$"))
+        wait_until(lambda: not bucket.find_objects("^owners/.*resp_"))
+    outcomes = {outcome for outcome, _ in list_outcomes(usage_directory)}
+    check_promise("completed" in outcomes, f"the outcomes are {outcomes}")

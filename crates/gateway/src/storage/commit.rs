@@ -46,6 +46,8 @@ pub(crate) struct CommitGuard {
     /// Present once the save has begun.
     ownership: Option<Ownership>,
     pub is_committed: bool,
+    /// Follows the fence. Its argument is true if the store has shown that the commit preceded the fence.
+    pub on_fence: Option<Box<dyn FnOnce(bool) + Send + Sync>>,
 }
 
 impl CommitGuard {
@@ -67,13 +69,21 @@ impl Drop for CommitGuard {
             self.id,
         );
         let (ownership, is_committed) = (self.ownership.take(), self.is_committed);
+        let on_fence = self.on_fence.take();
         self.store.runtime.spawn(async move {
+            let result = match is_committed {
+                true => Ok(true),
+                false => {
+                    store
+                        .abandon_response(tenant, id, ownership.is_some())
+                        .await
+                }
+            };
+            if let Some(on_fence) = on_fence {
+                on_fence(matches!(result, Ok(true)));
+            }
             // After an error the entry becomes an orphan, whose recovery repeats this.
-            if (is_committed
-                || (store
-                    .abandon_response(tenant, id, ownership.is_some())
-                    .await)
-                    .is_ok())
+            if result.is_ok()
                 && let Some(ownership) = ownership
             {
                 store.end_ownership(ownership).await;
@@ -89,7 +99,7 @@ impl ResponseStore {
         tenant: String,
         id: ResponseId,
         may_have_turn: bool,
-    ) -> Result<(), ApiError> {
+    ) -> Result<bool, ApiError> {
         self.run_task(STORE_TIMEOUT, move |records| async move {
             (records.abandon_response(&tenant, id, may_have_turn, get_unix_time())).await
         })
@@ -103,6 +113,7 @@ impl ResponseStore {
             id,
             ownership: None,
             is_committed: false,
+            on_fence: None,
         }
     }
 
@@ -155,7 +166,7 @@ impl ResponseStore {
         if (committing.await).map_err(|_| ApiError::report_unknown_outcome())? {
             return Ok(response);
         }
-        // Unlike a fence, a deletion also erases the turn.
+        // Unlike a fence, a deletion or an abandonment also erases the turn.
         let reading = self.run_task(deadline - Instant::now(), move |records| async move {
             (records.objects.read_size(&get_path(&tenant, id, TURN))).await
         });
@@ -209,16 +220,17 @@ impl Records {
         (self.create_object(&get_path(tenant, id, RESPONSE), PutPayload::new())).await
     }
 
-    /// Fences the commit, and erases the turn unless the commit has preceded the fence.
+    /// Fences the commit, and erases the turn unless the commit has preceded the fence. Returns whether it has.
     pub async fn abandon_response(
         &self,
         tenant: &str,
         id: ResponseId,
         may_have_turn: bool,
         now: u64,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         self.mark_tombstone(tenant, id, now).await?;
-        if self.fence_commit(tenant, id).await?.is_none() && may_have_turn {
+        let is_committed = self.fence_commit(tenant, id).await?.is_some();
+        if !is_committed && may_have_turn {
             let path = get_path(tenant, id, TURN);
             self.objects.put(&path, PutPayload::new()).await?;
             (self
@@ -226,7 +238,7 @@ impl Records {
                 .delete_temporary_files(&get_path(tenant, id, "")))
             .await?;
         }
-        Ok(())
+        Ok(is_committed)
     }
 
     /// Polls the outcome of a response without `background` for `max_wait`. It then fences the commit if

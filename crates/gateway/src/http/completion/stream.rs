@@ -23,6 +23,8 @@ use crate::monitoring::CountGuard;
 use crate::requests::Failure;
 use crate::storage::CommitGuard;
 
+const RECORD_MESSAGE: &str = "a stream has its record until it is dropped";
+
 /// Ends only after the last event of its API or an error. It is dropped when the client disconnects, and is
 /// not polled while the client is not reading.
 pub(crate) struct EventStream {
@@ -45,7 +47,8 @@ enum EventSource {
 struct AnswerStream {
     choices: Choices,
     writer: AnswerWriter,
-    record: RequestRecord,
+    /// Present until the stream is dropped.
+    record: Option<RequestRecord>,
     /// Swapped with the driver's buffer, so that neither side allocates for each chunk.
     tokens: Vec<u32>,
     unsaved: Option<Box<UnsavedResponse>>,
@@ -71,7 +74,7 @@ pub(super) fn build_stream_response(
     let stream = AnswerStream {
         choices,
         writer,
-        record,
+        record: Some(record),
         tokens: Vec::new(),
         commit_guard: (unsaved.as_ref()).map(|unsaved| {
             Box::new((unsaved.store).create_commit_guard(unsaved.tenant.clone(), unsaved.id))
@@ -164,17 +167,34 @@ impl EventStream {
 
 impl Drop for AnswerStream {
     fn drop(&mut self) {
-        self.record.streamed_tokens = Some(self.writer.usage.completion_tokens);
+        let (mut record, usage) = (self.record.take().expect(RECORD_MESSAGE), self.writer.usage);
+        record.streamed_tokens = Some(usage.completion_tokens);
+        // A commit that is in flight can still take effect, and a stored response is billed as completed.
+        if let Some(guard) = &mut self.commit_guard
+            && self.saving.is_some()
+            && !(guard.is_committed || self.writer.has_ended)
+        {
+            record.release_connection();
+            guard.on_fence = Some(Box::new(move |is_committed| {
+                if is_committed {
+                    drop(record.record_completion(usage));
+                }
+            }));
+        }
     }
 }
 
 impl AnswerStream {
+    fn get_record(&mut self) -> &mut RequestRecord {
+        self.record.as_mut().expect(RECORD_MESSAGE)
+    }
+
     fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<Bytes> {
         let mut output = std::mem::take(&mut self.held_output);
         if self.recording.is_none()
             && let Err(error) = self.write_ready_events(context, &mut output)
         {
-            self.record.record_error(&error);
+            self.get_record().record_error(&error);
             self.writer.write_error(&error, &mut output);
         }
         if let Some(recording) = &mut self.recording {
@@ -238,9 +258,10 @@ impl AnswerStream {
         if !self.writer.usage.is_final() {
             return Ok(());
         }
+        let usage = self.writer.usage;
         if self.unsaved.is_some() {
-            self.record.streamed_tokens = Some(self.writer.usage.completion_tokens);
-            self.recording = Some(Box::pin(self.record.record_unsaved_answer()));
+            self.get_record().streamed_tokens = Some(usage.completion_tokens);
+            self.recording = Some(Box::pin(self.get_record().record_unsaved_answer()));
             return Ok(());
         }
         if let Some(saving) = &mut self.saving
@@ -251,7 +272,7 @@ impl AnswerStream {
         if let Some(guard) = &mut self.commit_guard {
             guard.is_committed = true;
         }
-        self.recording = Some(Box::pin(self.record.record_completion(self.writer.usage)));
+        self.recording = Some(Box::pin(self.get_record().record_completion(usage)));
         Ok(())
     }
 }
