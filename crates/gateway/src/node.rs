@@ -117,14 +117,19 @@ pub async fn run_gateway(
         lease_tasks,
     ));
     // The accept loop runs on the first HTTP thread.
-    let server = http_threads.handles[0].spawn(serve_connections(
+    let serving = serve_connections(
         listener,
         credentials,
-        router,
+        router.clone(),
         config,
         shutdown,
         http_threads.handles.clone(),
-    ));
+    );
+    let server = http_threads.handles[0].spawn(async move {
+        let result = serving.await;
+        router.erase_orphaned_prompts().await;
+        result
+    });
 
     let get_state = {
         let status = status.clone();

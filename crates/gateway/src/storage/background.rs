@@ -30,6 +30,7 @@ pub(crate) enum ResponseState {
 }
 
 impl Records {
+    /// Returns false if the recovery of its entry has discarded the response.
     pub async fn write_pending(
         &self,
         tenant: &str,
@@ -37,19 +38,20 @@ impl Records {
         input: &StoredInput,
         record: Bytes,
         prompt: Bytes,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         self.open_conversation(tenant, id, input, get_unix_time())
             .await?;
         let [input_path, pending_path, prompt_path] =
             [INPUT, PENDING, PROMPT].map(|kind| get_path(tenant, id, kind));
         let turn = encode_turn(input, &[], id.expires_at, Some(self.retention_seconds))?;
         // An attempt that has failed can still take effect, and must not replace the tombstones of a deletion.
-        futures::try_join!(
+        let (other_input, other_record, _) = futures::try_join!(
             self.create_object(&input_path, turn),
             self.create_object(&pending_path, append_checksums(id, record, &[])),
             self.create_object(&prompt_path, append_checksums(id, prompt, &[]))
         )?;
-        Ok(())
+        // The prompt also has a tombstone once another gateway has stored the answer.
+        Ok(other_input.is_none() && other_record.is_none())
     }
 
     /// Returns whether the response is still pending. Otherwise `record` and `prompt` are not kept.
@@ -114,19 +116,21 @@ impl Records {
     pub async fn delete_pending(&self, tenant: &str, id: ResponseId) -> Result<()> {
         self.cancel_replacements(tenant, id).await?;
         let paths = [INPUT, PROMPT, PENDING].map(|kind| get_path(tenant, id, kind));
-        let [input_path, prompt_path, pending_path] = &paths;
-        let erase_prompt = async {
-            match self.objects.directory {
-                Some(_) => self.delete_object(prompt_path).await,
-                None => self.objects.put(prompt_path, PutPayload::new()).await,
-            }
-        };
+        let [input_path, _, pending_path] = &paths;
         futures::try_join!(
             self.delete_object(input_path),
-            erase_prompt,
+            self.erase_prompt(tenant, id),
             self.delete_object(pending_path)
         )?;
         self.restore_tombstones(tenant, id, &paths).await
+    }
+
+    async fn erase_prompt(&self, tenant: &str, id: ResponseId) -> Result<()> {
+        let path = get_path(tenant, id, PROMPT);
+        match self.objects.directory {
+            Some(_) => self.delete_object(&path).await,
+            None => self.objects.put(&path, PutPayload::new()).await,
+        }
     }
 
     /// Like [`Self::delete_pending`], for a response whose first save or cleanup may have been interrupted.
@@ -372,6 +376,14 @@ impl ResponseStore {
 
     pub async fn has_prompt(&self, tenant: String, id: ResponseId) -> Result<bool, ApiError> {
         Ok(self.load_size(tenant, id, PROMPT).await? > Some(0))
+    }
+
+    /// The response can then no longer be restarted.
+    pub async fn erase_prompt(&self, tenant: String, id: ResponseId) -> Result<(), ApiError> {
+        self.run_task(STORE_TIMEOUT, move |records| async move {
+            records.erase_prompt(&tenant, id).await
+        })
+        .await
     }
 
     /// See [`Records::discard_pending`].

@@ -250,15 +250,18 @@ impl ResponseStore {
         (input, record, prompt): (Arc<StoredInput>, Bytes, Bytes),
         deadline: Instant,
     ) -> Result<(), ApiError> {
-        self.run_task(
+        let writing = self.run_task(
             STORE_TIMEOUT.min(deadline - Instant::now()),
             move |records| async move {
                 records
                     .write_pending(&tenant, id, &input, record, prompt)
                     .await
             },
-        )
-        .await
+        );
+        writing
+            .await?
+            .then_some(())
+            .ok_or(Failure::StoreFailed.into())
     }
 
     /// Fails with [`Failure::Revoked`] if the background response has an outcome or was deleted.

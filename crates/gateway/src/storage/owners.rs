@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use bytes::Bytes;
 use futures::TryFutureExt;
 use kvfleet_protocol::TenantId;
 use object_store::path::Path;
@@ -36,6 +37,8 @@ const PROBE_SUFFIX: &str = ".probe";
 const HANDOVER_SUFFIX: &str = ".handover";
 const OVERDUE_PREFIX: &str = "overdue ";
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// The heartbeat that precedes an entry is at most this much older than the start of its save.
+const MAX_HEARTBEAT_AGE: Duration = Duration::from_millis(1250);
 /// A process is lost while its heartbeat has not changed for this long, although the observer could write.
 const OWNER_TIMEOUT: Duration = Duration::from_millis(2500);
 
@@ -350,7 +353,7 @@ impl ResponseStore {
         self.run_task(max_wait, move |records| async move {
             // An idle process has no heartbeat, so the others may count it as lost.
             let heartbeat_at = owners.state.lock().heartbeat_at;
-            if heartbeat_at.is_none_or(|time| time.elapsed() > HEARTBEAT_INTERVAL * 5 / 4) {
+            if heartbeat_at.is_none_or(|time| time.elapsed() > MAX_HEARTBEAT_AGE) {
                 owners.write_heartbeat(&records).await?;
             }
             let (path, tenant) = (entry.get_object_path(), entry.tenant.unwrap_or_default());
@@ -380,9 +383,13 @@ impl ResponseStore {
         if self.owners.state.lock().has_write_error {
             return Ok(true);
         }
+        let heartbeat = self.load_heartbeat(owner).await?;
+        Ok(heartbeat.is_some_and(|content| content.starts_with(OVERDUE_PREFIX.as_bytes())))
+    }
+
+    pub async fn load_heartbeat(&self, owner: OwnerId) -> Result<Option<Bytes>, ApiError> {
         self.run_task(STORE_TIMEOUT, move |records| async move {
-            let content = records.read_content(&owner.get_heartbeat_path()).await?;
-            Ok(content.is_some_and(|content| content.starts_with(OVERDUE_PREFIX.as_bytes())))
+            records.read_content(&owner.get_heartbeat_path()).await
         })
         .await
     }
@@ -447,6 +454,19 @@ impl ResponseStore {
         orphans
     }
 
+    /// Returns the orphans, and then the entries that become orphans when this process exits. One can be in both.
+    pub async fn list_entries_at_exit(&self) -> Vec<OrphanEntry> {
+        let has_tasks = !self.owners.state.lock().task_counts.is_empty();
+        let (mut entries, owner) = (self.list_orphans().await, self.owners.own_id);
+        if has_tasks {
+            let listing = self.run_task(STORE_TIMEOUT, move |records| async move {
+                list_entries(&records, owner, Duration::ZERO).await
+            });
+            entries.extend(listing.await.unwrap_or_default());
+        }
+        entries
+    }
+
     /// Returns `None` if another gateway has removed the entry.
     pub async fn load_entry_tenant(&self, entry: &OrphanEntry) -> Result<Option<String>, ApiError> {
         if entry.tenant.is_some() {
@@ -490,7 +510,7 @@ async fn list_entries(
             tenant: None,
             path: object.location,
             is_unpublished: false,
-            may_be_incomplete: silence < STORE_TIMEOUT,
+            may_be_incomplete: silence < STORE_TIMEOUT + MAX_HEARTBEAT_AGE,
         })
     };
     Ok(objects.into_iter().filter_map(parse_entry).collect())

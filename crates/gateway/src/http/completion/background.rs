@@ -51,7 +51,7 @@ const MIN_STALLED_CHECK_COUNT: u32 = 20;
 const COMMIT_WAIT: Duration = Duration::from_secs(2);
 /// How long the error of a first save waits for the fence of its response.
 const FENCE_WAIT: Duration = Duration::from_secs(1);
-/// A first save that fails this long after its deadline shows a pause of the gateway.
+/// A first save that fails, or a last one that begins, this long after its deadline shows a pause of the gateway.
 const MIN_PAUSE_DELAY: Duration = Duration::from_millis(250);
 /// A response without progress looks for another outcome at this interval while it has a reader.
 const OUTCOME_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -85,6 +85,8 @@ struct AnswerSaver {
     handler: Arc<CompletionHandler>,
     /// The store has had the events of this answer.
     has_stored_events: Arc<AtomicBool>,
+    /// This gateway has taken the response from another one after its deadline.
+    is_attached_late: bool,
 }
 
 impl BackgroundTask {
@@ -113,6 +115,7 @@ impl BackgroundTask {
             tokio::spawn(async move { (relaying.await, drop(charge)) });
         }
         let saver = AnswerSaver {
+            is_attached_late: get_claimed_token(&choices) > 0 && unsaved.deadline <= Instant::now(),
             unsaved,
             log,
             handler,
@@ -463,14 +466,13 @@ impl AnswerSaver {
         is_stored
     }
 
-    /// A deadline that has passed without a failure precedes the attachment, or a pause of this gateway.
     fn get_notice_time(&self, failure: Option<&ApiError>) -> Instant {
-        let (now, deadline) = (Instant::now(), self.unsaved.deadline);
-        let is_late = failure.is_some_and(|error| error.is_failure(Failure::DeadlineExceeded));
-        match deadline < now && !is_late {
-            true => now + STORE_TIMEOUT,
-            false => deadline.max(now) + NOTICE_MARGIN,
-        }
+        compute_notice_time(
+            Instant::now(),
+            self.unsaved.deadline,
+            failure,
+            self.is_attached_late,
+        )
     }
 
     /// Returns the outcome that this gateway has stored, with the answer's usage or error.
@@ -632,6 +634,21 @@ pub(super) fn parse_status(response: &[u8]) -> Result<ResponseStatus, ApiError> 
     ResponseStatus::parse(response).map_err(|_| Failure::StoreFailed.into())
 }
 
+/// Returns when the reader gets an error, unless the store has answered. After a late attachment or a pause of
+/// this gateway no outcome can be timely, so the reader waits for the stored one.
+fn compute_notice_time(
+    now: Instant,
+    deadline: Instant,
+    failure: Option<&ApiError>,
+    is_attached_late: bool,
+) -> Instant {
+    let has_timed_out = failure.is_some_and(|error| error.is_failure(Failure::DeadlineExceeded));
+    match (is_attached_late || now - deadline > MIN_PAUSE_DELAY) && !has_timed_out {
+        true => now + STORE_TIMEOUT,
+        false => deadline.max(now) + NOTICE_MARGIN,
+    }
+}
+
 /// The wait must not make a timely error late. After a pause, another gateway is likely to have stored the answer.
 fn compute_fence_wait(now: Instant, deadline: Instant) -> Duration {
     match now - deadline > MIN_PAUSE_DELAY {
@@ -685,13 +702,9 @@ impl CompletionHandler {
         let prompt = unsaved.prompt.take().expect("the response has not started");
         let pending = PendingResponse::serialize_record(&template, &unsaved);
         let mut ownership = (unsaved.store).create_ownership(&unsaved.tenant, unsaved.id, true);
-        if let Err(error) = futures::try_join!(
-            unsaved.save_pending(
-                pending,
-                serialize_prompt(&choices, &unsaved.options, prompt)
-            ),
-            unsaved.store.save_ownership(&ownership, unsaved.deadline)
-        ) && !self.withdraw_response(&unsaved).await
+        let prompt = serialize_prompt(&choices, &unsaved.options, prompt);
+        if let Err(error) = unsaved.save_pending(&ownership, pending, prompt).await
+            && !self.withdraw_response(&unsaved).await
         {
             return record
                 .respond_with_error(Api::Responses, &error)
@@ -751,6 +764,22 @@ impl CompletionHandler {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_save_is_awaited_beyond_the_deadline_only_after_a_pause_or_a_late_attachment() {
+        let deadline = Instant::now();
+        for (delay_ms, is_attached_late, expected_wait) in [
+            (2, false, NOTICE_MARGIN),
+            (2, true, STORE_TIMEOUT),
+            (1000, false, STORE_TIMEOUT),
+        ] {
+            let now = deadline + Duration::from_millis(delay_ms);
+            assert_eq!(
+                compute_notice_time(now, deadline, None, is_attached_late) - now,
+                expected_wait
+            );
+        }
+    }
 
     #[test]
     fn a_fence_is_awaited_beyond_the_deadline_only_after_a_pause() {

@@ -4,8 +4,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
+use tokio::time::timeout;
 
 use super::CompletionHandler;
 use super::pending::PendingResponse;
@@ -24,6 +26,8 @@ const MAX_CLOCK_SKEW: Duration = Duration::from_secs(3600);
 const LEASE_EXPIRY_DELAY: Duration = Duration::from_secs(1);
 /// A gateway's heartbeat shows an overdue save within this time after the deadline.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(2500);
+/// The longest delay of an exit by [`CompletionHandler::erase_orphaned_prompts`].
+const MAX_EXIT_DELAY: Duration = Duration::from_secs(5);
 
 /// Moves the unpublished `entries` to the end, and leaves those above the limit for a later pass.
 fn limit_unpublished_entries<T>(entries: &mut Vec<T>, is_unpublished: impl Fn(&T) -> bool) {
@@ -70,6 +74,31 @@ impl CompletionHandler {
             remaining_count += usize::from(!matches!(result, Ok(true)));
         }
         remaining_count
+    }
+
+    /// Follows a drain. A gateway of release 0.5.0 neither uses nor removes a prompt, and after a rollback no
+    /// gateway recovers the entries.
+    pub(in crate::http) async fn erase_orphaned_prompts(self: &Arc<Self>) {
+        let Some(store) = &self.store else {
+            return;
+        };
+        let erase_prompt = |entry: OrphanEntry| async move {
+            if entry.id.is_background()
+                && !entry.is_unpublished
+                && let Ok(Some(tenant)) = store.load_entry_tenant(&entry).await
+                && let Ok(response) = self.find_stored_response(&tenant, &entry.id.to_string())
+            {
+                // The store logs an error, and the entry stays.
+                _ = response.erase_unused_prompt().await;
+            }
+        };
+        let erasing = async {
+            let orphans = stream::iter(store.list_entries_at_exit().await);
+            orphans
+                .for_each_concurrent(CONCURRENT_RECOVERIES, erase_prompt)
+                .await
+        };
+        _ = timeout(MAX_EXIT_DELAY, erasing).await;
     }
 }
 
@@ -140,6 +169,22 @@ impl StoredResponse<'_> {
             .map(|()| true)
     }
 
+    async fn erase_unused_prompt(&self) -> Result<(), ApiError> {
+        let (store, tenant, id) = (self.store, &self.tenant, self.id);
+        let is_unused = match store.load_state(tenant.clone(), id).await? {
+            ResponseState::Pending(record) => {
+                (self.find_holder(&PendingResponse::parse(&record)?).await?)
+                    .owner
+                    .is_none()
+            }
+            _ => store.has_outcome(tenant.clone(), id).await?,
+        };
+        if is_unused && store.has_prompt(tenant.clone(), id).await? {
+            store.erase_prompt(tenant.clone(), id).await?;
+        }
+        Ok(())
+    }
+
     /// Returns whether a worker or a gateway may have the response, whose deadline has passed on this
     /// gateway's wall clock. Those keep the deadline on their monotonic clocks.
     pub(super) async fn may_be_running(&self, pending: &PendingResponse) -> Result<bool, ApiError> {
@@ -165,7 +210,12 @@ impl StoredResponse<'_> {
 
     /// Returns whether the deadline has passed, unless only this gateway's wall clock may say so: a lease has
     /// outlasted it, or the response may be waiting for flex capacity at a gateway that has no overdue save.
-    pub(super) async fn is_outcome_due(&self, pending: &PendingResponse) -> Result<bool, ApiError> {
+    /// `first_heartbeat` keeps the first heartbeat of that gateway that the calls of one read have loaded.
+    pub(super) async fn is_outcome_due(
+        &self,
+        pending: &PendingResponse,
+        first_heartbeat: &mut Option<Option<Bytes>>,
+    ) -> Result<bool, ApiError> {
         let is_flex = pending.options.service_tier.is_flex();
         if !pending.is_overdue_by(if is_flex {
             ANNOUNCEMENT_DELAY
@@ -177,7 +227,12 @@ impl StoredResponse<'_> {
         if let LeasePresence::Present(_) = self.probe_lease(false).await {
             return Ok(false);
         } else if is_flex && let Some(owner) = self.find_holder(pending).await?.owner {
-            return self.store.has_overdue_save(owner).await;
+            // The last heartbeat of a paused gateway can precede the deadline.
+            let heartbeat = self.store.load_heartbeat(owner).await?;
+            return Ok(
+                *first_heartbeat.get_or_insert_with(|| heartbeat.clone()) == heartbeat
+                    || self.store.has_overdue_save(owner).await?,
+            );
         }
         Ok(!is_flex)
     }

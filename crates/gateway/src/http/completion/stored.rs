@@ -17,7 +17,10 @@ use crate::error::ApiError;
 use crate::models::ServedModel;
 use crate::parsing::RequestOptions;
 use crate::preparation::PreparedRequest;
-use crate::storage::{CommitGuard, ResponseId, ResponseStore, StoredInput};
+use crate::requests::Failure;
+use crate::storage::{
+    CommitGuard, Ownership, ResponseId, ResponseStore, STORE_TIMEOUT, StoredInput,
+};
 
 /// A response that must be saved before its client learns that it is complete.
 pub(super) struct UnsavedResponse {
@@ -44,33 +47,57 @@ impl UnsavedResponse {
         let output = writer
             .build_stored_output()
             .expect("only the Responses API has a stored input");
+        let abandonable_at = guard.is_some().then(|| Instant::now() + STORE_TIMEOUT);
         let beginning = guard.map(|guard| guard.begin_save(self.deadline));
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
             if let Some(beginning) = beginning {
                 beginning.await?;
             }
-            if let Some(input) = self.offloaded_input.take() {
-                return input.save_response(&self, output).await;
-            }
-            let (tenant, content) = (self.tenant.clone(), (self.get_input(), output));
-            (self
-                .store
-                .commit_response(tenant, self.id, content, self.deadline))
-            .await
+            let result = match self.offloaded_input.take() {
+                Some(input) => input.save_response(&self, output).await,
+                None => {
+                    let (tenant, content) = (self.tenant.clone(), (self.get_input(), output));
+                    (self.store)
+                        .commit_response(tenant, self.id, content, self.deadline)
+                        .await
+                }
+            };
+            // The recovery of the guard's entry leaves the same tombstones as a deletion.
+            let may_be_abandoned = abandonable_at.is_some_and(|time| Instant::now() >= time);
+            result.map_err(
+                |error| match may_be_abandoned && error.is_failure(Failure::Revoked) {
+                    true => Failure::StoreFailed.into(),
+                    false => error,
+                },
+            )
         }));
         (task.map(|result| result.unwrap_or_else(|_| Err(ApiError::report_unknown_outcome()))))
             .boxed()
     }
 
-    pub async fn save_pending(&self, record: Bytes, prompt: Bytes) -> Result<(), ApiError> {
-        (self.store)
-            .save_pending(
-                self.tenant.clone(),
-                self.id,
-                (self.get_input(), record, prompt),
-                self.deadline,
-            )
-            .await
+    /// The first save of a background response, with the entry of `ownership`.
+    pub async fn save_pending(
+        &self,
+        ownership: &Ownership,
+        record: Bytes,
+        prompt: Bytes,
+    ) -> Result<(), ApiError> {
+        let (store, input) = (&self.store, self.get_input());
+        let deadline = self.deadline.min(Instant::now() + STORE_TIMEOUT);
+        let is_follow_up = !input.ancestors.is_empty();
+        let saving_entry = store.save_ownership(ownership, deadline);
+        let saving_request = store.save_pending(
+            self.tenant.clone(),
+            self.id,
+            (input, record, prompt),
+            deadline,
+        );
+        // The prompt of a follow-up has the earlier turns. If this gateway is lost, only the entry leads to it.
+        if is_follow_up {
+            saving_entry.await?;
+            return saving_request.await;
+        }
+        futures::try_join!(saving_request, saving_entry).map(drop)
     }
 
     pub fn get_input(&self) -> Arc<StoredInput> {

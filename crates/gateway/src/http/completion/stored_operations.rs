@@ -90,11 +90,13 @@ impl CompletionHandler {
 impl StoredResponse<'_> {
     pub async fn read_response(&self) -> Result<JsonResponse, ApiError> {
         let charge = self.charge_memory(self.id.byte_count as usize)?;
-        let started_at = Instant::now();
+        let (started_at, mut first_heartbeat) = (Instant::now(), None);
         let body = loop {
             match self.load_state().await? {
                 CurrentState::Final(response) => break response,
-                CurrentState::Pending(pending) if !self.is_outcome_due(&pending).await? => {
+                CurrentState::Pending(pending)
+                    if !self.is_outcome_due(&pending, &mut first_heartbeat).await? =>
+                {
                     break pending.response.into();
                 }
                 // Its gateway runs, but has not been able to store the outcome.
@@ -423,6 +425,9 @@ impl StoredResponse<'_> {
         else {
             return Err(reject_id());
         };
+        // The events of an upload have no sequence number of their generation.
+        let has_restarted =
+            (events.as_ref()).is_some_and(|events| events.ends_with(RESTARTED_EVENT_END));
         let events = events
             .map(|events| replace_event_ends(events, RESTARTED_EVENT_END, EVENT_END))
             .filter(|events| status.is_complete() || ends_with_error(events));
@@ -449,7 +454,7 @@ impl StoredResponse<'_> {
         let charge = self.charge_memory(output.len())?;
         Ok((
             charge_output(output, charge),
-            get_generation(next_number) > 0,
+            has_restarted || get_generation(next_number) > 0,
         ))
     }
 

@@ -119,6 +119,11 @@ impl Router {
         }
     }
 
+    /// Must follow the drain.
+    pub async fn erase_orphaned_prompts(&self) {
+        self.completions.erase_orphaned_prompts().await
+    }
+
     async fn recover_orphans_periodically(router: Weak<Self>) {
         let mut remaining_count = 0;
         loop {
