@@ -23,6 +23,9 @@ A record whose write overlaps the mount can appear twice. `kvfleet usage` merges
 **Test.** `test_the_records_that_a_mount_hides_are_copied_once` fails without the fix. `test_collected_records_are_not_copied` and
 `a_hidden_file_yields_each_complete_line_that_its_visible_copy_lacks` check that nothing else is copied.
 
+A tester of this fix (a model) found that the descriptor kept an unmounted device in use while a record waited, so `e2fsck` refused it.
+Each attempt to create a file now releases it first. `test_records_wait_while_their_volume_is_detached` checks that.
+
 **Cost.** One descriptor, and one `stat` for each batch or idle second.
 
 **What remains.** The files of a process that exits before the mount, or before its copy ends. No descriptor leads to them then, and a view below a mount

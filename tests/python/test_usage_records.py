@@ -9,6 +9,7 @@ import signal
 import subprocess
 import time
 import urllib.request
+from contextlib import suppress
 from pathlib import Path
 
 import anthropic
@@ -250,6 +251,14 @@ def test_a_gateway_starts_on_a_volume_without_a_free_inode(tmp_path):
         subprocess.call(["umount", "--lazy", volume])
 
 
+def has_descriptor(process_id, path):
+    for link in Path(f"/proc/{process_id}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if link.samefile(path):
+                return True
+    return False
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounts a directory")
 def test_records_wait_while_their_volume_is_detached(tmp_path):
     volume, mount_point = tmp_path / "volume", tmp_path / "mount"
@@ -260,10 +269,13 @@ def test_records_wait_while_their_volume_is_detached(tmp_path):
     try:
         setting = f"--set=gateway.usage_log={mount_point}/usage"
         with start_cluster(tmp_path, setting) as cluster:
-            subprocess.check_call(["umount", "--lazy", mount_point])
             client = cluster.client.with_options(max_retries=20)
+            client.models.list()
+            subprocess.check_call(["umount", "--lazy", mount_point])
             client.completions.create(model=MODEL, prompt="a", max_tokens=1)
             assert not any(mount_point.iterdir())
+            process_id = cluster.process_ids["gateway-0"]
+            wait_until(lambda: not has_descriptor(process_id, volume / "usage"))
             subprocess.check_call(mount_argv)
             wait_until(
                 lambda: any(

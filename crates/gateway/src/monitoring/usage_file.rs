@@ -109,6 +109,8 @@ impl UsageDirectory {
         let hour = format_current_hour();
         let name = format!("{hour}-{:016x}.jsonl", rand::random::<u64>());
         let path = self.path.join(&name);
+        // The descriptor would keep an unmounted device in use for as long as this function fails.
+        self.release_directory_if_replaced();
         self.check_volume()?;
         fs::create_dir_all(&self.path)?;
         let directory = self.path.canonicalize()?;
