@@ -18,7 +18,7 @@ import openai
 import pytest
 from known_issues import FAST_SHUTDOWN
 from tenant_clients import connect_clients, create_key_setting, wait_until
-from test_background_responses import read_first_token
+from test_background_responses import create_response, read_first_token, start_gateways
 from test_openai import BINARY, IGNORE_EOS, MODEL, start_cluster
 
 pytestmark = pytest.mark.filterwarnings("ignore:^deprecated$:DeprecationWarning")
@@ -215,6 +215,23 @@ def test_a_streamed_response_has_a_record_before_it_is_stored(tmp_path, backgrou
     assert first["output_tokens"] == end.response.usage.output_tokens
     assert read_usage(directory, "--records").count(last) == 1
     assert first not in read_usage(directory, "--records")
+
+
+def test_the_record_of_an_adopted_response_has_its_choice_count(tmp_path):
+    directory = tmp_path / "usage"
+    setting = f"--set=gateway.usage_log={directory}"
+    with start_gateways(tmp_path, setting, *FAST_SHUTDOWN) as (clients, signal_node):
+        with create_response(clients[0], token_count=200, stream=True) as stream:
+            read_first_token(stream)
+        signal_node("gateway-0", signal.SIGKILL)
+        (record,) = wait_until(
+            lambda: [
+                record
+                for record in read_usage(directory, "--records")
+                if record["outcome"] == "completed"
+            ]
+        )
+    assert record["choice_count"] == 1
 
 
 def test_usage_reads_a_file_that_a_power_loss_has_left(tmp_path):

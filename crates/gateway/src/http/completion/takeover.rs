@@ -190,6 +190,7 @@ impl StoredResponse<'_> {
         record.record_response_id(self.id);
         record.record_resumption();
         record.prompt_tokens = head.prompt_tokens;
+        record.choice_count = Some(prepared.options.choice_count);
         record.options_charge =
             (self.handler.body_memory).charge_options(&self.tenant, &prepared.options);
         record.answer_id = Some(AnswerId {
