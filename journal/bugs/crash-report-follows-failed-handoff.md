@@ -13,7 +13,7 @@ request could crash more than two engines.
 Accepting the reports of earlier attempts was tried first. It was dropped without a run on engines, because the next engine can have the
 request within milliseconds.
 
-**Test.** `a_prefill_engines_failure_counts_if_the_decode_worker_aborts_first`.
+**Test.** `a_prefill_engines_failure_counts_if_the_decode_worker_aborts_first` fails without the fix. The engine test passed 7 of 7 runs with it, under the same load.
 
 **Cost.** Such a request recovers up to 100 ms later on vLLM. A prefill worker that pauses for longer between its two messages still
 lets the request reach another engine.

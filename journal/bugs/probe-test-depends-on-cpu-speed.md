@@ -14,4 +14,4 @@ refuse requests. By that recurrence, 29 steps of 0.3 s give a prediction of over
 
 The same reading showed that the eight simultaneous requests of `test_more_readers_run_than_unshared_memory_holds` could not be admitted on credit,
 because their deadline was within the latency targets. A plan that was 40 ms late would then give a 503. They now have a deadline
-of 1,000 s; the test is about memory, and asserts nothing about deadlines.
+of 1,000 s; the test is about memory, and asserts nothing about deadlines. That 503 was not reproduced. Another tester (a model) approved both changes.

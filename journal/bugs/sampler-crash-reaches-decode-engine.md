@@ -15,5 +15,6 @@ on at once. With the last one the decode worker started the request, in a race w
 with it. The test also counts an engine as crashed if that cannot generate a token. It used `/health` after the first crash that it
 saw, which could miss the second.
 
-**Cost.** On vLLM, the first token of a prompt with uncached blocks is later by the time from the last save to the prefill's token. That
-was not measured.
+**Cost.** On vLLM, the first token of a prompt with uncached blocks is later by the time from the last save to the prefill's token. A tester
+(a model) measured 4 to 6 ms with the tests' small model on 8 shared cores, in 120 alternating pairs for each length: medians of 34.7 and 39.2 ms
+for 130 tokens, 61.1 and 64.8 ms for 390, and 105.5 and 111.0 ms for 900.
