@@ -222,24 +222,32 @@ impl UsageFile {
         (&self.file).write(bytes)
     }
 
+    /// Returns whether written bytes may be lost. That is final, because the kernel reports a lost page only once.
     pub fn has_sync_failed(&self) -> bool {
         self.has_sync_failed.load(Relaxed)
     }
 
-    /// Returns false if written bytes may be lost. That is final, because the kernel reports a lost page only once.
+    pub fn set_sync_failed(&self) {
+        self.has_sync_failed.store(true, Relaxed);
+    }
+
+    /// Returns false if this attempt fails. A success does not clear [`Self::has_sync_failed`].
     pub fn sync_file(&self) -> bool {
-        if !self.has_sync_failed()
-            && let Err(error) = self.file.sync_data().and_then(|()| self.sync_directory())
-        {
+        let Err(error) = self.file.sync_data().and_then(|()| self.sync_directory()) else {
+            return true;
+        };
+        if !self.has_sync_failed() {
             tracing::error!(%error, "cannot sync gateway.usage_log");
-            // Some file systems have no sync, and another attempt would fail too.
-            let is_unsupported = matches!(
-                error.kind(),
-                ErrorKind::InvalidInput | ErrorKind::Unsupported
-            );
-            self.has_sync_failed.store(!is_unsupported, Relaxed);
         }
-        !self.has_sync_failed()
+        // Some file systems have no sync, and another attempt would fail too.
+        let is_unsupported = matches!(
+            error.kind(),
+            ErrorKind::InvalidInput | ErrorKind::Unsupported
+        );
+        if !is_unsupported {
+            self.set_sync_failed();
+        }
+        is_unsupported
     }
 
     fn sync_directory(&self) -> io::Result<()> {

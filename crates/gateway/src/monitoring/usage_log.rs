@@ -33,6 +33,8 @@ type QueuedRecord = Box<(UsageRecord, oneshot::Sender<()>)>;
 #[derive(Default)]
 struct WriterState {
     unwritten_count: AtomicUsize,
+    /// The records of a running rewrite. They have their own limit, and leave the queue's capacity to new records.
+    rewriting_count: AtomicUsize,
     /// Present during a write.
     write_started_at: Mutex<Option<Instant>>,
 }
@@ -123,8 +125,9 @@ impl UsageLog {
     pub fn close(&self) {
         _ = self.queue.send(None);
         if self.thread_end.lock().recv_timeout(CLOSE_TIMEOUT) == Err(RecvTimeoutError::Timeout) {
-            let record_count =
-                self.state.unwritten_count.load(Relaxed) + self.syncs.count_pending_records();
+            let record_count = self.state.unwritten_count.load(Relaxed)
+                + self.state.rewriting_count.load(Relaxed)
+                + self.syncs.count_pending_records();
             self.dropped_records.inc_by(record_count as u64);
             tracing::error!(
                 record_count,
@@ -206,10 +209,9 @@ impl Output {
     fn rewrite_failed_lines(&mut self) {
         if let Some(lines) = self.syncs.take_failed_lines() {
             self.file.take_if(|file| file.has_sync_failed());
-            let record_count = count_lines(&lines);
-            self.state.unwritten_count.fetch_add(record_count, Relaxed);
+            (self.state.rewriting_count).store(count_lines(&lines), Relaxed);
             self.write_lines(&lines);
-            self.state.unwritten_count.fetch_sub(record_count, Relaxed);
+            self.state.rewriting_count.store(0, Relaxed);
         }
     }
 
@@ -280,6 +282,25 @@ mod tests {
                 .count(),
             1
         );
+    }
+
+    #[test]
+    fn a_rewrite_does_not_drop_new_records() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("usage");
+        let log = UsageLog::open(path.to_str().unwrap(), "gateway", Counter::default()).unwrap();
+        // The rewrite cannot end while `path` is a regular file.
+        std::fs::remove_dir_all(&path).unwrap();
+        std::fs::write(&path, "").unwrap();
+        (log.syncs).set_failed_lines(b"a\n".repeat(MAX_QUEUED_RECORDS));
+        while log.syncs.count_pending_records() > 0 || log.state.write_started_at.lock().is_none() {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        drop(log.append_record(UsageRecord::default()));
+        assert_eq!(log.dropped_records.get(), 0);
+
+        std::fs::remove_file(&path).unwrap();
+        log.close();
     }
 
     #[test]

@@ -123,8 +123,17 @@ impl SyncQueue {
             let batches = std::mem::take(&mut state.batches);
             drop(state);
             for batch in batches {
-                self.finish_batch(&batch, batch.file.sync_file());
+                self.sync_batch(&batch);
             }
+        }
+    }
+
+    fn sync_batch(&self, batch: &SyncBatch) {
+        let has_succeeded = batch.file.sync_file();
+        self.finish_batch(batch, has_succeeded && !batch.file.has_sync_failed());
+        // The volume has recovered, and only the rewrite makes the writer replace a failed file.
+        if has_succeeded && let Some(rewrite_at) = &mut self.state.lock().rewrite_at {
+            *rewrite_at = Instant::now();
         }
     }
 
@@ -152,6 +161,33 @@ impl SyncQueue {
 mod tests {
     use super::super::usage_file::UsageDirectory;
     use super::*;
+
+    impl SyncQueue {
+        /// The rewrite of `lines` is due immediately.
+        pub fn set_failed_lines(&self, lines: Vec<u8>) {
+            let mut state = self.state.lock();
+            state.retained_count += count_lines(&lines);
+            state.failed_lines = lines;
+            state.rewrite_at = Some(Instant::now());
+        }
+    }
+
+    #[test]
+    fn a_successful_sync_ends_the_rewrite_delay() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = UsageDirectory::new(directory.path().into())
+            .create_file()
+            .unwrap();
+        file.set_sync_failed();
+        let queue = SyncQueue::default();
+        queue.set_failed_lines(b"a\n".into());
+        queue.state.lock().rewrite_at = Some(Instant::now() + Duration::from_secs(3600));
+        queue.add_lines(&file, b"b\n");
+        let batch = queue.state.lock().batches.pop().unwrap();
+        queue.sync_batch(&batch);
+        assert!(file.has_sync_failed());
+        assert_eq!(queue.take_failed_lines().unwrap(), b"a\nb\n");
+    }
 
     #[test]
     fn records_beyond_the_limit_are_not_retained_and_count_as_dropped_only_after_a_failed_sync() {
