@@ -402,6 +402,44 @@ def test_records_go_to_a_new_volume_with_the_same_inode_numbers(tmp_path):
         subprocess.call(["umount", "--lazy", *volumes])
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a directory")
+@pytest.mark.parametrize("is_idle", [False, True])
+def test_the_records_of_a_remounted_volume_are_copied(tmp_path, is_idle):
+    first, second, mount_point = (tmp_path / name for name in ("a", "b", "mount"))
+    for path in (first, second, mount_point):
+        path.mkdir()
+    directory = first / "usage"
+    setting = f"--set=gateway.usage_log={mount_point}/usage"
+
+    def send_recorded_completion(cluster):
+        expected_count = count_completed_requests(directory) + 1
+        send_completions(cluster, 1)
+        wait_until(lambda: count_completed_requests(directory) == expected_count)
+
+    subprocess.check_call(["mount", "--bind", first, mount_point])
+    try:
+        with start_cluster(tmp_path, *FAST_SHUTDOWN, setting) as cluster:
+            process_id = cluster.process_ids["gateway-0"]
+            send_recorded_completion(cluster)
+            subprocess.check_call(["umount", "--lazy", mount_point])
+            if is_idle:
+                # A pending sync keeps its file open, and may open the directory.
+                for path in [*directory.iterdir(), directory]:
+                    wait_until(lambda path=path: not has_descriptor(process_id, path))
+            subprocess.check_call(["mount", "--bind", first, mount_point])
+            if is_idle:
+                wait_until(lambda: has_descriptor(process_id, directory))
+            else:
+                # The writer checks its directory between two batches.
+                send_recorded_completion(cluster)
+                send_recorded_completion(cluster)
+            subprocess.check_call(["mount", "--bind", second, mount_point])
+        assert count_completed_requests(second / "usage") == (1 if is_idle else 3)
+    finally:
+        for _ in range(2):
+            subprocess.call(["umount", "--lazy", "--quiet", mount_point])
+
+
 def start_faulty_cluster(tmp_path, monkeypatch):
     """See usage_faults.c for the files in `tmp_path` that cause faults."""
     library, source = tmp_path / "faults.so", Path(__file__).with_name("usage_faults.c")

@@ -31,8 +31,10 @@ pub(super) struct UsageDirectory {
     path: PathBuf,
     /// The directory without links, and its mount point.
     volume: Option<(PathBuf, PathBuf)>,
-    /// The directory of the last file, until its path leads elsewhere.
+    /// The directory of the last file.
     written_directory: Option<WrittenDirectory>,
+    /// The files of this process that no mount has hidden. Those of an unmounted volume stay, because it may return.
+    file_names: Vec<String>,
     hidden_files: VecDeque<HiddenFile>,
 }
 
@@ -40,10 +42,27 @@ struct WrittenDirectory {
     /// Without links.
     path: PathBuf,
     /// Opened with `O_PATH`. It still reaches the files after a mount has hidden them.
-    descriptor: Arc<File>,
+    /// `None` while `path` leads elsewhere.
+    descriptor: Option<Arc<File>>,
     inode_id: (u64, u64),
-    /// The files of this process.
-    file_names: Vec<String>,
+}
+
+impl WrittenDirectory {
+    /// A rename, a removal and an unmount each change the kernel's name for a descriptor. A mount does not.
+    fn is_attached(&self, descriptor: &File) -> bool {
+        let link = format!("/proc/self/fd/{}", descriptor.as_raw_fd());
+        fs::read_link(link).is_ok_and(|path| path == self.path)
+    }
+
+    /// A descriptor belongs to one mount, so a volume that has been mounted again needs a new one.
+    fn reopen_if_detached(&mut self) {
+        if !(self.descriptor.as_ref()).is_some_and(|descriptor| self.is_attached(descriptor))
+            && let Ok((descriptor, inode_id)) = open_directory(&self.path)
+            && inode_id == self.inode_id
+        {
+            self.descriptor = Some(descriptor);
+        }
+    }
 }
 
 /// A file below a mount. It is never removed, because the mount may not last.
@@ -88,6 +107,13 @@ fn get_inode_id(metadata: Metadata) -> (u64, u64) {
     (metadata.dev(), metadata.ino())
 }
 
+/// Returns an `O_PATH` descriptor and its inode id.
+fn open_directory(path: &Path) -> io::Result<(Arc<File>, (u64, u64))> {
+    let descriptor = File::from(open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?);
+    let inode_id = get_inode_id(descriptor.metadata()?);
+    Ok((Arc::new(descriptor), inode_id))
+}
+
 fn is_mount_point(path: &Path) -> bool {
     statx(CWD, path, AtFlags::empty(), StatxFlags::empty())
         .is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
@@ -99,6 +125,7 @@ impl UsageDirectory {
             path,
             volume: None,
             written_directory: None,
+            file_names: Vec::new(),
             hidden_files: VecDeque::new(),
         }
     }
@@ -114,12 +141,7 @@ impl UsageDirectory {
         self.check_volume()?;
         fs::create_dir_all(&self.path)?;
         let directory = self.path.canonicalize()?;
-        let descriptor = File::from(open(
-            &directory,
-            OFlags::PATH | OFlags::CLOEXEC,
-            Mode::empty(),
-        )?);
-        let inode_id = get_inode_id(descriptor.metadata()?);
+        let (descriptor, inode_id) = open_directory(&directory)?;
         let flags =
             OFlags::CREATE | OFlags::EXCL | OFlags::WRONLY | OFlags::APPEND | OFlags::CLOEXEC;
         let file = File::from(openat(&descriptor, &name, flags, Mode::from(0o666))?);
@@ -129,16 +151,12 @@ impl UsageDirectory {
         self.check_volume()?;
         self.volume = volume;
         self.release_directory_if_replaced();
-        let written = match self.written_directory.take() {
-            Some(written) if written.inode_id == inode_id => written,
-            _ => WrittenDirectory {
-                path: directory,
-                descriptor: Arc::new(descriptor),
-                inode_id,
-                file_names: Vec::new(),
-            },
-        };
-        self.written_directory.insert(written).file_names.push(name);
+        self.written_directory = Some(WrittenDirectory {
+            path: directory,
+            descriptor: Some(descriptor),
+            inode_id,
+        });
+        self.file_names.push(name);
         Ok(Arc::new(UsageFile {
             hour,
             file,
@@ -151,19 +169,24 @@ impl UsageDirectory {
     /// Returns whether the last file's directory has left its path. If a mount is the cause, the files wait for
     /// [`Self::read_hidden_lines`], so the caller must not append to them.
     pub fn release_directory_if_replaced(&mut self) -> bool {
-        let is_replaced = |written: &mut WrittenDirectory| match written.path.metadata() {
+        let Some(written) = &mut self.written_directory else {
+            return false;
+        };
+        let is_replaced = match written.path.metadata() {
             Ok(metadata) => get_inode_id(metadata) != written.inode_id,
             Err(error) => error.kind() == ErrorKind::NotFound,
         };
-        let Some(written) = self.written_directory.take_if(is_replaced) else {
+        if !is_replaced {
+            written.reopen_if_detached();
+            return false;
+        }
+        let Some(descriptor) = written.descriptor.take() else {
             return false;
         };
-        // A rename, a removal and an unmount each change the kernel's name for the descriptor. A mount does not.
-        let link = format!("/proc/self/fd/{}", written.descriptor.as_raw_fd());
-        if fs::read_link(link).is_ok_and(|path| path == written.path) {
+        if written.is_attached(&descriptor) {
             tracing::warn!("a mount hides files of gateway.usage_log; copying their records");
-            (self.hidden_files).extend(written.file_names.into_iter().map(|name| HiddenFile {
-                directory: written.descriptor.clone(),
+            (self.hidden_files).extend(self.file_names.drain(..).map(|name| HiddenFile {
+                directory: descriptor.clone(),
                 visible_bytes: (written.path.join(&name).metadata()).map_or(0, |file| file.len()),
                 name,
                 offset: 0,
