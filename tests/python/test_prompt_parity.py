@@ -412,6 +412,30 @@ def test_instructions_are_kept_without_a_user_message(
     assert request_answer(final_user_client, "/responses", body) == expected
 
 
+def test_instructions_are_kept_for_a_template_that_ignores_system_messages(
+    tmp_path: Path,
+) -> None:
+    template = (
+        "{% for message in messages if message.role != 'system' %}"
+        "[{{ message.role }}]{{ message.content }}{% endfor %}[assistant]"
+    )
+    setting = f"api.chat_template={json.dumps(template)}"
+    with start_cluster(tmp_path, "--set", setting) as cluster:
+        client = cluster.client.with_options(max_retries=10)
+
+        def request_chat(*messages: Json) -> tuple[str, int]:
+            return request_answer(client, "/chat/completions", {"messages": messages})
+
+        expected = request_chat(QUESTION | {"content": "Be brief.\n\nWho pays?"})
+        body = {"instructions": "Be brief.", "input": [QUESTION]}
+        assert request_answer(client, "/responses", body) == expected
+        body = {"system": "Be brief.", "messages": [QUESTION]}
+        assert request_answer(client, "/messages", body) == expected
+        # A chat has vLLM's prompt.
+        system = {"role": "system", "content": "Be brief."}
+        assert request_chat(system, QUESTION) == request_chat(QUESTION)
+
+
 def test_a_later_developer_message_keeps_its_position(client: openai.OpenAI) -> None:
     later = {"role": "developer", "content": "Cite."}
     chat = {"messages": [QUESTION, later | {"role": "system"}, QUESTION]}

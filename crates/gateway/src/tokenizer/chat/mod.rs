@@ -238,7 +238,7 @@ impl ChatTemplate {
             roles::merge_messages(&mut messages, has_parts, continues_final_message);
         }
         if let Some(omissions) = omissions {
-            if omissions.lacks_required_user_message(&messages) {
+            if omissions.affects_leading_system_message(&messages) {
                 roles::move_system_text_to_user(&mut messages, has_parts, continues_final_message);
             }
             roles::merge_parts(&mut messages, &omissions.truncated_roles);

@@ -35,6 +35,8 @@ pub(super) struct Omissions {
     needs_user_message: bool,
     /// The system message is missing unless the last message is a user's.
     needs_final_user_message: bool,
+    /// The system message is missing even before a single user's message.
+    ignores_system_message: bool,
 }
 
 impl Omissions {
@@ -48,9 +50,11 @@ impl Omissions {
         self.omits_system_messages || (self.omits_developer_messages && has_developer())
     }
 
-    /// Returns whether the template prints the system message only within a user's message that `messages` lacks.
-    pub fn lacks_required_user_message(&self, messages: &[Message]) -> bool {
-        (self.needs_user_message && !messages.iter().any(is_user))
+    /// Returns whether the template never prints the system message, or only within a user's message that
+    /// `messages` lacks.
+    pub fn affects_leading_system_message(&self, messages: &[Message]) -> bool {
+        self.ignores_system_message
+            || (self.needs_user_message && !messages.iter().any(is_user))
             || (self.needs_final_user_message && !messages.last().is_some_and(is_user))
     }
 }
@@ -109,6 +113,10 @@ pub(super) fn find_omissions(
                 }
                 [false, _] if role == "system" => match roles {
                     [_] => omissions.needs_user_message = true,
+                    [_, "user"] => {
+                        omissions.omits_system_messages = true;
+                        omissions.ignores_system_message = true;
+                    }
                     [.., "user"] => omissions.omits_system_messages = true,
                     _ => omissions.needs_final_user_message = true,
                 },
