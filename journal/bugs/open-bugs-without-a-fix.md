@@ -18,13 +18,14 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | A version stops after a turn was deleted | `test_a_response_changes_its_version_after_an_earlier_turn_was_deleted` | |
 | [A response is read during a restore](operator-restore-read-fences-response.md) | `test_a_read_during_a_restore_leaves_the_response_restorable` | |
 | A gateway starts before an unrecorded store is mounted | `known_issue_a_store_that_no_scheduler_knows_waits_for_its_volume`, `known_issue_a_scheduler_with_an_empty_disk_still_lacks_the_rules_after_a_restart` | |
-| A gateway starts and exits before its usage volume is mounted | `test_the_usage_records_of_a_gateway_that_starts_before_the_mount_are_kept` | Needs root. |
+| A gateway starts and exits before its usage volume is mounted | `test_the_usage_records_of_a_gateway_that_starts_before_the_mount_are_kept`, `test_a_mount_immediately_after_a_remount_hides_no_record` | Needs root. |
 | A gateway is killed, with usage records | `test_the_open_answer_of_a_killed_gateway_has_a_usage_record` | Only the kill. |
 | **Wrong answers and bills** | | |
 | A response of 0.5.0 is damaged | `test_a_damaged_response_of_release_0_5_0_is_not_returned` | |
 | A slow save of 0.5.0 is adopted | `known_issue_release_0_5_0_can_repeat_the_save_of_a_background_response` | |
 | A first save and its fence fail | `test_a_creation_that_fails_together_with_its_fence_is_not_billed` | |
 | A gateway is [killed during a last save](history-completed-response-billed-as-cancelled.md) | `test_a_response_whose_gateway_is_killed_after_its_commit_is_billed_as_completed` | |
+| Usage files are collected by copying, and a volume is then mounted | `test_a_mount_does_not_repeat_records_that_were_collected_by_copying` | Needs root. The hour does not change. |
 | A response in progress is read | `test_a_404_is_final_at_a_gateway_whose_clock_is_past_the_deadline` | Only the clock. |
 | A node's addresses lead to another cluster | `known_issue_a_starting_node_with_one_address_refuses_another_cluster` | |
 | A stream is resumed across a partition | `test_a_stream_that_is_resumed_across_a_partition_has_one_answer` | |

@@ -16,4 +16,4 @@ directory has returned to its path.
 **Cost.** One `readlink` for each batch or idle second.
 
 **What remains.** The gateway must see the returned volume before the next mount. That takes up to a second, or one record if the
-volume's device number has changed.
+volume's device number has changed. `test_a_mount_immediately_after_a_remount_hides_no_record` is an expected failure.

@@ -1,6 +1,7 @@
 """Open bugs of usage records while a volume is absent or the response store fails."""
 
 import os
+import shutil
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -11,13 +12,18 @@ from threading import Event
 import openai
 import pytest
 from event_streams import pause_processes
-from known_issues import check_promise, expect_failure
+from known_issues import FAST_SHUTDOWN, check_promise, expect_failure
 from mock_bucket import STORE_FLAG, Write, serve_bucket
 from tenant_clients import wait_until
 from test_background_recovery import read_metric
 from test_background_responses import create_response
 from test_openai import MODEL, start_cluster
-from test_usage_records import read_usage
+from test_usage_records import (
+    count_completed_requests,
+    read_lines,
+    read_usage,
+    send_completions,
+)
 
 pytestmark = [
     expect_failure,
@@ -46,6 +52,54 @@ def test_the_usage_records_of_a_gateway_that_starts_before_the_mount_are_kept(
         check_promise(any(mount_point.iterdir()), "the mount hides the records")
     finally:
         subprocess.call(["umount", "--lazy", mount_point])
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a directory")
+def test_a_mount_immediately_after_a_remount_hides_no_record(tmp_path: Path) -> None:
+    first, second, mount_point = (tmp_path / name for name in ("a", "b", "mount"))
+    for path in (first, second, mount_point):
+        path.mkdir()
+    setting = f"--set=gateway.usage_log={mount_point}"
+    subprocess.check_call(["mount", "--bind", first, mount_point])
+    try:
+        with start_cluster(tmp_path, *FAST_SHUTDOWN, setting) as cluster:
+            # The last record is repeated if its write overlaps the unmount.
+            send_completions(cluster, 1)
+            wait_until(lambda: count_completed_requests(first) == 1)
+            send_completions(cluster, 1)
+            wait_until(lambda: count_completed_requests(first) == 2)
+            process_id = cluster.process_ids["gateway-0"]
+            status_path = Path(f"/proc/{process_id}/status")
+            with pause_processes(process_id):
+                wait_until(lambda: "T (stopped)" in status_path.read_text())
+                subprocess.check_call(["umount", "--lazy", mount_point])
+                for volume in (first, second):
+                    subprocess.check_call(["mount", "--bind", volume, mount_point])
+        record_count = "".join(read_lines(second)).count('"completed"')
+        check_promise(record_count >= 2, "the mount hides the records")
+    finally:
+        for _ in range(2):
+            subprocess.call(["umount", "--lazy", "--quiet", mount_point])
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a directory")
+def test_a_mount_does_not_repeat_records_that_were_collected_by_copying(
+    tmp_path: Path,
+) -> None:
+    volume, directory = tmp_path / "volume", tmp_path / "usage"
+    volume.mkdir()
+    setting = f"--set=gateway.usage_log={directory}"
+    try:
+        with start_cluster(tmp_path, *FAST_SHUTDOWN, setting) as cluster:
+            send_completions(cluster, 1)
+            wait_until(lambda: count_completed_requests(directory) == 1)
+            shutil.copytree(directory, tmp_path / "collected")
+            subprocess.check_call(["mount", "--bind", volume, directory])
+            send_completions(cluster, 1)
+            wait_until(lambda: count_completed_requests(volume) > 0)
+        check_promise(count_completed_requests(volume) == 1, "a record is repeated")
+    finally:
+        subprocess.call(["umount", "--lazy", "--quiet", directory])
 
 
 def test_a_creation_that_fails_together_with_its_fence_is_not_billed(
