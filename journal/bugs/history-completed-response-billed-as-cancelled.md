@@ -16,3 +16,4 @@ for a gateway that is killed during a save.
 **Open.** The kill, for which no fix was built. The recovery would have to write the record, but the cleanup has usually removed `ID.pending`, which has the
 `answer_id` and the version. The entry does not show whether the lost gateway wrote its own record either, and a later record would replace that one in `kvfleet usage`.
 `test_a_response_whose_gateway_is_killed_after_its_commit_is_billed_as_completed` is the expected failure.
+[A fence that fails](review-saves-failed-fence-bills-stored-answer.md) is open too.

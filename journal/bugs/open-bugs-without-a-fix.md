@@ -16,6 +16,7 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | SGLang attached the back end late, or runs tools | `test_a_deletion_covers_a_request_that_only_an_unpatched_api_server_has` | Only the attachment. |
 | LiteLLM drops the salt | `test_a_deletion_by_salt_covers_the_requests_of_litellm` | |
 | A version stops after a turn was deleted | `test_a_response_changes_its_version_after_an_earlier_turn_was_deleted` | |
+| [A rollback stops the last upgraded gateway early](review-saves-rollback-loses-waiting-responses.md) | `test_the_last_upgraded_gateway_takes_the_responses_of_a_handover_before_it_exits` | A gateway with another store stands for 0.5.0. |
 | [A response is read during a restore](operator-restore-read-fences-response.md) | `test_a_read_during_a_restore_leaves_the_response_restorable` | |
 | A gateway starts before an unrecorded store is mounted | `known_issue_a_store_that_no_scheduler_knows_waits_for_its_volume`, `known_issue_a_scheduler_with_an_empty_disk_still_lacks_the_rules_after_a_restart` | |
 | A gateway starts and exits before its usage volume is mounted | `test_the_usage_records_of_a_gateway_that_starts_before_the_mount_are_kept`, `test_a_mount_immediately_after_a_remount_hides_no_record` | Needs root. |
@@ -24,7 +25,7 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | A response of 0.5.0 is damaged | `test_a_damaged_response_of_release_0_5_0_is_not_returned` | |
 | A slow save of 0.5.0 is adopted | `known_issue_release_0_5_0_can_repeat_the_save_of_a_background_response` | |
 | A first save and its fence fail | `test_a_creation_that_fails_together_with_its_fence_is_not_billed` | |
-| A gateway is [killed during a last save](history-completed-response-billed-as-cancelled.md) | `test_a_response_whose_gateway_is_killed_after_its_commit_is_billed_as_completed` | |
+| A gateway is [killed during a last save](history-completed-response-billed-as-cancelled.md), or [its fence fails](review-saves-failed-fence-bills-stored-answer.md) | `test_a_response_whose_gateway_is_killed_after_its_commit_is_billed_as_completed`, `test_a_stored_stream_whose_fence_fails_is_billed_as_completed` | Not the stream that stays open. |
 | Usage files are collected by copying, and a volume is then mounted | `test_a_mount_does_not_repeat_records_that_were_collected_by_copying` | Needs root. The hour does not change. |
 | A response in progress is read | `test_a_404_is_final_at_a_gateway_whose_clock_is_past_the_deadline` | Only the clock. |
 | A node's addresses lead to another cluster | `known_issue_a_starting_node_with_one_address_refuses_another_cluster` | |
@@ -66,6 +67,7 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | Over 8 s of prefill must be repeated | `a_large_backlog_of_interrupted_answers_goes_before_new_requests` | |
 | A zone is lost near the peak | `new_requests_get_the_capacity_of_the_surviving_zones_at_once` | |
 | An elastic fleet loses every prefill worker | `a_refill_leaves_decode_memory_for_every_running_sequence` | |
+| [A gateway with many failed creations is lost](review-store-lost-gateway-backlog-delays-recovery.md) | `known_issue_the_failed_creations_of_a_lost_gateway_are_recovered_last` | Cause only. |
 | A waiting flex response has no workers | `test_a_waiting_flex_background_response_outlasts_its_workers` | |
 | An engine or link becomes slow, or is cut | `the_first_request_on_a_slow_engine_is_refused_or_served`, `the_first_request_on_a_slow_link_is_refused_or_served`, `the_first_requests_after_a_cut_between_the_pools_are_refused_or_served` | |
 | An answer is longer than predicted | `no_admitted_answer_is_too_long_for_its_deadline` | |

@@ -12,6 +12,7 @@ filled one pass of the recovery, and an accepted response of a lost gateway fail
 
 **Fix.** In a bucket, the recovery writes three tombstones instead of removing three objects, which takes as many round trips. In a directory, a write whose call has
 ended stops once it has created its temporary file, and the recovery removes those files first, so it needs no sync. A pass takes the accepted responses first, and at most 512 failed creations.
+That holds only for a gateway's own entries, [not for those of a lost one](review-store-lost-gateway-backlog-delays-recovery.md).
 
 **Tests.** `test_a_late_write_of_a_failed_creation_leaves_no_text`, `a_write_to_a_directory_does_not_start_after_its_call_has_timed_out` and
 `a_backlog_of_failed_creations_does_not_lengthen_a_pass`. The two scripts were not kept, so neither was run again.

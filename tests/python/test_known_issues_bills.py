@@ -17,6 +17,7 @@ from mock_bucket import STORE_FLAG, Write, serve_bucket
 from tenant_clients import wait_until
 from test_background_recovery import read_metric
 from test_background_responses import create_response
+from test_interrupted_saves import ENTRY_PATTERN, create_stream
 from test_openai import MODEL, start_cluster
 from test_usage_records import (
     count_completed_requests,
@@ -164,3 +165,36 @@ def test_a_response_whose_gateway_is_killed_after_its_commit_is_billed_as_comple
         wait_until(lambda: not bucket.find_objects("^owners/.*resp_"))
     outcomes = {outcome for outcome, _ in list_outcomes(usage_directory)}
     check_promise("completed" in outcomes, f"the outcomes are {outcomes}")
+
+
+def test_a_stored_stream_whose_fence_fails_is_billed_as_completed(
+    tmp_path: Path,
+) -> None:
+    usage_directory, is_committed, is_recovered = tmp_path / "usage", Event(), Event()
+    flags = (STORE_FLAG, f"--set=gateway.usage_log={usage_directory}")
+    with serve_bucket() as bucket, start_cluster(tmp_path, *flags) as cluster:
+
+        def list_answer_outcomes() -> list[str]:
+            records = read_usage(usage_directory, "--records")
+            return [record["outcome"] for record in records if record["output_tokens"]]
+
+        def fail_from_commit(write: Write) -> int:
+            if not (write.key.endswith(".response") and write.content):
+                return bucket.apply_write(write)
+            bucket.handle_write = lambda _: 403
+            bucket.apply_write(write)
+            is_committed.set()
+            is_recovered.wait(60)
+            return 403
+
+        bucket.handle_write = fail_from_commit
+        with create_stream(cluster.client):
+            assert is_committed.wait(60)
+        wait_until(list_answer_outcomes)
+        bucket.handle_write = bucket.apply_write
+        wait_until(lambda: not bucket.find_objects(ENTRY_PATTERN))
+        is_recovered.set()
+        (key,) = bucket.find_objects(r"\.response$")
+        assert cluster.client.responses.retrieve(Path(key).stem).output_text
+    outcomes = list_answer_outcomes()
+    check_promise(outcomes == ["completed"], f"the outcomes are {outcomes}")

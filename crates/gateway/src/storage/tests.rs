@@ -16,6 +16,8 @@ use super::records::{
 use super::*;
 use crate::requests::Claim;
 
+mod known_issues;
+
 const DAY: u64 = 86_400;
 const COMPLETED: &str = r#"{"status":"completed"}"#;
 const CANCELLED: &str = r#"{"status":"cancelled"}"#;
