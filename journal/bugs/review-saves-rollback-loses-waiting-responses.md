@@ -5,7 +5,7 @@
 **Found by** an independent tester (a model), area: review of the fixes for interrupted saves. Script: `review-saves-rollback-loses-waiting-responses.py`.
 
 **Symptom.** Six flex background responses waited at the first of two gateways. Each gateway in turn got SIGTERM and was started as 0.5.0, as the changelog said.
-All six failed at their deadline on an idle cluster, and their prompts stayed, in 4 of 4 runs. With 10 s between the gateways, all completed.
+All six failed at their deadline on an idle cluster, and their prompts stayed, in every run. With 10 s between the gateways, all completed.
 
 **Cause.** The second gateway acknowledges the handover at once (`observe_heartbeats`), but takes the responses only after 2.5 s without a heartbeat, a listing and a
 recovery pass. `recover_orphans_periodically` returns once its own drain has begun, and the drain does not count those entries. From reading the code, a draining
