@@ -25,6 +25,8 @@ const REFUSAL_BACKOFF: Backoff = Backoff {
 };
 /// How long an admitted request may stay without workers, unless a scheduler defers it or refills a pool.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A background response that is refused this long after its arrival takes the version whose credit admitted it.
+const VERSION_CHOICE_TIMEOUT: Duration = Duration::from_secs(1);
 /// An engine that fails before an attempt has this many tokens adds 2 to the request's
 /// `engine_failure_score`, and a later failure adds 1.
 const EARLY_FAILURE_TOKENS: usize = 16;
@@ -207,8 +209,11 @@ impl<C> RequestManager<C> {
     fn apply_refusal_backoff(&mut self, now: Timestamp, slot: usize, refusal: Refusal) {
         let are_schedulers_lost =
             (self.schedulers).are_all_lost(now, self.workers.grace_period.ends_at);
-        // The id of a background response needs a version, which no scheduler will choose.
-        if are_schedulers_lost && self.requests[slot].submission.is_background() {
+        // The id of a background response needs a version, and a plan may not arrive before the deadline.
+        let submission = &self.requests[slot].submission;
+        if submission.is_background()
+            && (are_schedulers_lost || now - submission.arrived_at >= VERSION_CHOICE_TIMEOUT)
+        {
             self.announce_admission(now, slot);
         }
         let request = &mut self.requests[slot];

@@ -96,6 +96,30 @@ fn a_background_response_takes_the_credited_version_and_waits_if_every_scheduler
 }
 
 #[test]
+fn a_background_response_takes_the_credited_version_if_the_schedulers_have_no_plan() {
+    for reason in [RefusalReason::Unavailable, RefusalReason::PrefillOverload] {
+        let mut harness = Harness::new();
+        let mut submission = harness.create_submission(REQUEST);
+        submission.expects_background_lease = true;
+        let credited_version = submit_with_other_version(&mut harness, submission);
+        harness.advance_milliseconds(40);
+        for elapsed_ms in 40..2000 {
+            assert!(elapsed_ms >= 1000 || harness.events.is_empty());
+            harness.receive_heartbeat(0, true);
+            harness.receive_heartbeat(1, true);
+            for command in std::mem::take(&mut harness.commands) {
+                if let NetworkCommand::Send(peer, Message::PlanRequest(request)) = command {
+                    let rank = u16::from(peer != get_scheduler(0));
+                    harness.receive_refusal(rank, request.attempt, reason);
+                }
+            }
+            harness.advance_milliseconds(1);
+        }
+        assert_eq!(get_admitted_version(&harness), credited_version);
+    }
+}
+
+#[test]
 fn a_plan_for_another_version_than_the_announced_one_is_not_accepted() {
     let mut harness = Harness::new();
     let other_version = submit_two_versions(&mut harness);
