@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from threading import Event
@@ -85,6 +86,30 @@ def test_a_creation_that_finds_the_tombstones_of_its_recovery_fails(
 
         bucket.handle_write = write_tombstone_first
         wait_until(fails_creation)
+
+
+def test_concurrent_creations_at_an_idle_gateway_share_a_heartbeat_write(
+    tmp_path: Path,
+) -> None:
+    request_count, heartbeats, has_all_markers = 20, set(), Event()
+    with serve_bucket() as bucket, start_cluster(tmp_path, STORE_FLAG) as cluster:
+
+        def delay_heartbeat(write: Write) -> int:
+            if write.key.endswith(".heartbeat"):
+                heartbeats.add(write.content)
+                has_all_markers.wait(1)
+            status = bucket.apply_write(write)
+            if len(bucket.find_objects("^expiry/")) >= request_count:
+                has_all_markers.set()
+            return status
+
+        bucket.handle_write = delay_heartbeat
+        client = cluster.client.with_options(max_retries=20).responses
+        started_at = time.monotonic()
+        with ThreadPoolExecutor(request_count) as pool:
+            list(pool.map(lambda _: create_response(client, 1), range(request_count)))
+        # Each second has at most one periodic write, and one for the saves.
+        assert len(heartbeats) <= 2 * (time.monotonic() - started_at + 2)
 
 
 def test_a_follow_up_stores_no_earlier_turn_before_its_entry(tmp_path: Path) -> None:

@@ -18,7 +18,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures::TryFutureExt;
+use futures::future::{BoxFuture, Shared, WeakShared};
+use futures::{FutureExt, TryFutureExt};
 use kvfleet_protocol::TenantId;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, PutPayload};
@@ -41,6 +42,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_HEARTBEAT_AGE: Duration = Duration::from_millis(1250);
 /// A process is lost while its heartbeat has not changed for this long, although the observer could write.
 const OWNER_TIMEOUT: Duration = Duration::from_millis(2500);
+
+type HeartbeatWrite = BoxFuture<'static, Result<bool, ApiError>>;
 
 /// Names one gateway process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -131,6 +134,8 @@ struct OwnerState {
     has_write_error: bool,
     /// When the last successful write of this process's heartbeat began.
     heartbeat_at: Option<Instant>,
+    /// The last write of [`ResponseStore::renew_heartbeat`], and when it began.
+    renewal: Option<(Instant, WeakShared<HeartbeatWrite>)>,
     /// Each task that is saving an outcome after its deadline has a clone.
     overdue_saves: Arc<()>,
 }
@@ -349,18 +354,45 @@ impl ResponseStore {
             ownership.entry.clone(),
             STORE_TIMEOUT.min(deadline - Instant::now()),
         );
-        let owners = self.owners.clone();
-        self.run_task(max_wait, move |records| async move {
-            // An idle process has no heartbeat, so the others may count it as lost.
-            let heartbeat_at = owners.state.lock().heartbeat_at;
-            if heartbeat_at.is_none_or(|time| time.elapsed() > MAX_HEARTBEAT_AGE) {
-                owners.write_heartbeat(&records).await?;
+        // An idle process has no heartbeat, so the others may count it as lost.
+        let renewal = self.renew_heartbeat(Instant::now());
+        let saving = self.run_task(max_wait, move |records| async move {
+            if let Some(renewal) = renewal
+                && let Err(error) = renewal.await
+            {
+                return Ok(Err(error));
             }
             let (path, tenant) = (entry.get_object_path(), entry.tenant.unwrap_or_default());
             let write_entry = || records.objects.put(&path, tenant.clone().into());
             // Another gateway may have just removed the empty directory.
-            write_entry().or_else(|_| write_entry()).await
-        })
+            write_entry().or_else(|_| write_entry()).await.map(Ok)
+        });
+        async { saving.await? }
+    }
+
+    /// Returns a write that began at most [`MAX_HEARTBEAT_AGE`] before `now`, or `None` if such a write has succeeded.
+    /// Callers share it, because concurrent writes of one key take seconds on some buckets. It runs until the last
+    /// caller drops it.
+    pub(super) fn renew_heartbeat(&self, now: Instant) -> Option<Shared<HeartbeatWrite>> {
+        let is_recent = |started_at: Instant| now - started_at <= MAX_HEARTBEAT_AGE;
+        let mut state = self.owners.state.lock();
+        if state.heartbeat_at.is_some_and(is_recent) {
+            return None;
+        }
+        if let Some((started_at, write)) = &state.renewal
+            && is_recent(*started_at)
+            && let Some(write) = write.upgrade()
+            && write.peek().is_none()
+        {
+            return Some(write);
+        }
+        let owners = self.owners.clone();
+        let write = self.run_task(STORE_TIMEOUT, move |records| async move {
+            owners.write_heartbeat(&records).await
+        });
+        let write = write.boxed().shared();
+        state.renewal = write.downgrade().map(|write| (now, write));
+        Some(write)
     }
 
     /// The response must have an outcome.
@@ -518,7 +550,27 @@ async fn list_entries(
 
 #[cfg(test)]
 mod tests {
+    use object_store::memory::InMemory;
+
     use super::*;
+    use crate::storage::objects::Objects;
+
+    #[tokio::test]
+    async fn an_entry_may_be_incomplete_until_the_timeout_of_a_save_after_the_last_heartbeat() {
+        let records = Records {
+            objects: Objects::new(Box::new(InMemory::new())),
+            retention_seconds: 1,
+        };
+        let (owner, id) = (OwnerId(1), crate::storage::tests::create_id(1, 1));
+        let mut path = owner.get_entry_directory();
+        path.path = format!("{}/{id}.0", path.path).into();
+        records.objects.put(&path, "tenant".into()).await.unwrap();
+        for (silence_ms, expected) in [(11_249, true), (11_250, false)] {
+            let silence = Duration::from_millis(silence_ms);
+            let entries = list_entries(&records, owner, silence).await.unwrap();
+            assert_eq!(entries[0].may_be_incomplete, expected);
+        }
+    }
 
     #[test]
     fn only_an_unchanged_heartbeat_in_uninterrupted_listings_is_a_loss() {

@@ -60,7 +60,7 @@ fn get_file(directory: &tempfile::TempDir, id: ResponseId, kind: &str) -> PathBu
         .join(get_path("tenant", id, kind).path.as_ref())
 }
 
-fn create_id(conversation: u64, expires_at: u64) -> ResponseId {
+pub(super) fn create_id(conversation: u64, expires_at: u64) -> ResponseId {
     ResponseId {
         conversation,
         secret: rand::random(),
@@ -153,6 +153,41 @@ async fn a_save_is_overdue_while_the_store_rejects_heartbeats() {
             std::fs::remove_dir_all(&heartbeat_path).unwrap();
         }
     }
+}
+
+#[tokio::test]
+async fn concurrent_saves_share_a_heartbeat_write_and_its_result() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = GatewayConfig {
+        response_store: Some(directory.path().to_str().unwrap().into()),
+        ..GatewayConfig::default()
+    };
+    let mut store = ResponseStore::open(&config).unwrap().unwrap();
+    receive_rules(&store.records, TrafficRules::default());
+    // The periodic task keeps the former value, so only this test writes these heartbeats.
+    store.owners = owners::Owners::new();
+    let owner = store.get_owner_id();
+    let heartbeat_path = directory.path().join(format!("owners/{owner}.heartbeat"));
+    std::fs::create_dir_all(heartbeat_path.join("child")).unwrap();
+    let _ownership = store.create_ownership("tenant", create_id(1, DAY), true);
+    let now = Instant::now();
+    for is_full in [true, false] {
+        // Unlike `now`, this time is never within `MAX_HEARTBEAT_AGE` of a write that has succeeded.
+        let called_at = now + Duration::from_secs(DAY);
+        let [first, second, third] = [(); 3].map(|()| store.renew_heartbeat(called_at).unwrap());
+        assert!(first.ptr_eq(&second) && first.ptr_eq(&third));
+        drop(first);
+        assert_eq!(second.await.is_err(), is_full);
+        assert_eq!(third.await.is_err(), is_full);
+        if is_full {
+            std::fs::remove_dir_all(&heartbeat_path).unwrap();
+        }
+    }
+    assert!(heartbeat_path.is_file() && store.renew_heartbeat(now).is_none());
+    // A write that began long before a save does not keep that save's entry from being discarded.
+    let [old, new] =
+        [1, 2].map(|days| store.renew_heartbeat(now + Duration::from_secs(days * DAY)));
+    assert!(!old.unwrap().ptr_eq(&new.unwrap()));
 }
 
 #[tokio::test]
