@@ -17,6 +17,7 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | LiteLLM drops the salt | `test_a_deletion_by_salt_covers_the_requests_of_litellm` | |
 | A version stops after a turn was deleted | `test_a_response_changes_its_version_after_an_earlier_turn_was_deleted` | |
 | [A rollback stops the last upgraded gateway early](review-saves-rollback-loses-waiting-responses.md) | `test_the_last_upgraded_gateway_takes_the_responses_of_a_handover_before_it_exits` | A gateway with another store stands for 0.5.0. |
+| [A gateway is lost during a first turn's creation](review-store-text-without-entry-stays.md) | `test_a_first_turn_stores_no_text_before_its_entry` | Only the order of the writes. |
 | [A response is read during a restore](operator-restore-read-fences-response.md) | `test_a_read_during_a_restore_leaves_the_response_restorable` | |
 | A gateway starts before an unrecorded store is mounted | `known_issue_a_store_that_no_scheduler_knows_waits_for_its_volume`, `known_issue_a_scheduler_with_an_empty_disk_still_lacks_the_rules_after_a_restart` | |
 | A gateway starts and exits before its usage volume is mounted | `test_the_usage_records_of_a_gateway_that_starts_before_the_mount_are_kept`, `test_a_mount_immediately_after_a_remount_hides_no_record` | Needs root. |

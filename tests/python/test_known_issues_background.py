@@ -1,15 +1,18 @@
-"""Open bugs of background streams that fail at their deadlines."""
+"""Open bugs of background responses: their first saves, and streams that fail at their deadlines."""
 
 import itertools
 import json
 import signal
 import time
 from pathlib import Path
+from threading import Event
 from typing import Any
 
 from known_issues import check_promise, expect_failure
+from mock_bucket import STORE_FLAG, Write, serve_bucket
 from test_background_recovery import break_store, get_object_path, replay_raw_events
 from test_background_responses import create_response, start_gateways, wait_for_outcome
+from test_openai import start_cluster
 
 pytestmark = expect_failure
 
@@ -53,3 +56,24 @@ def test_a_stream_ends_by_its_deadline_while_its_failure_is_unsaved(
     for index in range(3):
         *_, duration = fail_stream(tmp_path / str(index))
         check_promise(duration < TIMEOUT_SECONDS + 1, "it waits for `response.failed`")
+
+
+def test_a_first_turn_stores_no_text_before_its_entry(tmp_path: Path) -> None:
+    has_input, has_early_input = Event(), Event()
+    with serve_bucket() as bucket, start_cluster(tmp_path, STORE_FLAG) as cluster:
+
+        def delay_entry(write: Write) -> int:
+            if write.key.endswith(".input") and write.content:
+                has_input.set()
+            is_entry = write.key.startswith("owners/") and "resp_" in write.key
+            if is_entry and has_input.wait(5):
+                has_early_input.set()
+            return bucket.apply_write(write)
+
+        bucket.handle_write = delay_entry
+        client = cluster.client.with_options(max_retries=20).responses
+        # On a busy host, the input can miss the wait in one attempt.
+        for _ in range(3):
+            has_input.clear()
+            create_response(client, 1)
+            check_promise(not has_early_input.is_set(), "the input precedes its entry")
