@@ -12,3 +12,7 @@ window, because a reader no longer causes a restart. So the test writes such a c
 **Test.** `tests/python/test_background_recovery.py`: `test_a_response_that_loses_its_gateway_and_worker_completes_without_a_request`.
 
 **Cost.** On a real engine, a client that has tokens of the discarded lease must read the stream from its start.
+
+**The script under load.** Its mock bucket answers a missing key without `NoSuchKey`, which a gateway now takes for an absent bucket. So a
+response that needs such a read never gets an outcome, and the set-up fails. With nine copies on two cores, that happened in 6 of 27 runs. It
+happened in 0 of 27 once the mock sent that code. Both copies of the script also answered listings.
