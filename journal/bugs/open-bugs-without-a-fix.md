@@ -26,7 +26,6 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | A response of 0.5.0 is damaged | `test_a_damaged_response_of_release_0_5_0_is_not_returned` | |
 | A slow save of 0.5.0 is adopted | `known_issue_release_0_5_0_can_repeat_the_save_of_a_background_response` | |
 | A first save and its fence fail | `test_a_creation_that_fails_together_with_its_fence_is_not_billed` | |
-| [A response starts at the end of a drain](review-saves-exit-interrupts-saves.md) | `test_a_drain_completes_a_response_that_starts_during_the_erasure_of_prompts` | Only the exit, not the bill. |
 | A gateway is [killed during a last save](history-completed-response-billed-as-cancelled.md), or [its fence fails](review-saves-failed-fence-bills-stored-answer.md) | `test_a_response_whose_gateway_is_killed_after_its_commit_is_billed_as_completed`, `test_a_stored_stream_whose_fence_fails_is_billed_as_completed` | Not the stream that stays open. |
 | Usage files are collected by copying, and a volume is then mounted | `test_a_mount_does_not_repeat_records_that_were_collected_by_copying` | Needs root. The hour does not change. |
 | A response in progress is read | `test_a_404_is_final_at_a_gateway_whose_clock_is_past_the_deadline` | Only the clock. |

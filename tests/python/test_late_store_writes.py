@@ -177,3 +177,4 @@ def test_a_response_that_is_deleted_during_its_commit_is_billed_by_its_outcome(
     records = read_usage(usage_directory, "--records")
     outcomes = [record["outcome"] for record in records if record["output_tokens"]]
     assert outcomes == ["completed" if is_committed else "cancelled"]
+    assert any(record["reason"] == "length" for record in records) == is_committed

@@ -117,19 +117,14 @@ pub async fn run_gateway(
         lease_tasks,
     ));
     // The accept loop runs on the first HTTP thread.
-    let serving = serve_connections(
+    let server = http_threads.handles[0].spawn(serve_connections(
         listener,
         credentials,
-        router.clone(),
+        router,
         config,
         shutdown,
         http_threads.handles.clone(),
-    );
-    let server = http_threads.handles[0].spawn(async move {
-        let result = serving.await;
-        router.erase_orphaned_prompts().await;
-        result
-    });
+    ));
 
     let get_state = {
         let status = status.clone();

@@ -132,8 +132,16 @@ pub(crate) async fn serve_connections(
     // Each connection ends by its own timeouts.
     while tasks.join_next().await.is_some() {}
     // Background responses have no connection, and end by their deadlines.
-    while router.status.active_requests.get_count() > router.status.waiting_responses.get_count() {
-        sleep(DRAIN_POLL_INTERVAL).await;
+    let has_running_requests =
+        || router.status.active_requests.get_count() > router.status.waiting_responses.get_count();
+    loop {
+        while has_running_requests() {
+            sleep(DRAIN_POLL_INTERVAL).await;
+        }
+        router.erase_orphaned_prompts().await;
+        // A waiting response may have started during the erasure.
+        if !has_running_requests() {
+            return Ok(());
+        }
     }
-    Ok(())
 }

@@ -1,4 +1,4 @@
-"""Open bugs of a gateway's drain."""
+"""The end of a gateway's drain."""
 
 import os
 import signal
@@ -8,7 +8,7 @@ from pathlib import Path
 from threading import Event
 
 import pytest
-from known_issues import FAST_SHUTDOWN, check_promise, expect_failure
+from known_issues import FAST_SHUTDOWN
 from mock_bucket import STORE_FLAG, BucketHandler, serve_bucket
 from node_restarts import has_exited
 from tenant_clients import wait_until
@@ -16,10 +16,7 @@ from test_background_recovery import find_node
 from test_background_responses import create_response
 from test_openai import start_cluster
 
-pytestmark = [
-    expect_failure,
-    pytest.mark.filterwarnings("ignore:^deprecated$:DeprecationWarning"),
-]
+pytestmark = pytest.mark.filterwarnings("ignore:^deprecated$:DeprecationWarning")
 
 
 def test_a_drain_completes_a_response_that_starts_during_the_erasure_of_prompts(
@@ -56,4 +53,4 @@ def test_a_drain_completes_a_response_that_starts_during_the_erasure_of_prompts(
             finally:
                 process.kill()
         has_outcome = bucket.find_objects(rf"{response_id}\.response$")
-        check_promise(has_outcome, "the gateway has exited with a running response")
+        assert has_outcome, "the gateway has exited with a running response"
