@@ -258,8 +258,9 @@ impl ResponseStore {
                     .await
             },
         );
-        writing
-            .await?
+        // A timeout accepts writes that end during a pause of this thread, although a recovery may
+        // have erased the earlier ones by then.
+        (writing.await? && Instant::now() < deadline)
             .then_some(())
             .ok_or(Failure::StoreFailed.into())
     }

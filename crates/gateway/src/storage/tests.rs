@@ -156,6 +156,33 @@ async fn a_save_is_overdue_while_the_store_rejects_heartbeats() {
 }
 
 #[tokio::test]
+async fn a_first_save_fails_if_its_caller_resumes_after_the_deadline() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = GatewayConfig {
+        response_store: Some(directory.path().to_str().unwrap().into()),
+        ..GatewayConfig::default()
+    };
+    let store = ResponseStore::open(&config).unwrap().unwrap();
+    receive_rules(&store.records, TrafficRules::default());
+    let save_pending = |timeout| {
+        let id = create_id(1, get_unix_time() + DAY);
+        let input = Arc::new(create_background_response().1);
+        let content = (input, "record".into(), "prompt".into());
+        Box::pin(store.save_pending("tenant".into(), id, content, Instant::now() + timeout))
+    };
+    assert!(save_pending(STORE_TIMEOUT).await.is_ok());
+    let timeout = Duration::from_secs(1);
+    loop {
+        let mut saving = save_pending(timeout);
+        if futures::poll!(&mut saving).is_pending() {
+            // The store's own threads complete the writes during this pause.
+            std::thread::sleep(timeout);
+            return assert!(saving.await.is_err());
+        }
+    }
+}
+
+#[tokio::test]
 async fn concurrent_saves_share_a_heartbeat_write_and_its_result() {
     let directory = tempfile::tempdir().unwrap();
     let config = GatewayConfig {
