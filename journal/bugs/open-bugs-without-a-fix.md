@@ -17,7 +17,7 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | LiteLLM drops the salt | `test_a_deletion_by_salt_covers_the_requests_of_litellm` | |
 | A version stops after a turn was deleted | `test_a_response_changes_its_version_after_an_earlier_turn_was_deleted` | |
 | [A rollback stops the last upgraded gateway early](review-saves-rollback-loses-waiting-responses.md) | `test_the_last_upgraded_gateway_takes_the_responses_of_a_handover_before_it_exits` | A gateway with another store stands for 0.5.0. |
-| [A gateway is lost during a first turn's creation](review-store-text-without-entry-stays.md) | `test_a_first_turn_stores_no_text_before_its_entry` | Only the order of the writes. |
+| [A gateway is lost during a first turn's creation](review-store-text-without-entry-stays.md) | `test_a_first_turn_stores_no_text_before_its_entry` | Only the order of the writes, and not the stop. |
 | [A response is read during a restore](operator-restore-read-fences-response.md) | `test_a_read_during_a_restore_leaves_the_response_restorable` | |
 | A gateway starts before an unrecorded store is mounted | `known_issue_a_store_that_no_scheduler_knows_waits_for_its_volume`, `known_issue_a_scheduler_with_an_empty_disk_still_lacks_the_rules_after_a_restart` | |
 | A gateway starts and exits before its usage volume is mounted | `test_the_usage_records_of_a_gateway_that_starts_before_the_mount_are_kept`, `test_a_mount_immediately_after_a_remount_hides_no_record` | Needs root. |
@@ -56,6 +56,7 @@ a delay or CPU time, which tests may not assert, so the test checks the count or
 | Other processes fill a worker's memory | `a_tier_cannot_outgrow_the_available_memory_between_two_checks` | |
 | 8,000 tiny jobs a second | `an_admission_visits_few_of_the_queued_requests` | Cause only, and that is from reading the code. |
 | `up` starts on a full volume | `up_starts_vllm_again_without_space`, `up_starts_without_space_in_a_directory_without_a_security_digest` | |
+| [A heartbeat write is unanswered](review-store-burst-at-idle-gateway-fails.md) | `test_a_creation_outlasts_an_unanswered_heartbeat_write` | Only one creation. |
 | Reads of one drive hang | `a_hung_drive_leaves_the_read_rate_of_the_others` | Cause only. |
 | A pod cannot read its replicas | `test_a_scaled_away_worker_that_cannot_read_its_replicas_leaves_the_roster` | |
 | Workers take a gateway's descriptors | `known_issue_many_workers_leave_descriptors_for_the_response_store` | Cause only, and only the store. |

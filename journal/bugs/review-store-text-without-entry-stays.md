@@ -13,3 +13,6 @@
 **Not fixed for a first turn.** Its own request can stay until it expires. It has no earlier turn and no client has its id, so no deletion covers it.
 An idle gateway writes a heartbeat before the entry, so the same order would add a third round trip to its creations. That was not built.
 `test_a_first_turn_stores_no_text_before_its_entry` is an expected failure.
+
+**Another trigger.** A later tester (a model) found that SIGTERM is enough if the entry's write has timed out. The entry is then only in memory, and a
+draining gateway runs no recovery pass. The drain's erasure could delete such a response; that was not built.

@@ -8,7 +8,8 @@ from pathlib import Path
 from threading import Event
 from typing import Any
 
-from known_issues import check_promise, expect_failure
+import openai
+from known_issues import FAST_SHUTDOWN, check_promise, expect_failure
 from mock_bucket import STORE_FLAG, Write, serve_bucket
 from test_background_recovery import break_store, get_object_path, replay_raw_events
 from test_background_responses import create_response, start_gateways, wait_for_outcome
@@ -77,3 +78,35 @@ def test_a_first_turn_stores_no_text_before_its_entry(tmp_path: Path) -> None:
             has_input.clear()
             create_response(client, 1)
             check_promise(not has_early_input.is_set(), "the input precedes its entry")
+
+
+def test_a_creation_outlasts_an_unanswered_heartbeat_write(tmp_path: Path) -> None:
+    is_finished, record_times = Event(), []
+    flags = (STORE_FLAG, *FAST_SHUTDOWN)
+    with serve_bucket() as bucket, start_cluster(tmp_path, *flags) as cluster:
+
+        def ignore_early_heartbeats(write: Write) -> int:
+            if write.key.endswith(".pending"):
+                record_times.append(time.monotonic())
+            is_early = not record_times or time.monotonic() < record_times[0] + 0.5
+            if write.key.endswith(".heartbeat") and is_early:
+                is_finished.wait(30)
+            return bucket.apply_write(write)
+
+        bucket.handle_write = ignore_early_heartbeats
+        client = cluster.client.with_options(max_retries=0).responses
+
+        def has_store_failed() -> bool:
+            # Only an idle gateway writes a heartbeat for a save.
+            time.sleep(3)
+            record_times.clear()
+            try:
+                create_response(client, 1)
+            except openai.APIStatusError as error:
+                return error.code == "store_failed"
+            return False
+
+        # On a busy host, an attempt can be refused, or its heartbeat can be late.
+        has_failed = any(has_store_failed() for _ in range(5))
+        is_finished.set()
+        check_promise(not has_failed, "the save has waited for the unanswered write")
